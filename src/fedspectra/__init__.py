@@ -1,0 +1,1 @@
+"""Federated GNN training that detects and downweights silently corrupted graphs."""

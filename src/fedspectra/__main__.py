@@ -1,0 +1,5 @@
+"""Entry point of `python -m fedspectra`."""
+
+from fedspectra.cli.main import main
+
+main()

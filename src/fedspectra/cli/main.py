@@ -1,0 +1,27 @@
+"""Command registration and error reporting.
+
+Command modules import their implementation inside the command function, so that `--help` and
+the coordinator start without loading PyTorch.
+"""
+
+import sys
+
+import typer
+
+from fedspectra.protocol.errors import FedspectraError
+
+app = typer.Typer(
+    help="Federated GNN training that detects and downweights silently corrupted graphs.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+
+
+def main() -> None:
+    """Run the command line; print an expected error as one message and exit with status 1."""
+    try:
+        app(prog_name="fedspectra")
+    except (FedspectraError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(1)

@@ -1,0 +1,1 @@
+"""One bank's process: the round loop, the outbox and the transport."""

@@ -1,0 +1,1 @@
+"""One coordinator replica: rounds, storage, aggregation, membership and the API."""

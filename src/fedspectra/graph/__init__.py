@@ -1,0 +1,1 @@
+"""Ingest, immutable graph versions, kernels, sampling and the signature."""

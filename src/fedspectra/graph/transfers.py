@@ -1,0 +1,53 @@
+"""Column batches of transfers, the unit in which a graph is read."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+Direction = Literal["outgoing", "incoming"]
+Column = Literal["amount", "timestamp", "transfer_key"]
+ALL_COLUMNS: tuple[Column, ...] = ("amount", "timestamp", "transfer_key")
+
+
+@dataclass(frozen=True)
+class Transfers:
+    """Equal-length columns. An optional column is None if it is absent or was not requested."""
+
+    row: NDArray[np.uint32]
+    """Position in the snapshot, in file order. An overlay's rows follow the snapshot's."""
+    src: NDArray[np.uint32]
+    dst: NDArray[np.uint32]
+    amount: NDArray[np.float32] | None = None
+    """NaN for an empty cell."""
+    timestamp: NDArray[np.float64] | None = None
+    """Unix seconds, or the file's own unit for a numeric column. NaN for an empty cell."""
+    transfer_key: NDArray[np.uint64] | None = None
+    """An integer `transfer_id` itself, or a 64-bit hash of a text one."""
+
+    def __len__(self) -> int:
+        return len(self.row)
+
+    def select_rows(self, selector: NDArray[Any] | slice) -> "Transfers":
+        """Return the rows that `selector` (indices, a mask or a slice) selects."""
+        columns = {field.name: getattr(self, field.name) for field in fields(self)}
+        return Transfers(
+            **{name: column[selector] for name, column in columns.items() if column is not None}
+        )
+
+
+@dataclass(frozen=True)
+class Neighborhoods:
+    """Transfers grouped by node: those of the i-th node are `offsets[i]:offsets[i + 1]`."""
+
+    offsets: NDArray[np.int64]
+    transfers: Transfers
+
+
+@dataclass(frozen=True)
+class Overlay:
+    """A repair: the snapshot's rows to hide, and rows to add between its nodes."""
+
+    removed_rows: NDArray[np.uint32]
+    added: Transfers | None = None

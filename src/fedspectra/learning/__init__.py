@@ -1,0 +1,1 @@
+"""The GNN, local training, inference and repair."""

@@ -1,0 +1,1 @@
+"""The certificate authority, signing requests and TLS contexts."""

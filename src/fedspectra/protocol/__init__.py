@@ -1,0 +1,1 @@
+"""Wire types, limits, tensor encoding, the manifest and errors."""

@@ -1,0 +1,29 @@
+"""The exception tree. A message names the value, where it is, and the fix."""
+
+
+class FedspectraError(Exception):
+    """Base class of every expected error."""
+
+
+class InputError(FedspectraError):
+    """An input file or value is malformed, ambiguous or past a limit."""
+
+
+class ConfigurationError(FedspectraError):
+    """A configuration file, option or start-up kit is invalid."""
+
+
+class StorageError(FedspectraError):
+    """Stored data is damaged, has an unknown format version, or cannot be written."""
+
+
+class ProtocolError(FedspectraError):
+    """A message violates the protocol."""
+
+
+class UnavailableError(FedspectraError):
+    """No replica answered in time. The outcome of a write is unknown."""
+
+
+class VerificationError(FedspectraError):
+    """A manifest, model or version header does not match its digest or its recomputation."""

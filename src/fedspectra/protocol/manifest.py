@@ -1,0 +1,58 @@
+"""The hash-chained record of one model version."""
+
+from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.signature import Diagnosis, Signature
+
+MANIFEST_FORMAT_VERSION = 1
+
+
+class Contribution(Message, frozen=True, kw_only=True):
+    """An accepted update without its payload: the input of the weighting."""
+
+    client_id: ClientId
+    update_id: str
+    update_digest: Digest
+    base_version: int
+    graph_version: str
+    account_count: int
+    snapshot: int
+    snapshot_id: str
+    scores: Signature
+    repaired_scores: Signature | None
+    update_norm: float
+    validation: ValidationMetrics
+
+
+class Contributor(Contribution, frozen=True, kw_only=True):
+    """A contribution and the weighting's decision about it."""
+
+    suspicion: float
+    flagged: bool
+    diagnosis: Diagnosis | None
+    trust: float
+    staleness_discount: float
+    clip_factor: float
+    weight: float
+
+
+class Manifest(Message, frozen=True, kw_only=True):
+    """One model version. With its parent, it determines every flag and weight."""
+
+    format_version: int = MANIFEST_FORMAT_VERSION
+    version: int
+    round: int
+    parent_digest: Digest | None
+    model_digest: Digest
+    detector_state_digest: Digest
+    optimizer_state_digest: Digest | None
+    committed_at: float
+    """Unix time at the aggregating replica. Informational: no decision depends on it."""
+    enrolled_account_count: int
+    policy: Policy
+    accepted_baselines: tuple[ClientId, ...] = ()
+    """Banks whose current signature an operator accepted as their new baseline."""
+    revoked_clients: tuple[ClientId, ...] = ()
+    """Banks revoked since the parent version; the detector state drops them."""
+    contributors: tuple[Contributor, ...]

@@ -1,0 +1,31 @@
+"""What a bank receives and produces in one round."""
+
+from dataclasses import dataclass
+
+from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.signature import ScoreReport
+from fedspectra.protocol.tensors import Tensors
+
+
+@dataclass(frozen=True)
+class ModelVersion:
+    """A committed version as one bank sees it."""
+
+    version: int
+    policy: Policy
+    parameters: Tensors
+    entry: Contributor | None
+    """The bank's entry in the version that counted its previous update, if that is known."""
+
+
+@dataclass(frozen=True)
+class Update:
+    """The result of local training on one graph version."""
+
+    graph_version: str
+    delta: Tensors
+    """Trained parameters minus the base version's parameters."""
+    report: ScoreReport
+    validation: ValidationMetrics

@@ -1,0 +1,1 @@
+"""Generators, fault injection, partitioning, the local cluster and evaluation."""

@@ -1,0 +1,1 @@
+"""Pure functions from signatures to suspicion, diagnosis, trust and weights."""
