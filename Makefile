@@ -1,0 +1,30 @@
+PYTHON ?= python3
+BIN := .venv/bin
+# Each pytest worker starts clusters of its own, so half of the cores run workers.
+TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 2)))')
+
+.PHONY: demo test lint
+
+demo: .venv/runtime.stamp
+	$(BIN)/fedspectra demo
+
+test: .venv/development.stamp
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal
+
+lint: .venv/development.stamp
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+$(BIN)/python:
+	$(PYTHON) -m venv .venv
+
+.venv/runtime.stamp: pyproject.toml requirements-dev.txt | $(BIN)/python
+	$(BIN)/pip install --quiet --constraint requirements-dev.txt --editable .
+	$(BIN)/python -m fedspectra.simulation.prepare
+	touch $@
+
+.venv/development.stamp: .venv/runtime.stamp
+	$(BIN)/pip install --quiet --requirement requirements-dev.txt
+	touch $@
