@@ -1,0 +1,174 @@
+"""The on-disk layout of a simulated consortium.
+
+    banks/<bank_id>/<snapshot>/accounts.parquet
+    banks/<bank_id>/<snapshot>/transfers.parquet or appended_transfers.parquet
+    ground_truth/snapshots.parquet          the fault and benign event of each snapshot
+    ground_truth/labels/<bank_id>.parquet   every label, and whether the bank lacked it
+
+A simulation reads `banks/` only.
+"""
+
+import shutil
+import tempfile
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import polars as pl
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.simulation.injection import Fault
+
+GROUND_TRUTH_FORMAT_VERSION = "1"
+_TRUTH_SCHEMA = {
+    "bank_id": pl.String,
+    "snapshot": pl.Int64,
+    "snapshot_name": pl.String,
+    "fault_mode": pl.String,
+    "fault_rate": pl.Float64,
+    "event": pl.String,
+}
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """One export of a bank's ingest job, in memory."""
+
+    accounts: pl.DataFrame
+    transfers: pl.DataFrame
+    """What the job delivered: a full window or, with `is_append`, only the new rows."""
+    clean_transfers: pl.DataFrame
+    """What a correct job would have delivered."""
+    is_append: bool = False
+    fault: Fault | None = None
+    event: str | None = None
+    """The benign event that changes this snapshot, if any."""
+
+
+@dataclass(frozen=True)
+class Bank:
+    """A bank's snapshots and ground truth, in memory."""
+
+    bank_id: str
+    snapshots: tuple[Snapshot, ...]
+    labels: pl.DataFrame
+    """`account_id`, the true `label`, and `withheld`: the bank's tables have no label for it."""
+
+
+@dataclass(frozen=True)
+class SnapshotFiles:
+    """The files of one snapshot."""
+
+    name: str
+    accounts: Path
+    transfers: Path
+    is_append: bool
+
+
+def format_bank_id(bank_index: int) -> str:
+    """Return the id of a simulated bank. Ids sort like their indices."""
+    return f"bank-{bank_index:03d}"
+
+
+def list_banks(dataset: Path) -> dict[str, list[SnapshotFiles]]:
+    """Return each bank's snapshots in order, by bank id."""
+    banks_directory = dataset / "banks"
+    banks = {path.name: _list_snapshots(path) for path in _list_directories(banks_directory)}
+    if not banks:
+        raise InputError(
+            f"{banks_directory}: no bank directories found. "
+            "Create a dataset with `fedspectra generate` or `fedspectra partition`."
+        )
+    return banks
+
+
+def _list_directories(directory: Path) -> list[Path]:
+    return sorted(path for path in directory.glob("[!.]*") if path.is_dir())
+
+
+def _list_snapshots(bank_directory: Path) -> list[SnapshotFiles]:
+    snapshots: list[SnapshotFiles] = []
+    for directory in _list_directories(bank_directory):
+        accounts = directory / "accounts.parquet"
+        window = directory / "transfers.parquet"
+        appended = directory / "appended_transfers.parquet"
+        if not accounts.exists():
+            raise InputError(f"{accounts}: file not found; every snapshot needs an accounts table.")
+        is_append = appended.exists()
+        if window.exists() == is_append:
+            raise InputError(
+                f"{directory}: expected exactly one of {window.name} and {appended.name}."
+            )
+        if is_append and not snapshots:
+            raise InputError(f"{appended}: a bank's first snapshot must have {window.name}.")
+        transfers = appended if is_append else window
+        snapshots.append(SnapshotFiles(directory.name, accounts, transfers, is_append))
+    if not snapshots:
+        raise InputError(
+            f"{bank_directory}: no snapshot directories found; "
+            "expected <snapshot>/accounts.parquet and <snapshot>/transfers.parquet."
+        )
+    return snapshots
+
+
+def write_dataset(banks: Iterable[Bank], dataset: Path) -> None:
+    """Write `banks` to the new or empty directory `dataset`, completely or not at all."""
+    if dataset.exists() and (not dataset.is_dir() or any(dataset.iterdir())):
+        raise InputError(f"{dataset}: already exists and is not empty. Choose a new directory.")
+    dataset.mkdir(parents=True, exist_ok=True)
+    staging = Path(tempfile.mkdtemp(dir=dataset, prefix=".staging-"))
+    try:
+        (staging / "ground_truth" / "labels").mkdir(parents=True)
+        truth_rows = [row for bank in banks for row in _write_bank(bank, staging)]
+        pl.DataFrame(truth_rows, schema=_TRUTH_SCHEMA, orient="row").write_parquet(
+            staging / "ground_truth" / "snapshots.parquet",
+            metadata={"format_version": GROUND_TRUTH_FORMAT_VERSION},
+        )
+        for name in ("ground_truth", "banks"):
+            (staging / name).rename(dataset / name)
+    finally:
+        shutil.rmtree(staging)
+
+
+def _write_bank(bank: Bank, dataset: Path) -> list[tuple[object, ...]]:
+    """Write one bank's files and return its rows of the ground truth table."""
+    bank.labels.write_parquet(dataset / "ground_truth" / "labels" / f"{bank.bank_id}.parquet")
+    digit_count = max(3, len(str(len(bank.snapshots))))
+    rows: list[tuple[object, ...]] = []
+    for number, snapshot in enumerate(bank.snapshots, start=1):
+        name = str(number).zfill(digit_count)
+        directory = dataset / "banks" / bank.bank_id / name
+        directory.mkdir(parents=True)
+        snapshot.accounts.write_parquet(directory / "accounts.parquet")
+        file_name = "appended_transfers.parquet" if snapshot.is_append else "transfers.parquet"
+        snapshot.transfers.write_parquet(directory / file_name)
+        mode, rate = (snapshot.fault.mode, snapshot.fault.rate) if snapshot.fault else (None, None)
+        rows.append((bank.bank_id, number, name, mode, rate, snapshot.event))
+    return rows
+
+
+def has_ground_truth(dataset: Path) -> bool:
+    """Return whether `dataset` has the ground truth that `write_dataset` writes."""
+    return (dataset / "ground_truth" / "snapshots.parquet").exists()
+
+
+def read_snapshot_truth(dataset: Path) -> pl.DataFrame:
+    """Return a row per bank and snapshot (numbered from 1); `fault_mode` is null if healthy."""
+    path = dataset / "ground_truth" / "snapshots.parquet"
+    if not has_ground_truth(dataset):
+        raise InputError(
+            f"{path}: file not found. Only a dataset from `fedspectra generate` or "
+            "`fedspectra partition` has ground truth."
+        )
+    format_version = pl.read_parquet_metadata(path).get("format_version")
+    if format_version != GROUND_TRUTH_FORMAT_VERSION:
+        raise InputError(
+            f"{path}: format_version is {format_version}, expected "
+            f"{GROUND_TRUTH_FORMAT_VERSION}. Create the dataset again."
+        )
+    return pl.read_parquet(path)
+
+
+def read_labels(dataset: Path, bank_id: str) -> pl.DataFrame:
+    """Return the bank's `Bank.labels` table."""
+    return pl.read_parquet(dataset / "ground_truth" / "labels" / f"{bank_id}.parquet", glob=False)

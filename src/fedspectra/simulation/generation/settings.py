@@ -1,0 +1,67 @@
+"""The generator's settings, and the time range that they imply."""
+
+from dataclasses import dataclass, field
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.simulation.fault_schedule import FaultSettings
+
+OPTIONAL_COLUMNS = ("amount", "timestamp", "transfer_id")
+DAY = 86_400
+WINDOW = 28 * DAY
+"""Length of a full window in seconds."""
+
+_RANGES = {
+    "bank_count": (1, 1000),
+    "min_account_count": (50, 10_000_000),
+    "size_ratio": (1, 10_000),
+    "snapshot_count": (1, 1000),
+    "step_share": (0.0001, 1),
+    "fraud_share": (0, 0.3),
+    "withheld_share": (0, 1),
+    "event_share": (0, 1),
+    "seed": (0, 2**63),
+}
+
+
+@dataclass(frozen=True, kw_only=True)
+class GenerationSettings:
+    """What `generate_consortium` generates. Equal settings give equal frames."""
+
+    bank_count: int = 20
+    min_account_count: int = 1000
+    size_ratio: float = 40.0
+    """Upper bound of the largest bank's size over `min_account_count`."""
+    snapshot_count: int = 4
+    step_share: float = 0.25
+    """Time between snapshots as a share of the 28-day window."""
+    append: bool = False
+    """Snapshots after the first have only the new rows, instead of a sliding window."""
+    columns: tuple[str, ...] | None = OPTIONAL_COLUMNS
+    """The optional columns of every bank; None gives each bank a random subset."""
+    fraud_share: float = 0.02
+    withheld_share: float = 0.4
+    """Share of the accounts whose label the bank does not have."""
+    event_share: float = 0.15
+    """Share of the banks with growth, a merger or a fraud wave."""
+    payday: bool = True
+    """One snapshot after the first has a consortium-wide payday."""
+    faults: FaultSettings = field(default_factory=FaultSettings)
+    seed: int = 0
+
+    def __post_init__(self) -> None:
+        for name, (minimum, maximum) in _RANGES.items():
+            value = getattr(self, name)
+            if not minimum <= value <= maximum:
+                raise InputError(f"{name} is {value}; it must be from {minimum} to {maximum}.")
+        for column in self.columns or ():
+            if column not in OPTIONAL_COLUMNS:
+                raise InputError(f"column {column!r} is not one of {', '.join(OPTIONAL_COLUMNS)}.")
+
+    def get_end_time(self, snapshot_index: int) -> float:
+        """Return the end of a snapshot, in seconds from the start of the first window."""
+        return WINDOW * (1 + self.step_share * snapshot_index)
+
+    @property
+    def duration(self) -> float:
+        """Seconds from the start of the first window to the end of the last."""
+        return self.get_end_time(self.snapshot_count - 1)
