@@ -1,0 +1,30 @@
+"""Graphs built in memory."""
+
+import polars as pl
+
+from fedspectra.graph.builder import SnapshotBuilder
+from fedspectra.graph.snapshot import Snapshot
+from fedspectra.graph.storage import MemoryStorage
+from fedspectra.graph.version import Graph
+
+
+def build_graph(
+    accounts: pl.DataFrame,
+    transfers: pl.DataFrame,
+    previous: Graph | None = None,
+    append: bool = False,
+) -> Graph:
+    """Return the snapshot that follows `previous`, with a random id.
+
+    `accounts` is the whole accounts table: `account_id`, optionally `label`, and numeric features.
+    `transfers` has `src`, `dst` and optionally `amount`, `timestamp` and `transfer_id`. It is the
+    whole window, or with `append` the rows to add to those of `previous`.
+    """
+    base = previous.storage if previous is not None and append else None
+    storage = MemoryStorage(base.arrays if base else {})
+    builder = SnapshotBuilder(storage, base.layout if base else None)
+    builder.accounts = builder.labels = None
+    builder.add_accounts(accounts, "accounts")
+    builder.add_transfers(transfers, "transfers")
+    layout = builder.finish_snapshot(previous.snapshot + 1 if previous else 1)
+    return Graph(Snapshot(layout, storage, builder.node_table))

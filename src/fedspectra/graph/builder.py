@@ -1,0 +1,190 @@
+"""Construction of a snapshot's arrays from canonical frames."""
+
+import secrets
+
+import numpy as np
+import polars as pl
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedspectra.graph.ids import compute_node_keys, encode_ids
+from fedspectra.graph.layout import (
+    AccountsLayout,
+    LabelsLayout,
+    SnapshotLayout,
+    TransfersLayout,
+)
+from fedspectra.graph.node_table import NodeTable
+from fedspectra.graph.segments import index_new_rows
+from fedspectra.graph.storage import ArrayStorage
+from fedspectra.protocol.errors import InputError
+
+MAX_NODE_COUNT = 2**31 - 1
+MAX_TRANSFER_COUNT = 2**31 - 1
+"""Half the range of a row index: the rest is for expired rows and the rows of an overlay."""
+
+_STORED_COLUMNS = {
+    "src": ("src", np.uint32),
+    "dst": ("dst", np.uint32),
+    "amount": ("amount", np.float32),
+    "timestamp": ("timestamp", np.float64),
+    "transfer_id": ("transfer_key", np.uint64),
+}
+
+
+class SnapshotBuilder:
+    """Appends batches to the tables of `base`, or to empty tables.
+
+    To replace a table instead, set its attribute to None before adding its first batch. `origin`
+    parameters name the batch's file in error messages.
+    """
+
+    def __init__(
+        self,
+        storage: ArrayStorage,
+        base: SnapshotLayout | None = None,
+        node_table: NodeTable | None = None,
+    ) -> None:
+        self._storage = storage
+        self._node_keys = base.node_keys if base else storage.create_array("node_keys", np.uint64)
+        self.node_table = node_table or NodeTable(storage.load_array(self._node_keys))
+        self.accounts = base.accounts if base else None
+        self.labels = base.labels if base else None
+        self.transfers = base.transfers if base else None
+        self._kept_row_count = base.transfers.row_count if base else 0
+        self._is_account: NDArray[np.bool_] | None = None
+
+    def add_accounts(self, frame: pl.DataFrame, origin: str) -> None:
+        storage = self._storage
+        feature_names = tuple(name for name in frame.columns if name not in ("account_id", "label"))
+        accounts = self.accounts or AccountsLayout(
+            feature_names,
+            nodes=storage.create_array("account_nodes", np.uint32),
+            labels=storage.create_array("labels", np.int16),
+            features=storage.create_array("features", np.float32),
+            ids=storage.create_array("account_ids", np.uint8),
+            id_batch_ends=storage.create_array("account_id_batch_ends", np.int64),
+        )
+        _check_columns(origin, feature_names, accounts.feature_names)
+        nodes = self._assign_nodes(frame["account_id"], origin)
+        self._check_new_accounts(accounts, frame["account_id"], nodes, origin)
+        features = frame.select(pl.col(name).cast(pl.Float32) for name in accounts.feature_names)
+        id_file = frame.select("account_id").write_ipc(None, compat_level=pl.CompatLevel.oldest())
+        ids = storage.append_values(accounts.ids, np.frombuffer(id_file.getbuffer(), np.uint8))
+        self.accounts = replace(
+            accounts,
+            nodes=storage.append_values(accounts.nodes, nodes),
+            labels=storage.append_values(accounts.labels, _convert_labels(frame)),
+            features=storage.append_values(accounts.features, features.to_numpy(order="c")),
+            ids=ids,
+            id_batch_ends=storage.append_values(accounts.id_batch_ends, np.array([ids.length])),
+        )
+
+    def add_labels(self, frame: pl.DataFrame) -> None:
+        storage = self._storage
+        labels = self.labels or LabelsLayout(
+            storage.create_array("label_keys", np.uint64),
+            storage.create_array("label_values", np.int16),
+        )
+        self.labels = LabelsLayout(
+            storage.append_values(labels.keys, compute_node_keys(frame["account_id"])),
+            storage.append_values(labels.labels, _convert_labels(frame)),
+        )
+
+    def add_transfers(self, frame: pl.DataFrame, origin: str) -> None:
+        names = [name for name in _STORED_COLUMNS if name in frame.columns]
+        if self.transfers is None:
+            empty_columns = {
+                _STORED_COLUMNS[name][0]: self._storage.create_array(*_STORED_COLUMNS[name])
+                for name in names
+            }
+            self.transfers = TransfersLayout(empty_columns, expired_count=0, segments=())
+        columns = dict(self.transfers.columns)
+        _check_columns(
+            origin,
+            tuple(names),
+            tuple(name for name, (stored, _) in _STORED_COLUMNS.items() if stored in columns),
+        )
+        check_limit(origin, "transfers", self.transfers.row_count + len(frame), MAX_TRANSFER_COUNT)
+        for name in names:
+            stored_name = _STORED_COLUMNS[name][0]
+            if name in ("src", "dst"):
+                values: NDArray[np.generic] = self._assign_nodes(frame[name], origin)
+            else:
+                values = (
+                    encode_ids(frame[name]) if name == "transfer_id" else frame[name].to_numpy()
+                )
+            columns[stored_name] = self._storage.append_values(columns[stored_name], values)
+        self.transfers = replace(self.transfers, columns=columns)
+
+    def expire_transfers(self, row_count: int) -> None:
+        """Remove the oldest `row_count` transfers."""
+        assert self.transfers is not None
+        expired_count = self.transfers.expired_count + row_count
+        segments = tuple(item for item in self.transfers.segments if item.stop > expired_count)
+        self.transfers = replace(self.transfers, expired_count=expired_count, segments=segments)
+        self._kept_row_count -= row_count
+
+    def finish_snapshot(self, snapshot: int) -> SnapshotLayout:
+        """Index the added transfers. Both tables must have received a batch or have a base."""
+        assert self.accounts is not None and self.transfers is not None
+        new_keys = self.node_table.keys[self._node_keys.length :]
+        return SnapshotLayout(
+            snapshot,
+            digest_key=secrets.token_bytes(32),
+            new_row_start=self._kept_row_count,
+            node_keys=self._storage.append_values(self._node_keys, new_keys),
+            accounts=self.accounts,
+            labels=self.labels,
+            transfers=index_new_rows(self._storage, self.transfers, self.node_table.node_count),
+        )
+
+    def _assign_nodes(self, ids: pl.Series, origin: str) -> NDArray[np.uint32]:
+        if ids.has_nulls():
+            raise InputError(
+                f'{origin}: column "{ids.name}" is empty in {ids.null_count()} rows. '
+                "Fill in the ids or remove those rows."
+            )
+        nodes = self.node_table.assign_nodes(compute_node_keys(ids))
+        check_limit(origin, "distinct ids", self.node_table.node_count, MAX_NODE_COUNT)
+        return nodes
+
+    def _check_new_accounts(
+        self, accounts: AccountsLayout, ids: pl.Series, nodes: NDArray[np.uint32], origin: str
+    ) -> None:
+        if self._is_account is None:
+            self._is_account = np.zeros(self.node_table.node_count, np.bool_)
+            self._is_account[self._storage.load_array(accounts.nodes)] = True
+        self._is_account.resize(self.node_table.node_count, refcheck=False)
+        is_duplicate = self._is_account[nodes]
+        if not np.all(nodes[1:] > nodes[:-1]):
+            is_duplicate |= pl.Series(nodes).is_duplicated().to_numpy()
+        if is_duplicate.any():
+            duplicates = ids.filter(is_duplicate).unique(maintain_order=True)
+            examples = ", ".join(repr(value) for value in duplicates.head(10))
+            raise InputError(
+                f"{origin}: duplicate account_id {examples} ({len(duplicates)} in total). Keep one "
+                "row per account across all account files; later labels belong in the labels table."
+            )
+        self._is_account[nodes] = True
+
+
+def check_limit(origin: str, quantity: str, count: int, limit: int) -> None:
+    if count > limit:
+        raise InputError(
+            f"{origin}: {count:,} {quantity} exceed the limit of {limit:,}. Use a shorter window."
+        )
+
+
+def _convert_labels(frame: pl.DataFrame) -> NDArray[np.int16]:
+    if "label" not in frame.columns:
+        return np.full(len(frame), -1, np.int16)
+    return frame["label"].cast(pl.Int16).fill_null(-1).to_numpy()
+
+
+def _check_columns(origin: str, names: tuple[str, ...], expected: tuple[str, ...]) -> None:
+    if set(names) != set(expected):
+        raise InputError(
+            f"{origin}: the columns are {', '.join(names) or 'absent'}, but earlier part files "
+            f"have {', '.join(expected) or 'none'}. Give every part file the same columns."
+        )

@@ -1,0 +1,109 @@
+"""Kernel compilation and the thread pool that runs kernels.
+
+Kernels are serial Numba functions that release the GIL, and `run_in_parallel` spreads index ranges
+over threads. Unlike Numba's `parallel=True`, this compiles quickly, is safe to call from several
+Python threads at once, and costs nothing on small inputs.
+"""
+
+import itertools
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from typing import Any, ParamSpec, TypeVar, cast
+
+import numba
+import numpy as np
+from llvmlite import ir
+from numba.core import cgutils, types
+from numba.extending import intrinsic
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+PREFETCH_DISTANCE = 32
+"""Iterations between a prefetch and its use: about one memory latency for a short loop body."""
+
+_thread_count: int = numba.config.NUMBA_NUM_THREADS  # type: ignore[attr-defined]
+_pool = ThreadPoolExecutor(os.cpu_count(), thread_name_prefix="kernel")
+_thread_state = threading.local()
+
+
+def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
+    """Compile `function` on its first call, cache it on disk and run it without the GIL."""
+    return cast(Callable[P, T], numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+
+
+def get_thread_count() -> int:
+    """Return the threads per parallel call: `NUMBA_NUM_THREADS` or the usable cores by default."""
+    return _thread_count
+
+
+def set_thread_count(thread_count: int) -> None:
+    """Set the threads per parallel call for this process."""
+    global _thread_count
+    _thread_count = thread_count
+
+
+def run_in_parallel(
+    function: Callable[..., T], item_count: int, *arguments: Any, chunk_size: int = 1 << 16
+) -> list[T]:
+    """Return `function(start, stop, *arguments)` for each chunk of `range(item_count)`, in order.
+
+    The chunks do not depend on the thread count, so neither does a reduction over the results. The
+    calling thread takes chunks too, so it makes progress while another caller occupies the pool.
+    A nested call runs on the calling thread alone.
+    """
+    starts = range(0, item_count, chunk_size)
+    results: dict[int, T] = {}
+    counter = itertools.count()
+    is_nested = getattr(_thread_state, "is_parallel", False)
+    helper_count = 0 if is_nested else min(_thread_count, len(starts)) - 1
+
+    def run_chunks() -> None:
+        _thread_state.is_parallel = is_nested or helper_count > 0
+        try:
+            while (index := next(counter)) < len(starts):
+                start = starts[index]
+                results[index] = function(start, min(start + chunk_size, item_count), *arguments)
+        finally:
+            _thread_state.is_parallel = is_nested
+
+    helpers = [_pool.submit(run_chunks) for _ in range(helper_count)]
+    try:
+        run_chunks()
+    finally:
+        started = [helper for helper in helpers if not helper.cancel()]
+        wait(started)
+    for helper in started:
+        helper.result()
+    return [results[index] for index in range(len(starts))]
+
+
+def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        view = context.make_array(array)(context, builder, arguments[0])
+        position = context.cast(builder, arguments[1], index, types.intp)
+        stride = builder.extract_value(view.strides, 0)
+        base = builder.bitcast(view.data, cgutils.voidptr_t)
+        address = builder.gep(base, [builder.mul(position, stride)])
+        function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
+        function = builder.module.declare_intrinsic("llvm.prefetch.p0", fnty=function_type)
+        # The constants select a read, the highest locality and the data cache.
+        builder.call(function, [address, *map(cgutils.int32_t, (0, 3, 1))])
+        return context.get_dummy_value()
+
+    return types.void(array, index), generate
+
+
+prefetch = cast(Callable[[Any, Any], None], intrinsic(_define_prefetch))
+"""In a kernel, `prefetch(array, index)` starts loading `array[index]`. Any index is safe."""
+
+
+@compile_kernel
+def mix_bits(value: np.uint64) -> np.uint64:
+    """Return the SplitMix64 output for state `value`: a bijection that mixes all 64 bits."""
+    value += np.uint64(0x9E3779B97F4A7C15)
+    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return value ^ (value >> np.uint64(31))

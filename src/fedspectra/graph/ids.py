@@ -1,0 +1,76 @@
+"""Conversion of integer and text ids to 64-bit codes and node keys.
+
+An id in the signed 64-bit range is its own code, whether it is stored as an integer or as
+canonical decimal text, so 7 joins "7" but not "007". Any other id's code is a 64-bit hash.
+"""
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel
+
+_MINUS = ord("-")
+_ZERO = ord("0")
+_MAX_DIGIT_COUNT = 19
+
+
+def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
+    """Return the code of each id, and 0 for a null."""
+    if ids.dtype.is_integer():
+        integers = ids.fill_null(0).cast(pl.Int64, strict=False)
+        if not integers.has_nulls():
+            return integers.to_numpy(writable=True).view(np.uint64)
+    text = ids.cast(pl.String).fill_null("0").to_arrow(compat_level=pl.CompatLevel.oldest())
+    _, offset_buffer, character_buffer = text.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64)[text.offset :]
+    characters = np.frombuffer(character_buffer, np.uint8)
+    codes = np.empty(len(ids), np.uint64)
+    run_in_parallel(_encode_text, len(ids), offsets, characters, codes)
+    return codes
+
+
+def compute_node_keys(ids: pl.Series) -> NDArray[np.uint64]:
+    """Return each id's node key: well mixed, and the same in every snapshot and at every bank."""
+    keys = encode_ids(ids)
+    run_in_parallel(_mix_codes, len(keys), keys, chunk_size=1 << 18)
+    return keys
+
+
+@compile_kernel
+def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64]) -> None:
+    for index in range(start, stop):
+        codes[index] = mix_bits(codes[index])
+
+
+@compile_kernel
+def _encode_text(
+    start: int,
+    stop: int,
+    offsets: NDArray[np.int64],
+    characters: NDArray[np.uint8],
+    codes: NDArray[np.uint64],
+) -> None:
+    for index in range(start, stop):
+        first, end = offsets[index], offsets[index + 1]
+        is_negative = end > first and characters[first] == _MINUS
+        position = first + is_negative
+        is_integer = 0 < end - position <= _MAX_DIGIT_COUNT and (
+            characters[position] != _ZERO or end - first == 1
+        )
+        code = np.uint64(0)
+        while is_integer and position < end:
+            digit = np.uint64(characters[position]) - np.uint64(_ZERO)
+            is_integer = digit < np.uint64(10)
+            code = code * np.uint64(10) + digit
+            position += 1
+        if is_integer and code < np.uint64(1 << 63) + np.uint64(is_negative):
+            codes[index] = np.uint64(0) - code if is_negative else code
+            continue
+        code = mix_bits(np.uint64(end - first))
+        for word_start in range(first, end, 8):
+            word = np.uint64(0)
+            for position in range(word_start, min(word_start + 8, end)):
+                word = (word << np.uint64(8)) | np.uint64(characters[position])
+            code = mix_bits(code ^ word)
+        codes[index] = code

@@ -1,0 +1,96 @@
+"""The stored description of a snapshot: which arrays it consists of.
+
+Arrays are append-only. A snapshot refers to a prefix of each, so an append shares all earlier
+bytes with the preceding snapshots and changes none of them.
+"""
+
+import hmac
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import msgspec
+
+from fedspectra.graph.transfers import Direction
+
+
+class ArrayReference(msgspec.Struct, frozen=True):
+    """The first `length` elements of the array `name`."""
+
+    name: str
+    dtype: str
+    length: int
+
+
+class IndexLayout(msgspec.Struct, frozen=True):
+    """The arrays of an `adjacency.RowIndex`."""
+
+    nodes: ArrayReference | None
+    offsets: ArrayReference
+    rows: ArrayReference
+
+
+class SegmentLayout(msgspec.Struct, frozen=True):
+    """The adjacency indexes of the stored rows `start:stop`."""
+
+    start: int
+    stop: int
+    indexes: dict[Direction, IndexLayout]
+
+
+class AccountsLayout(msgspec.Struct, frozen=True):
+    feature_names: tuple[str, ...]
+    nodes: ArrayReference
+    labels: ArrayReference
+    features: ArrayReference
+    ids: ArrayReference
+    """Arrow IPC files, one per ingested batch."""
+    id_batch_ends: ArrayReference
+
+
+class LabelsLayout(msgspec.Struct, frozen=True):
+    """Labels that replace those of the accounts table. A later row replaces an earlier one."""
+
+    keys: ArrayReference
+    labels: ArrayReference
+
+
+class TransfersLayout(msgspec.Struct, frozen=True):
+    columns: dict[str, ArrayReference]
+    expired_count: int
+    """Stored rows that precede the snapshot's row 0."""
+    segments: tuple[SegmentLayout, ...]
+
+    @property
+    def row_count(self) -> int:
+        return self.columns["src"].length - self.expired_count
+
+
+class SnapshotLayout(msgspec.Struct, frozen=True):
+    snapshot: int
+    digest_key: bytes
+    """A random secret. Version ids are digests under this key, so they reveal nothing."""
+    new_row_start: int
+    node_keys: ArrayReference
+    accounts: AccountsLayout
+    labels: LabelsLayout | None
+    transfers: TransfersLayout
+
+    def compute_version(self, overlay_content: Iterable[memoryview] = ()) -> str:
+        """Return the id of this snapshot with the given overlay, or with none."""
+        digest = hmac.new(self.digest_key, str(self.snapshot).encode(), "sha256")
+        for content in overlay_content:
+            digest.update(content)
+        return digest.hexdigest()[:32]
+
+
+def iter_references(layout: Any) -> Iterator[ArrayReference]:
+    """Yield every array that `layout` or a structure inside it refers to."""
+    if isinstance(layout, ArrayReference):
+        yield layout
+    elif isinstance(layout, msgspec.Struct):
+        yield from iter_references(msgspec.structs.astuple(layout))
+    elif isinstance(layout, dict):
+        yield from iter_references(tuple(layout.values()))
+    elif isinstance(layout, tuple):
+        for member in layout:
+            yield from iter_references(member)

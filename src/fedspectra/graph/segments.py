@@ -1,0 +1,58 @@
+"""Adjacency segments of the transfer log: indexing of appended rows, and compaction."""
+
+from msgspec.structs import replace
+
+from fedspectra.graph.layout import IndexLayout, SegmentLayout, TransfersLayout
+from fedspectra.graph.row_index import build_row_index
+from fedspectra.graph.snapshot import ENDPOINT_COLUMNS
+from fedspectra.graph.storage import ArrayStorage
+
+_MERGE_RATIO = 4
+"""A segment is merged with its successors once they have 1 / `_MERGE_RATIO` of its rows."""
+_MAX_EXPIRED_SHARE = 0.25
+
+
+def index_new_rows(
+    storage: ArrayStorage, transfers: TransfersLayout, node_count: int
+) -> TransfersLayout:
+    """Return `transfers` with one more segment, for the rows that no segment covers."""
+    start = transfers.segments[-1].stop if transfers.segments else transfers.expired_count
+    stop = transfers.columns["src"].length
+    if start == stop:
+        return transfers
+    indexes = {}
+    for direction, name in ENDPOINT_COLUMNS.items():
+        index = build_row_index(storage.load_array(transfers.columns[name])[start:], node_count)
+        indexes[direction] = IndexLayout(
+            None if index.nodes is None else storage.save_array(f"{name}_nodes", index.nodes),
+            storage.save_array(f"{name}_offsets", index.offsets),
+            storage.save_array(f"{name}_rows", index.rows),
+        )
+        del index  # Otherwise both directions' rows would be in memory at once.
+    return replace(transfers, segments=(*transfers.segments, SegmentLayout(start, stop, indexes)))
+
+
+def compact_transfers(
+    storage: ArrayStorage, transfers: TransfersLayout, node_count: int
+) -> TransfersLayout:
+    """Return the same rows with few segments and few expired rows. No array is modified.
+
+    Segment sizes fall geometrically, so their number and the times that a row is indexed again are
+    both logarithmic in the number of rows.
+    """
+    if has_excess_expired_rows(transfers):
+        columns = {
+            name: storage.save_array(name, storage.load_array(array)[transfers.expired_count :])
+            for name, array in transfers.columns.items()
+        }
+        return index_new_rows(storage, TransfersLayout(columns, 0, ()), node_count)
+    stop = transfers.columns["src"].length
+    for index, segment in enumerate(transfers.segments):
+        if (stop - segment.stop) * _MERGE_RATIO >= segment.stop - segment.start:
+            kept = replace(transfers, segments=transfers.segments[:index])
+            return index_new_rows(storage, kept, node_count)
+    return transfers
+
+
+def has_excess_expired_rows(transfers: TransfersLayout) -> bool:
+    return transfers.expired_count > _MAX_EXPIRED_SHARE * transfers.columns["src"].length

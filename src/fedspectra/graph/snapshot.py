@@ -1,0 +1,96 @@
+"""A loaded snapshot: its arrays, and the values derived from them on first use."""
+
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from fedspectra.graph.adjacency import Adjacency, Segment
+from fedspectra.graph.layout import IndexLayout, SnapshotLayout, iter_references
+from fedspectra.graph.node_table import MISSING, NodeTable
+from fedspectra.graph.row_index import RowIndex, build_row_index
+from fedspectra.graph.storage import ArrayStorage
+from fedspectra.graph.transfers import Direction
+
+ENDPOINT_COLUMNS: dict[Direction, str] = {"outgoing": "src", "incoming": "dst"}
+
+
+class Snapshot:
+    """Holds every array open, so it stays valid after its files are compacted or deleted."""
+
+    def __init__(
+        self, layout: SnapshotLayout, storage: ArrayStorage, node_table: NodeTable | None = None
+    ) -> None:
+        self.layout = layout
+        self.arrays = {array: storage.load_array(array) for array in iter_references(layout)}
+        self.node_keys: NDArray[np.uint64] = self.arrays[layout.node_keys]
+        self.account_nodes: NDArray[np.uint32] = self.arrays[layout.accounts.nodes]
+        self.features: NDArray[np.float32] = self.arrays[layout.accounts.features].reshape(
+            len(self.account_nodes), len(layout.accounts.feature_names)
+        )
+        self.columns: dict[str, NDArray[Any]] = {
+            name: self.arrays[array][layout.transfers.expired_count :]
+            for name, array in layout.transfers.columns.items()
+        }
+        self._node_table = node_table
+
+    def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
+        """Return the node of each key, or -1."""
+        if self._node_table is None:
+            self._node_table = NodeTable(self.node_keys)
+        nodes = self._node_table.find_nodes(keys)
+        # Later snapshots share the table and add to it.
+        nodes[nodes >= len(self.node_keys)] = MISSING
+        return nodes.view(np.int32)
+
+    @cached_property
+    def account_rows(self) -> NDArray[np.int32]:
+        rows = np.full(len(self.node_keys), -1, np.int32)
+        rows[self.account_nodes] = np.arange(len(self.account_nodes), dtype=np.int32)
+        return rows
+
+    @cached_property
+    def labels(self) -> NDArray[np.int16]:
+        labels: NDArray[np.int16] = self.arrays[self.layout.accounts.labels]
+        if self.layout.labels is None or len(labels) == 0:
+            return labels
+        nodes = self.find_nodes(self.arrays[self.layout.labels.keys])
+        rows = np.where(nodes >= 0, self.account_rows[nodes], -1)
+        rows, last_entries = np.unique(rows[::-1], return_index=True)
+        replacements = self.arrays[self.layout.labels.labels][::-1][last_entries]
+        labels = labels.copy()
+        labels[rows[rows >= 0]] = replacements[rows >= 0]
+        return labels
+
+    def read_account_ids(self) -> pl.Series:
+        accounts = self.layout.accounts
+        batches = np.split(self.arrays[accounts.ids], self.arrays[accounts.id_batch_ends][:-1])
+        frames = [pl.read_ipc(batch.tobytes()) for batch in batches]
+        return pl.concat(frames, how="vertical_relaxed").to_series()
+
+    def get_adjacency(self, direction: Direction) -> Adjacency:
+        transfers = self.layout.transfers
+        segments = tuple(
+            Segment(
+                segment.start - transfers.expired_count, self._get_index(segment.indexes[direction])
+            )
+            for segment in transfers.segments
+        )
+        return Adjacency(self.columns[ENDPOINT_COLUMNS[direction]], segments)
+
+    def count_degrees(self, direction: Direction) -> NDArray[np.uint32]:
+        transfers = self.layout.transfers
+        endpoints = self.arrays[transfers.columns[ENDPOINT_COLUMNS[direction]]]
+        degrees = np.zeros(len(self.node_keys), np.uint32)
+        for segment in transfers.segments:
+            self._get_index(segment.indexes[direction]).add_counts(degrees)
+            if segment.start < transfers.expired_count:
+                expired = endpoints[segment.start : transfers.expired_count]
+                build_row_index(expired, len(degrees)).add_counts(degrees, np.subtract)
+        return degrees
+
+    def _get_index(self, layout: IndexLayout) -> RowIndex:
+        nodes = None if layout.nodes is None else self.arrays[layout.nodes]
+        return RowIndex(nodes, self.arrays[layout.offsets], self.arrays[layout.rows])

@@ -1,0 +1,228 @@
+"""An immutable graph version: a snapshot and an optional repair overlay."""
+
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from fedspectra.graph.adjacency import Adjacency, Sampling
+from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import average_neighbors, gather_values
+from fedspectra.graph.overlay import AppliedOverlay
+from fedspectra.graph.snapshot import Snapshot
+from fedspectra.graph.transfers import (
+    ALL_COLUMNS,
+    Column,
+    Direction,
+    Neighborhoods,
+    Overlay,
+    Transfers,
+)
+
+_CHUNK_ROW_COUNT = 1 << 22
+_CHUNK_NODE_COUNT = 1 << 13
+
+
+class Graph:
+    """A directed multigraph of accounts and external nodes. Every method honours the overlay.
+
+    Arrays may be views of the stored data: do not modify them. Node indices are arbitrary and
+    comparable only within one snapshot; `node_keys` identifies a node across snapshots. After an
+    append, an external node can remain without any transfer, which a statistic must ignore.
+    """
+
+    def __init__(self, storage: Snapshot, overlay: AppliedOverlay | None = None) -> None:
+        layout = storage.layout
+        self.storage = storage
+        """The physical layout, for use inside the `graph` package only."""
+        self.overlay = overlay
+        self.snapshot_id = layout.compute_version()
+        self.version = self.snapshot_id if overlay is None else overlay.compute_version()
+        self.snapshot = layout.snapshot
+        """The snapshot's sequence number, from 1."""
+        self.new_row_start = layout.new_row_start
+        """The first row that this snapshot appended. 0 for a full window."""
+        self.columns = tuple(name for name in ALL_COLUMNS if name in storage.columns)
+        self.node_keys = storage.node_keys
+        self.account_nodes = storage.account_nodes
+        self.feature_names = layout.accounts.feature_names
+        self.features = storage.features
+        """Raw values by account row. NaN is a missing value."""
+        self.node_count = len(self.node_keys)
+        self.account_count = len(self.account_nodes)
+        self.snapshot_row_count = layout.transfers.row_count
+        """Rows before the overlay. The rows that an overlay adds are numbered from here."""
+        self.transfer_count = self.snapshot_row_count
+        if overlay is not None:
+            self.transfer_count += overlay.added_count - len(overlay.removed_rows)
+        self._adjacencies: dict[Direction, Adjacency] = {}
+
+    @property
+    def account_rows(self) -> NDArray[np.int32]:
+        """Each node's account row, or -1 for an external node."""
+        return self.storage.account_rows
+
+    @property
+    def labels(self) -> NDArray[np.int16]:
+        """Each account's class, or -1 if it has no label."""
+        return self.storage.labels
+
+    @cached_property
+    def out_degree(self) -> NDArray[np.uint32]:
+        return self._count_degrees("outgoing")
+
+    @cached_property
+    def in_degree(self) -> NDArray[np.uint32]:
+        return self._count_degrees("incoming")
+
+    def read_account_ids(self) -> pl.Series:
+        """Return `account_id` by account row, with the type that it had in the input."""
+        return self.storage.read_account_ids()
+
+    def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
+        """Return the node of each key, or -1 if there is none."""
+        return self.storage.find_nodes(np.require(keys, np.uint64, ["C", "W"]))
+
+    def with_overlay(self, overlay: Overlay) -> "Graph":
+        """Return this graph's snapshot with `overlay` in place of any current overlay."""
+        return Graph(self.storage, AppliedOverlay(self.storage, overlay))
+
+    def iter_transfers(
+        self, start: int = 0, columns: Sequence[Column] = ALL_COLUMNS
+    ) -> Iterator[Transfers]:
+        """Yield the transfers whose row is at least `start`, in chunks, in row order."""
+        names = self._select_column_names(columns)
+        for chunk_start in range(start, self.snapshot_row_count, _CHUNK_ROW_COUNT):
+            chunk_stop = min(chunk_start + _CHUNK_ROW_COUNT, self.snapshot_row_count)
+            chunk = Transfers(
+                np.arange(chunk_start, chunk_stop, dtype=np.uint32),
+                **{name: self.storage.columns[name][chunk_start:chunk_stop] for name in names},
+            )
+            if self.overlay is not None:
+                bounds = np.array([chunk_start, chunk_stop], np.uint32)
+                first, last = self.overlay.removed_rows.searchsorted(bounds)
+                is_kept = np.ones(len(chunk), np.bool_)
+                is_kept[self.overlay.removed_rows[first:last] - chunk_start] = False
+                chunk = chunk.select_rows(is_kept)
+            yield chunk
+        start = max(start, self.snapshot_row_count)
+        stop = self.snapshot_row_count + (self.overlay.added_count if self.overlay else 0)
+        if start < stop:
+            yield self.read_transfers(np.arange(start, stop, dtype=np.uint32), columns)
+
+    def read_transfers(
+        self, rows: NDArray[Any], columns: Sequence[Column] = ALL_COLUMNS
+    ) -> Transfers:
+        """Return the transfers at `rows`, including any that the overlay hides."""
+        added_count = self.overlay.added_count if self.overlay else 0
+        rows = _check_indices("rows", rows, self.snapshot_row_count + added_count)
+        names = self._select_column_names(columns)
+        return Transfers(rows, **{name: self._read_column(name, rows) for name in names})
+
+    def gather_transfers(
+        self, nodes: NDArray[Any], direction: Direction, columns: Sequence[Column] = ALL_COLUMNS
+    ) -> Neighborhoods:
+        """Return all transfers of each of `nodes`, in row order."""
+        return self._select_transfers(nodes, direction, None, columns)
+
+    def sample_transfers(
+        self,
+        nodes: NDArray[Any],
+        direction: Direction,
+        fanout: int,
+        seed: int,
+        columns: Sequence[Column] = ALL_COLUMNS,
+    ) -> Neighborhoods:
+        """Return a uniform sample of at most `fanout` distinct transfers per node, in row order.
+
+        A node's sample depends only on `seed`, its key and its transfers. The cost per node is
+        independent of its degree and quadratic in `fanout`.
+        """
+        sampling = Sampling(fanout, seed, self.node_keys)
+        return self._select_transfers(nodes, direction, sampling, columns)
+
+    def aggregate_neighbors(
+        self, values: NDArray[np.float32], direction: Direction, nodes: NDArray[Any] | None = None
+    ) -> NDArray[np.float32]:
+        """Return the mean of `values[neighbor]` over each node's transfers, or 0 without any.
+
+        `values` has shape [node_count, width]. The result has a row for each of `nodes`, which
+        defaults to all nodes.
+        """
+        if values.ndim != 2 or len(values) != self.node_count:
+            raise ValueError(f"values has shape {values.shape}, not ({self.node_count}, width)")
+        values = np.require(values, np.float32, ["C", "W"])
+        if nodes is None:
+            nodes = np.arange(self.node_count, dtype=np.uint32)
+        nodes = _check_indices("nodes", nodes, self.node_count)
+        adjacency = self._get_adjacency(direction)
+        means = np.empty((len(nodes), values.shape[1]), np.float32)
+
+        def aggregate_chunk(start: int, stop: int) -> None:
+            offsets, rows = adjacency.select_rows(nodes[start:stop])
+            neighbors = self._read_column("dst" if direction == "outgoing" else "src", rows)
+            average_neighbors(offsets, neighbors, values, means[start:stop])
+
+        run_in_parallel(aggregate_chunk, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
+        return means
+
+    def _select_transfers(
+        self,
+        nodes: NDArray[Any],
+        direction: Direction,
+        sampling: Sampling | None,
+        columns: Sequence[Column],
+    ) -> Neighborhoods:
+        nodes = _check_indices("nodes", nodes, self.node_count)
+        offsets, rows = self._get_adjacency(direction).select_rows(nodes, sampling)
+        own_name = "src" if direction == "outgoing" else "dst"
+        values = {
+            name: self._read_column(name, rows)
+            for name in self._select_column_names(columns)
+            if name != own_name
+        }
+        values[own_name] = np.repeat(nodes, np.diff(offsets))
+        return Neighborhoods(offsets, Transfers(rows, **values))
+
+    def _select_column_names(self, columns: Sequence[Column]) -> list[str]:
+        return ["src", "dst", *(name for name in self.columns if name in columns)]
+
+    def _read_column(self, name: str, rows: NDArray[np.uint32]) -> NDArray[Any]:
+        column = self.storage.columns[name]
+        if self.overlay is None or self.overlay.added_count == 0:
+            return gather_values(column, rows)
+        is_added = rows >= len(column)
+        values = np.empty(len(rows), column.dtype)
+        values[~is_added] = gather_values(column, rows[~is_added])
+        values[is_added] = self.overlay.added_columns[name][rows[is_added] - len(column)]
+        return values
+
+    def _get_adjacency(self, direction: Direction) -> Adjacency:
+        if direction not in self._adjacencies:
+            self._adjacencies[direction] = (
+                self.storage.get_adjacency(direction)
+                if self.overlay is None
+                else self.overlay.build_adjacency(direction)
+            )
+        return self._adjacencies[direction]
+
+    def _count_degrees(self, direction: Direction) -> NDArray[np.uint32]:
+        degrees = self.storage.count_degrees(direction)
+        if self.overlay is not None:
+            adjacency = self._get_adjacency(direction)
+            if self.overlay.added_count:
+                adjacency.segments[-1].index.add_counts(degrees)
+            if adjacency.removal is not None:
+                adjacency.removal.index.add_counts(degrees, np.subtract)
+        return degrees
+
+
+def _check_indices(name: str, indices: NDArray[Any], limit: int) -> NDArray[np.uint32]:
+    """Return `indices` in the kernels' type. The kernels do not check bounds themselves."""
+    indices = np.asarray(indices)
+    if len(indices) and not 0 <= indices.min() <= indices.max() < limit:
+        raise IndexError(f"{name} ranges from {indices.min()} to {indices.max()}, not [0, {limit})")
+    return np.require(indices, np.uint32, ["C", "W"])
