@@ -9,6 +9,10 @@ class InputError(FedspectraError):
     """An input file or value is malformed, ambiguous or past a limit."""
 
 
+class IncompleteFileError(InputError):
+    """An input file is truncated or still being written. A later attempt can succeed."""
+
+
 class ConfigurationError(FedspectraError):
     """A configuration file, option or start-up kit is invalid."""
 

@@ -1,0 +1,80 @@
+"""Matches roles and feature names to a file's header."""
+
+import shlex
+import unicodedata
+from collections.abc import Sequence
+
+from fedspectra.graph.tables.source import REQUIRED_ROLES, TableOptions
+from fedspectra.protocol.errors import InputError
+
+_LISTED_NAME_LIMIT = 20
+
+
+def normalize_name(name: str) -> str:
+    """Return the form in which two spellings of a column name or category are equal."""
+    return "_".join(unicodedata.normalize("NFKC", name).casefold().replace("-", " ").split())
+
+
+def get_required_names(roles: Sequence[str], options: TableOptions) -> set[str]:
+    """Return the normalized names that identify a table's header line."""
+    return {
+        normalize_name(options.columns.get(role, role)) for role in roles if role in REQUIRED_ROLES
+    }
+
+
+class Header:
+    """The column names of one file."""
+
+    def __init__(self, origin: str, names: Sequence[str]) -> None:
+        self.origin = origin
+        self.names = names
+        self._matches: dict[str, list[str]] = {}
+        for name in names:
+            self._matches.setdefault(normalize_name(name), []).append(name)
+
+    def find_column(self, name: str) -> str | None:
+        """Return the header's spelling of `name`, or None."""
+        matches = self._matches.get(normalize_name(name), [])
+        if matches.count(name) == 1:
+            return name
+        if len(matches) > 1:
+            raise InputError(
+                f'{self.origin}: column "{name}" is ambiguous; the header has '
+                f"{' and '.join(matches)}. Rename all but one."
+            )
+        return matches[0] if matches else None
+
+    def require_column(self, name: str, fix: str) -> str:
+        """Return the header's spelling of `name`, or raise an error that ends with `fix`."""
+        column = self.find_column(name)
+        if column is None:
+            listed = ", ".join(other[:40] for other in self.names[:_LISTED_NAME_LIMIT])
+            ellipsis = ", ..." if len(self.names) > _LISTED_NAME_LIMIT else ""
+            raise InputError(
+                f'{self.origin}: column "{name}" not found; the header has '
+                f"{listed}{ellipsis}. {fix}"
+            )
+        return column
+
+    def resolve_roles(self, roles: Sequence[str], options: TableOptions) -> dict[str, str]:
+        """Return role to column for the `roles` that the file has."""
+        mapped = {normalize_name(options.columns.get(role, "")) for role in roles}
+        resolved: dict[str, str] = {}
+        for role in roles:
+            name = options.columns.get(role, role)
+            if role in REQUIRED_ROLES or options.columns.get(role):
+                unused = [other for other in self.names if other and other not in resolved.values()]
+                example = shlex.quote(f"{role}={unused[0][:40] if unused else 'NAME'}")
+                column = self.require_column(name, f"Map it with --column, as in {example}.")
+            elif normalize_name(name) in mapped or not (found := self.find_column(name)):
+                continue
+            else:
+                column = found
+            for other_role, other_column in resolved.items():
+                if other_column == column:
+                    raise InputError(
+                        f'{self.origin}: column "{column}" is mapped to both {other_role} and '
+                        f"{role}. Change one with --column."
+                    )
+            resolved[role] = column
+        return resolved

@@ -1,0 +1,176 @@
+"""Converts account columns to Float32 features that mean the same at every bank.
+
+A categorical column `country` becomes `country#0` to `country#7`: the first 8 bits of the SHA-256
+digest of its normalized value. Banks therefore need no shared vocabulary, and exchange none.
+"""
+
+import hashlib
+import re
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import numpy as np
+import polars as pl
+
+from fedspectra.graph.tables.columns import Header, normalize_name
+from fedspectra.graph.tables.context import FileContext, clean_text, is_text
+from fedspectra.graph.tables.numbers import BOOLEAN_VALUES, convert_numbers
+from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
+from fedspectra.graph.tables.timestamps import DATE_PREFIX, convert_timestamps
+from fedspectra.protocol.errors import InputError
+
+CATEGORY_BIT_COUNT = 8
+CATEGORY_LIMIT = 10_000
+_SECONDS_PER_DAY = 86_400
+_SAMPLE_SIZE = 10_000
+_CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
+_ROW_INDEX_NAME = re.compile(r"|Unnamed: \d+|__index_level_\d+__")
+_NUMBER_LIKE = r"^(\W*\d[\d.,\s'\u2019]*([eE][+-]?\d+)?\W*( [A-Z]{3})?|[+-]?(?i)inf(inity)?)$"
+
+
+@dataclass(frozen=True)
+class Feature:
+    """One output column and the file column that it is computed from."""
+
+    name: str
+    column: str
+    category_bit: int | None = None
+
+
+def select_feature_columns(
+    header: Header, role_columns: Collection[str], options: TableOptions
+) -> list[str]:
+    """Return the file's columns that features are computed from."""
+    if options.features is not None:
+        return list(dict.fromkeys(feature.column for feature in _match_schema(header, options)))
+    ignored = {
+        header.require_column(name, "Correct the name given to --ignore.")
+        for name in options.ignore
+    }
+    return [
+        header.require_column(name, "")
+        for name in header.names
+        if name not in role_columns
+        and name not in ignored
+        and normalize_name(name) not in ACCOUNT_ROLES
+        and not _ROW_INDEX_NAME.fullmatch(name)
+    ]
+
+
+def plan_features(
+    header: Header, columns: list[str], first_batch: pl.DataFrame, options: TableOptions
+) -> list[Feature]:
+    """Return the model's features, or without a model the features that `columns` give."""
+    if options.features is not None:
+        return _match_schema(header, options)
+    categorical = {
+        header.require_column(name, "Correct the name given to --categorical.")
+        for name in options.categorical
+    }
+    features = []
+    for column in columns:
+        if column in categorical or _is_categorical(first_batch[column]):
+            features += [
+                Feature(f"{column}#{bit}", column, bit) for bit in range(CATEGORY_BIT_COUNT)
+            ]
+        else:
+            features.append(Feature(column, column))
+    return features
+
+
+def convert_features(
+    batch: pl.DataFrame, features: list[Feature], context: FileContext
+) -> list[pl.Series]:
+    """Return one Float32 column for each of `features`."""
+    columns = batch.to_dict()
+    finite_columns = _convert_finite_columns(batch, features)
+    codes: dict[str, pl.Series] = {}
+    converted = []
+    for feature in features:
+        if feature.category_bit is None and feature.column in finite_columns:
+            values = finite_columns[feature.column]
+        elif feature.category_bit is None:
+            values = _convert_scalars(columns[feature.column], context)
+        else:
+            if feature.column not in codes:
+                codes[feature.column] = _encode_categories(columns[feature.column], context)
+            bits = codes[feature.column] // (1 << feature.category_bit) % 2
+            values = bits.cast(pl.Float32).fill_null(np.nan)
+        converted.append(values.alias(feature.name))
+    return converted
+
+
+def _convert_finite_columns(batch: pl.DataFrame, features: list[Feature]) -> dict[str, pl.Series]:
+    """Convert the numeric columns in one parallel query; leave out those with an invalid value."""
+    schema = batch.schema
+    names = dict.fromkeys(f.column for f in features if schema[f.column].is_numeric())
+    numbers = batch[list(names)].select(pl.all().cast(pl.Float32).fill_null(np.nan))
+    return {column.name: column for column in numbers if not np.isinf(column.to_numpy()).any()}
+
+
+def _match_schema(header: Header, options: TableOptions) -> list[Feature]:
+    features = []
+    for name in options.features or ():
+        bit_name = None if header.find_column(name) else _CATEGORY_BIT_NAME.fullmatch(name)
+        column = header.require_column(
+            bit_name[1] if bit_name else name,
+            "It is a feature: add it, with empty cells if unknown.",
+        )
+        features.append(Feature(name, column, int(bit_name[2]) if bit_name else None))
+    return features
+
+
+def _sample_text(values: pl.Series) -> pl.Series:
+    return clean_text(values.drop_nulls().head(_SAMPLE_SIZE)).drop_nulls()
+
+
+def _is_majority(matches: pl.Series) -> bool:
+    return len(matches) > 0 and 2 * matches.sum() >= len(matches)
+
+
+def _is_boolean(text: pl.Series) -> pl.Series:
+    return text.str.to_lowercase().is_in(list(BOOLEAN_VALUES))
+
+
+def _is_categorical(values: pl.Series) -> bool:
+    """A mostly numeric column stays numeric, so that a typing error is reported, not encoded."""
+    if not is_text(values) or (text := _sample_text(values)).is_empty():
+        return False
+    is_scalar = text.str.contains(_NUMBER_LIKE) | text.str.contains(DATE_PREFIX)
+    return not (_is_majority(is_scalar) or _is_boolean(text).all())
+
+
+def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
+    is_date = values.dtype in (pl.Date, pl.Datetime)
+    if is_text(values):
+        text = _sample_text(values)
+        is_date = _is_majority(text.str.contains(DATE_PREFIX))
+        if _is_majority(_is_boolean(text)):
+            digits = {word: str(value) for word, value in BOOLEAN_VALUES.items()}
+            values = clean_text(values).str.to_lowercase().replace(digits)
+    if is_date:
+        return (convert_timestamps(values, context) / _SECONDS_PER_DAY).cast(pl.Float32)
+    try:
+        return convert_numbers(values, context, pl.Float32())
+    except InputError as error:
+        if context.options.features is not None:
+            raise
+        raise InputError(
+            f"{error} If the column is not a numeric feature, name it in --ignore or --categorical."
+        ) from None
+
+
+def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
+    if values.dtype.is_nested():
+        raise context.create_type_error(values, "strings")
+    # "NA" and "None" are valid categories, such as a country code.
+    text = values.cast(pl.String).str.strip_chars()
+    categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
+    if len(categories) > CATEGORY_LIMIT:
+        raise InputError(
+            f'{context.origin}: text column "{values.name}" has more than {CATEGORY_LIMIT} '
+            f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
+            "Name it in --ignore."
+        )
+    codes = [hashlib.sha256(normalize_name(name).encode()).digest()[0] for name in categories]
+    return text.replace_strict(categories, codes, default=None, return_dtype=pl.UInt8)

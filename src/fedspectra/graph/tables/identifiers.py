@@ -1,0 +1,67 @@
+"""Converts id columns without changing any id."""
+
+import polars as pl
+
+from fedspectra.graph.tables.context import FileContext, is_text
+
+_REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{1,3}(,\d{3})+)$"
+_NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
+
+
+def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = False) -> pl.Series:
+    """Return integer ids if every value is exactly an integer's digits, else String ids."""
+    if values.dtype.is_integer() and values.dtype not in (pl.Int128, pl.UInt128):
+        ids = values
+    elif values.dtype.is_float():
+        ids = _convert_float_ids(values.fill_nan(None), context)
+    elif values.dtype == pl.Binary:
+        ids = _convert_text_ids(_decode_binary_ids(values, context), context)
+    elif is_text(values) or values.dtype.is_numeric() or values.dtype == pl.Null:
+        ids = _convert_text_ids(values.cast(pl.String), context)
+    else:
+        raise context.create_type_error(values, "integers or strings")
+    if not nullable and ids.has_nulls():
+        context.reject_values(values, ids.is_null(), "is an empty id. Fill in or remove the row.")
+    return ids
+
+
+def _decode_binary_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    try:
+        return values.cast(pl.String)
+    except pl.exceptions.PolarsError:
+        raise context.create_type_error(values, "integers or strings") from None
+
+
+def _convert_float_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    limit = 2.0**53 if values.dtype == pl.Float64 else 2.0**24
+    context.reject_values(
+        values,
+        (values.abs() >= limit) | (values != values.floor()),
+        f"is not an exact id in type {values.dtype}. Export the column as integers or strings.",
+    )
+    return values.cast(pl.Int64)
+
+
+def _convert_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
+    if (integers := _parse_canonical_integers(text)) is not None:
+        return integers
+    text = text.str.strip_chars()
+    text = text.set(text.is_in(_NULL_SPELLINGS).fill_null(False), None)
+    if text.str.contains(r"[.,+]").any():
+        context.reject_values(
+            text,
+            text.str.contains(_REFORMATTED_NUMBER),
+            "is an id that was reformatted as a number. Export the column as text.",
+        )
+        # A writer that holds integers as floats adds ".0", which would break the join.
+        text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
+    integers = _parse_canonical_integers(text)
+    return text if integers is None else integers
+
+
+def _parse_canonical_integers(text: pl.Series) -> pl.Series | None:
+    """Return `text` as Int64, or None if that would change an id such as "007" or "+7"."""
+    if text.head(64).cast(pl.Int64, strict=False).null_count() > text.head(64).null_count():
+        return None
+    integers = text.cast(pl.Int64, strict=False)
+    return integers if integers.cast(pl.String).eq_missing(text).all() else None
