@@ -104,7 +104,7 @@ def _convert_finite_columns(batch: pl.DataFrame, features: list[Feature]) -> dic
     """Convert the numeric columns in one parallel query; leave out those with an invalid value."""
     schema = batch.schema
     names = dict.fromkeys(f.column for f in features if schema[f.column].is_numeric())
-    numbers = batch[list(names)].select(pl.all().cast(pl.Float32).fill_null(np.nan))
+    numbers = batch.select(pl.selectors.by_name(*names).cast(pl.Float32).fill_null(np.nan))
     return {column.name: column for column in numbers if not np.isinf(column.to_numpy()).any()}
 
 
