@@ -1,6 +1,8 @@
 """The consortium's policy, which every manifest records."""
 
-from typing import Literal
+from typing import Annotated, Literal
+
+from msgspec import Meta
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
@@ -18,9 +20,20 @@ class RoundPolicy(Message, frozen=True, kw_only=True):
 
 
 class WeightingPolicy(Message, frozen=True, kw_only=True):
-    """How signatures become weights."""
+    """How signatures become weights. docs/detection.md has the formulas."""
 
     aggregation: Aggregation = "fidelity"
+    flag_threshold: Annotated[float, Meta(gt=0)] = 4.0
+    """Suspicion, in standard deviations, from which a bank is flagged."""
+    release_threshold: Annotated[float, Meta(gt=0)] = 3.0
+    """Replaces `flag_threshold` for a bank whose previous snapshot was flagged."""
+    rebaseline_snapshots: Annotated[int, Meta(ge=1)] = 8
+    """Flagged snapshots after which a shift that is normal among peers becomes the baseline."""
+    flagged_trust: Annotated[float, Meta(gt=0, le=1)] = 0.01
+    repaired_trust: Annotated[float, Meta(gt=0, le=1)] = 0.5
+    """Trust of a flagged bank whose repaired graph is below `release_threshold`."""
+    clip_multiple: Annotated[float, Meta(gt=0)] = 3.0
+    """The clip bound over the median update norm."""
 
 
 class Policy(Message, frozen=True, kw_only=True):

@@ -1,13 +1,76 @@
 """What a bank reports about its graph, and what the detector concludes from it."""
 
+import math
 from typing import Literal
 
 from fedspectra.protocol.base import Message
+from fedspectra.protocol.errors import InputError, ProtocolError
 
 Signature = dict[str, float]
 """Statistic name to finite value. A statistic that the bank's columns cannot give is absent."""
 
 FaultKind = Literal["duplicate", "phantom", "drop"]
+
+MINIMUM_ACCOUNT_COUNT = 20
+"""Statistics over fewer accounts describe individuals, so such a graph is not reported."""
+MAXIMUM_SCORE = 1e12
+
+NEW_PREFIX = "new."
+"""Prefix of a contrast: the statistic on the snapshot's new rows minus that on its older rows."""
+ERROR_SUFFIX = ".error"
+"""Suffix of a statistic's standard error."""
+
+REDUNDANCY_NAMES = ("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts")
+AFFINITY_NAMES = (
+    "pair_recurrence",
+    "pair_collision",
+    "reciprocity",
+    "feature_affinity",
+    "amount_affinity",
+)
+ROW_NAMES = (*REDUNDANCY_NAMES, *AFFINITY_NAMES, "volume", "sampled_rows")
+"""Statistics that are also reported as a contrast."""
+GRAPH_NAMES = (
+    "degree_laplacian",
+    "accounts",
+    "silent_senders",
+    "degree_cap",
+    "time_gaps",
+    "time_coverage",
+    "id_gaps",
+)
+STATISTIC_NAMES = (*GRAPH_NAMES, *ROW_NAMES, *(NEW_PREFIX + name for name in ROW_NAMES))
+SIGNATURE_NAMES = (
+    *STATISTIC_NAMES,
+    *(prefix + name + ERROR_SUFFIX for prefix in ("", NEW_PREFIX) for name in AFFINITY_NAMES),
+)
+"""Every name that a signature may contain. docs/detection.md defines them."""
+_KNOWN_NAMES = frozenset(SIGNATURE_NAMES)
+
+
+def validate_signature(scores: Signature) -> None:
+    """Raise ProtocolError unless `scores` has `degree_laplacian` and only known, finite values."""
+    if "degree_laplacian" not in scores:
+        raise ProtocolError('scores: the required statistic "degree_laplacian" is missing')
+    for name, value in scores.items():
+        if name not in _KNOWN_NAMES:
+            raise ProtocolError(
+                f"scores: unknown statistic {name[:64]!r}. "
+                "Run the same fedspectra version as the coordinators."
+            )
+        if not math.isfinite(value) or abs(value) > MAXIMUM_SCORE:
+            raise ProtocolError(
+                f"scores: {name} is {value}; expected a finite value within +-{MAXIMUM_SCORE:g}"
+            )
+
+
+def check_reportable(account_count: int) -> None:
+    """Raise InputError if a graph of `account_count` accounts is too small to be reported."""
+    if account_count < MINIMUM_ACCOUNT_COUNT:
+        raise InputError(
+            f"the accounts table has {account_count} accounts, and statistics over fewer than "
+            f"{MINIMUM_ACCOUNT_COUNT} are not anonymous. Nothing is reported until it has more."
+        )
 
 
 class ScoreReport(Message, frozen=True, kw_only=True):

@@ -1,1 +1,10 @@
-"""Pure functions from signatures to suspicion, diagnosis, trust and weights."""
+"""Pure functions from signatures to suspicion, diagnosis, trust and weights.
+
+The detector uses only sorting and correctly rounded operations (+, -, *, /, sqrt) in a fixed
+order, so its results are bit-identical on every CPU and for every subset of contributors.
+"""
+
+from fedspectra.weighting.state import create_initial_state
+from fedspectra.weighting.weights import RoundWeights, describe_baseline, weigh_round
+
+__all__ = ["RoundWeights", "create_initial_state", "describe_baseline", "weigh_round"]

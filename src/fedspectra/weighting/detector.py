@@ -1,0 +1,105 @@
+"""One round of the detector: a decision about each contribution, and the next state."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.protocol.signature import Diagnosis
+from fedspectra.weighting.diagnosis import diagnose_bank
+from fedspectra.weighting.history import (
+    accept_baselines,
+    get_thresholds,
+    record_snapshots,
+    retire_snapshots,
+)
+from fedspectra.weighting.reference import Reference
+from fedspectra.weighting.state import DetectorState
+from fedspectra.weighting.statistics import stack_signatures
+
+
+@dataclass(frozen=True)
+class Decision:
+    """The verdict on one contribution. It has a diagnosis if and only if it is flagged."""
+
+    suspicion: float
+    trust: float
+    diagnosis: Diagnosis | None = None
+
+
+def judge_contributions(
+    contributions: Sequence[Contribution],
+    parent: DetectorState,
+    policy: WeightingPolicy,
+    version: int,
+    accepted_baselines: Collection[ClientId],
+) -> tuple[list[Decision], DetectorState]:
+    """Return the decisions of `version`, and `parent` advanced by `contributions`.
+
+    A decision depends only on `parent` and on its own contribution, except in the first round,
+    whose contributors are their own reference.
+    """
+    client_ids = [each.client_id for each in contributions]
+    if not len(parent.client_ids):
+        parent = DetectorState.create(client_ids)
+        record_snapshots(parent, contributions, version)
+    reference = Reference(parent)
+    state = parent.select_banks(sorted({*parent.client_ids, *client_ids}))
+
+    accepted = state.select_banks(list(accepted_baselines))
+    accept_baselines(accepted, reference)
+    state.assign_banks(accepted)
+
+    snapshot_ids = dict(zip(state.client_ids, state.snapshot_ids, strict=True))
+    changed = [each for each in contributions if each.snapshot_id != snapshot_ids[each.client_id]]
+    if changed:
+        advanced = state.select_banks([each.client_id for each in changed])
+        retire_snapshots(advanced, reference, policy)
+        record_snapshots(advanced, changed, version)
+        state.assign_banks(advanced)
+
+    banks = state.select_banks(client_ids)
+    banks.update_norm[:] = [each.update_norm for each in contributions]
+    state.assign_banks(banks)
+    return _decide(contributions, banks, reference, policy), state
+
+
+def _decide(
+    contributions: Sequence[Contribution],
+    banks: DetectorState,
+    reference: Reference,
+    policy: WeightingPolicy,
+) -> list[Decision]:
+    evidence = reference.test_signatures(banks.latest, banks)
+    suspicions = np.maximum(evidence.scores.max(axis=0), 0)
+    decisions = [Decision(suspicion, 1.0) for suspicion in suspicions.tolist()]
+    flagged_indices = np.flatnonzero(suspicions >= get_thresholds(banks, policy)).tolist()
+    repaired_ids = _find_repaired(
+        [contributions[index] for index in flagged_indices], banks, reference, policy
+    )
+    for index in flagged_indices:
+        is_repaired = contributions[index].client_id in repaired_ids
+        decisions[index] = Decision(
+            decisions[index].suspicion,
+            policy.repaired_trust if is_repaired else policy.flagged_trust,
+            diagnose_bank(evidence, index, int(banks.first_snapshot[index])),
+        )
+    return decisions
+
+
+def _find_repaired(
+    flagged: Sequence[Contribution],
+    banks: DetectorState,
+    reference: Reference,
+    policy: WeightingPolicy,
+) -> set[ClientId]:
+    """Return the banks whose repaired graph passes every test."""
+    signatures = {each.client_id: each.repaired_scores for each in flagged if each.repaired_scores}
+    if not signatures:
+        return set()
+    repaired = banks.select_banks(list(signatures))
+    evidence = reference.test_signatures(stack_signatures(list(signatures.values())), repaired)
+    return set(repaired.client_ids[evidence.scores.max(axis=0) < policy.release_threshold])

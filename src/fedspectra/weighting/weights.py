@@ -1,0 +1,97 @@
+"""From a round's contributions to its published weights."""
+
+import math
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.manifest import Contribution, Contributor
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
+from fedspectra.weighting.detector import Decision, judge_contributions
+from fedspectra.weighting.fedsdr import judge_by_degree_laplacian
+from fedspectra.weighting.reference import Reference
+from fedspectra.weighting.state import DetectorState, decode_state, encode_state
+
+
+@dataclass(frozen=True)
+class RoundWeights:
+    """The contributors, in the order of the contributions, and the next detector state."""
+
+    contributors: tuple[Contributor, ...]
+    state: bytes
+
+
+def weigh_round(
+    contributions: Sequence[Contribution],
+    parent_state: bytes,
+    policy: Policy,
+    parent_version: int,
+    accepted_baselines: Collection[ClientId] = (),
+    revoked_clients: Collection[ClientId] = (),
+) -> RoundWeights:
+    """Return the decisions and weights of version `parent_version + 1`. The weights sum to 1.
+
+    `contributions` has at least one element, and at most one per client.
+    """
+    settings = policy.weighting
+    count = len(contributions)
+    sizes = [each.account_count for each in contributions]
+    discounts = clip_factors = [1.0] * count
+    state = parent_state
+    if settings.aggregation == "fedavg":
+        decisions = [Decision(0.0, 1.0)] * count
+    elif settings.aggregation == "fedsdr":
+        decisions, sizes = judge_by_degree_laplacian(contributions), [1] * count
+    else:
+        parent = decode_state(parent_state)
+        parent = parent.select_banks(sorted({*parent.client_ids} - {*revoked_clients}))
+        decisions, advanced = judge_contributions(
+            contributions, parent, settings, parent_version + 1, accepted_baselines
+        )
+        state = encode_state(advanced)
+        bound = settings.clip_multiple * _get_median_norm(
+            parent if len(parent.client_ids) else advanced
+        )
+        clip_factors = [
+            bound / each.update_norm if each.update_norm > bound else 1.0 for each in contributions
+        ]
+        discounts = [
+            1 / math.sqrt(1 + parent_version - each.base_version) for each in contributions
+        ]
+
+    masses = [sizes[index] * decisions[index].trust * discounts[index] for index in range(count)]
+    total_mass = math.fsum(masses)
+    contributors = tuple(
+        Contributor(
+            **{name: getattr(contribution, name) for name in Contribution.__struct_fields__},
+            suspicion=decision.suspicion,
+            flagged=decision.diagnosis is not None,
+            diagnosis=decision.diagnosis,
+            trust=decision.trust,
+            staleness_discount=discounts[index],
+            clip_factor=clip_factors[index],
+            weight=masses[index] / total_mass,
+        )
+        for index, (contribution, decision) in enumerate(zip(contributions, decisions, strict=True))
+    )
+    return RoundWeights(contributors, state)
+
+
+def describe_baseline(state: bytes, client_id: ClientId) -> Signature:
+    """Return the statistics that the history of `client_id` predicts; empty without history."""
+    decoded = decode_state(state)
+    expected = decoded.select_banks([client_id]).baseline + Reference(decoded).shift
+    return {
+        name: value
+        for name, value in zip(STATISTIC_NAMES, expected[:, 0].tolist(), strict=True)
+        if not math.isnan(value)
+    }
+
+
+def _get_median_norm(state: DetectorState) -> float:
+    """Return the median of the banks' latest positive update norms; infinity if there is none."""
+    norms = state.update_norm[state.update_norm > 0]
+    return float(np.median(norms)) if len(norms) else math.inf
