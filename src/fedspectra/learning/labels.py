@@ -1,0 +1,77 @@
+"""A bank's labels: the held-out split, and class-balanced samples of them."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.errors import InputError
+
+HELD_OUT_PERCENT = 10
+
+Rows = NDArray[np.int64]
+
+
+def resolve_labels(graph: Graph, class_count: int) -> NDArray[np.int16]:
+    """Return the label of each account, or -1.
+
+    A bank that labels only its fraud cases leaves legitimate accounts empty, so in a binary task
+    without any label 0, empty labels count as 0.
+    """
+    labels = np.asarray(graph.labels)
+    largest_label = labels.max(initial=-1)
+    if largest_label >= class_count:
+        row = int(labels.argmax())
+        raise InputError(
+            f"account {graph.read_account_ids()[row]!r} has label {largest_label}, but the model's "
+            f"class_count is {class_count}. Use labels 0 to {class_count - 1}, or an empty cell."
+        )
+    if class_count == 2 and largest_label == 1 and not (labels == 0).any():
+        return np.maximum(labels, 0)
+    return labels
+
+
+def split_labelled_accounts(graph: Graph, labels: NDArray[np.int16]) -> tuple[Rows, Rows]:
+    """Return the account rows for training, and the held-out ones.
+
+    The split is by the hash of the account id, so it is the same in every snapshot.
+    """
+    rows = np.flatnonzero(labels >= 0)
+    is_held_out = graph.node_keys[graph.account_nodes[rows]] % 100 < HELD_OUT_PERCENT
+    return rows[~is_held_out], rows[is_held_out]
+
+
+@dataclass(frozen=True)
+class BalancedSample:
+    """Account rows, and the probability with which each class was included."""
+
+    rows: Rows
+    inclusion_rates: NDArray[np.float32]
+
+
+def group_by_class(rows: Rows, labels: NDArray[np.int16], class_count: int) -> list[Rows]:
+    """Return the `rows` of each class."""
+    row_labels = labels[rows]
+    return [rows[row_labels == label] for label in range(class_count)]
+
+
+def draw_balanced_sample(
+    class_rows: Sequence[Rows], size: int, generator: np.random.Generator
+) -> BalancedSample:
+    """Draw at most `size` distinct rows, as evenly across the classes as their sizes allow.
+
+    No row is repeated: copies of a bank's few fraud cases would add variance and no information.
+    """
+    chosen = []
+    inclusion_rates = np.ones(len(class_rows), np.float32)
+    remaining = max(size, len(class_rows))
+    for rank, label in enumerate(np.argsort([len(rows) for rows in class_rows], kind="stable")):
+        rows = class_rows[label]
+        count = min(len(rows), remaining // (len(class_rows) - rank))
+        chosen.append(generator.choice(rows, count, replace=False))
+        remaining -= count
+        if count < len(rows):
+            inclusion_rates[label] = count / len(rows)
+    return BalancedSample(np.concatenate(chosen), inclusion_rates)

@@ -1,0 +1,65 @@
+"""Training and evaluation of the link head, whose similarity drives repair."""
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from fedspectra.graph.version import Graph
+from fedspectra.learning.inputs import InputBuilder, Nodes
+from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, load_model
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.tensors import Tensors
+
+_PAIRS_PER_STEP = 256
+_CHUNK_SIZE = 8192
+
+
+def sample_link_batches(
+    builder: InputBuilder, step_count: int, generator: np.random.Generator
+) -> Tensor | None:
+    """Return link inputs of real pairs as [step, payer or payee, pair, input]; None if too few."""
+    graph = builder.graph
+    payer_count = min(graph.account_count, step_count * _PAIRS_PER_STEP // 2)
+    nodes = graph.account_nodes[generator.choice(graph.account_count, payer_count, replace=False)]
+    transfers = graph.sample_transfers(nodes, "outgoing", 16, int(generator.integers(2**31)), ())
+    payers, payees = transfers.transfers.src, transfers.transfers.dst
+    candidates = np.flatnonzero((payers != payees) & (graph.account_rows[payees] >= 0))
+    if len(candidates) < _PAIRS_PER_STEP // 8:
+        return None
+    pairs = generator.choice(candidates, (step_count, _PAIRS_PER_STEP))
+    inputs = builder.build_link_inputs(np.stack([payers[pairs], payees[pairs]], axis=1).ravel())
+    return inputs.view(step_count, 2, _PAIRS_PER_STEP, -1)
+
+
+def compute_link_loss(link_head: LinkHead, pair_inputs: Tensor) -> Tensor:
+    """Return the logistic loss of telling real pairs from the same endpoints paired at random."""
+    embeddings = link_head(pair_inputs.flatten(0, 1))
+    payers, payees = embeddings[:_PAIRS_PER_STEP, 0], embeddings[_PAIRS_PER_STEP:, 1]
+    real, shuffled = (payers * payees).sum(1), (payers * payees.roll(1, 0)).sum(1)
+    return torch.nn.functional.softplus(torch.cat([-real, shuffled])).mean()
+
+
+class LinkScorer:
+    """The link head of one model version, applied to one graph version."""
+
+    def __init__(self, graph: Graph, parameters: Tensors, model: ModelSpec) -> None:
+        self._builder = InputBuilder(graph, model)
+        self._link_head = load_model(model, parameters).link_head
+
+    @torch.inference_mode()
+    def embed_nodes(self, nodes: Nodes) -> NDArray[np.float32]:
+        """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee."""
+        embeddings = np.empty((len(nodes), 2, LINK_EMBEDDING_SIZE), np.float32)
+        for start in range(0, len(nodes), _CHUNK_SIZE):
+            chunk = slice(start, start + _CHUNK_SIZE)
+            inputs = self._builder.build_link_inputs(nodes[chunk])
+            embeddings[chunk] = self._link_head(inputs).numpy()
+        return embeddings
+
+    def score_pairs(self, payers: Nodes, payees: Nodes) -> NDArray[np.float32]:
+        """Return the log-odds that each pair of accounts is real and not paired at random."""
+        scores: NDArray[np.float32] = np.einsum(
+            "ij,ij->i", self.embed_nodes(payers)[:, 0], self.embed_nodes(payees)[:, 1]
+        )
+        return scores

@@ -1,0 +1,111 @@
+"""The federated model: a network, the class prior and the link head."""
+
+import threading
+
+import torch
+from torch import Tensor, nn
+
+from fedspectra.learning.architectures import find_architecture
+from fedspectra.learning.inputs import get_link_input_size, get_network_shape
+from fedspectra.learning.subgraphs import Subgraph
+from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.tensors import Tensors
+
+LINK_EMBEDDING_SIZE = 16
+
+# PyTorch layers initialize from the global generator, which all threads share.
+_construction_lock = threading.Lock()
+
+
+class ClassPrior(nn.Module):
+    """Shifts logits by the bank's class frequencies, so that scores compare across banks.
+
+    Learned pseudo-counts shrink a small bank's frequencies toward the consortium's.
+    """
+
+    def __init__(self, class_count: int) -> None:
+        super().__init__()
+        pseudo_counts = torch.tensor([100.0, 3.0] if class_count == 2 else [1.0] * class_count)
+        self.log_pseudo_counts = nn.Parameter(pseudo_counts.log())
+        self.strength = nn.Parameter(torch.ones(1))
+
+    def forward(self, label_counts: Tensor) -> Tensor:
+        return self.strength * torch.log(label_counts + self.log_pseudo_counts.exp())
+
+
+class LinkHead(nn.Module):
+    """Embeds nodes so that `payer . payee` is the log-odds that a transfer between them is real.
+
+    The alternative is a random pairing that preserves degrees.
+    """
+
+    def __init__(self, input_size: int) -> None:
+        super().__init__()
+        self.hidden = nn.Linear(input_size, 4 * LINK_EMBEDDING_SIZE)
+        self.output = nn.Linear(4 * LINK_EMBEDDING_SIZE, 2 * LINK_EMBEDDING_SIZE)
+
+    def forward(self, link_inputs: Tensor) -> Tensor:
+        """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee."""
+        embeddings: Tensor = self.output(torch.relu(self.hidden(link_inputs)))
+        return embeddings.view(len(link_inputs), 2, LINK_EMBEDDING_SIZE)
+
+
+class FederatedModel(nn.Module):
+    """Everything that a model version holds."""
+
+    def __init__(self, spec: ModelSpec) -> None:
+        super().__init__()
+        self.network = find_architecture(spec.architecture)(get_network_shape(spec))
+        self.prior = ClassPrior(spec.class_count)
+        self.link_head = LinkHead(get_link_input_size(spec))
+
+    def forward(self, subgraph: Subgraph) -> Tensor:
+        """Return the logits of the subgraph's accounts."""
+        states = self.network.encode(subgraph.shared_inputs.index_select(0, subgraph.input_indices))
+        for hop, (target_indices, block) in enumerate(subgraph.hops):
+            states = self.network.propagate(
+                hop, states, states.index_select(0, target_indices), block
+            )
+        return self.compute_logits(states, subgraph.other_label_counts)
+
+    def compute_logits(self, states: Tensor, other_label_counts: Tensor) -> Tensor:
+        """Return the logits of accounts from their last states."""
+        logits: Tensor = self.network.classify(states) + self.prior(other_label_counts)
+        return logits
+
+
+def create_initial_parameters(model: ModelSpec, seed: int) -> Tensors:
+    """Return the parameters of version 0."""
+    module = _construct_model(model, seed)
+    return {name: tensor.detach().numpy() for name, tensor in module.named_parameters()}
+
+
+def load_model(spec: ModelSpec, parameters: Tensors) -> FederatedModel:
+    """Return a model in evaluation mode that holds a copy of `parameters`."""
+    module = _construct_model(spec, seed=0)
+    expected = {name: tuple(tensor.shape) for name, tensor in module.named_parameters()}
+    for name in sorted(expected.keys() | parameters.keys()):
+        actual = parameters[name].shape if name in parameters else None
+        if actual != expected.get(name):
+            raise ConfigurationError(
+                f"parameter {name!r} has shape {actual} in the model version, but "
+                f"{expected.get(name)} in the installed architecture {spec.architecture!r}. "
+                "Install the release that the consortium uses."
+            )
+    for name, tensor in module.named_parameters():
+        tensor.detach().numpy()[...] = parameters[name]
+    return module.eval()
+
+
+def _construct_model(spec: ModelSpec, seed: int) -> FederatedModel:
+    with _construction_lock, torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(seed)
+        module = FederatedModel(spec)
+    for name, layer in module.named_modules():
+        if getattr(layer, "running_mean", None) is not None:
+            raise ConfigurationError(
+                f"layer {name!r} of architecture {spec.architecture!r} keeps batch statistics, "
+                "which a model version does not carry. Use LayerNorm."
+            )
+    return module

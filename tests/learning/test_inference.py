@@ -1,0 +1,78 @@
+import numpy as np
+import polars as pl
+import pytest
+from sklearn.metrics import roc_auc_score
+
+from fedspectra.graph.build import build_graph
+from fedspectra.learning import predict_accounts, predict_scores
+from tests.learning.small_banks import MODEL, create_frames, create_graph, train_federated
+
+
+@pytest.fixture(scope="module")
+def parameters():
+    return train_federated([create_graph(0)], round_count=2)
+
+
+def test_whole_graph_inference_matches_mini_batch_inference(parameters):
+    accounts, transfers = create_frames(1, account_count=5000)
+    graph = build_graph(accounts, pl.concat([transfers, transfers.with_columns(pl.col("src") % 3)]))
+    rows = np.random.default_rng(0).permutation(5000)
+    np.testing.assert_allclose(
+        predict_scores(graph, parameters, MODEL)[rows],
+        predict_accounts(graph, parameters, MODEL, rows),
+        atol=5e-3,
+    )
+
+
+@pytest.mark.parametrize("row", range(4))
+def test_score_is_independent_of_its_own_label_but_not_of_other_labels(parameters, row):
+    accounts, transfers = create_frames(1, account_count=60)
+    # Self-transfers, reciprocal pairs and a sampled hub are the paths back to an account.
+    transfers = pl.concat(
+        [
+            transfers,
+            transfers.with_columns(dst="src"),
+            transfers.with_columns(src="dst", dst="src"),
+            transfers.with_columns(pl.col("dst") * 0),
+        ]
+    )
+    scores = []
+    for label in (0, 1, None):
+        accounts[row, "label"] = label
+        scores.append(predict_scores(build_graph(accounts, transfers), parameters, MODEL)[:, 1])
+    assert scores[0][row] == scores[1][row] == scores[2][row]
+    assert not np.array_equal(scores[0], scores[1])
+
+
+def test_labels_reach_accounts_that_share_an_external_payee():
+    def create_rings(seed):
+        labels = np.repeat(np.random.default_rng(seed).random(200) < 0.3, 5).astype(np.int16)
+        accounts = pl.DataFrame({"account_id": np.arange(1000), "label": labels})
+        accounts = accounts.with_columns(
+            label=pl.when(pl.col("account_id") % 5 > 0).then("label"), risk=0.0, balance=0.0
+        )
+        transfers = pl.DataFrame({"src": np.arange(1000), "dst": 5000 + np.arange(1000) // 5})
+        return build_graph(accounts, transfers), labels
+
+    parameters = train_federated([create_rings(0)[0]])
+    graph, labels = create_rings(1)
+    assert roc_auc_score(labels[::5], predict_scores(graph, parameters, MODEL)[::5, 1]) > 0.98
+
+
+def test_feature_column_order_and_extra_columns_do_not_change_scores(parameters):
+    accounts, transfers = create_frames(1)
+    reordered = accounts.select("account_id", pl.lit(1.0).alias("age"), "balance", "label", "risk")
+    expected, actual = (
+        predict_scores(build_graph(table, transfers), parameters, MODEL)
+        for table in (accounts, reordered)
+    )
+    np.testing.assert_array_equal(actual, expected)
+
+
+def test_time_unit_does_not_change_scores(parameters):
+    accounts, transfers = create_frames(1)
+    expected, actual = (
+        predict_scores(build_graph(accounts, table), parameters, MODEL)
+        for table in (transfers, transfers.with_columns(pl.col("timestamp") * 1000))
+    )
+    np.testing.assert_allclose(actual, expected, atol=5e-3)
