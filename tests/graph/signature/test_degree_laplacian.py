@@ -1,0 +1,54 @@
+import numpy as np
+import polars as pl
+import pytest
+import scipy.sparse
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from scipy.sparse.csgraph import laplacian
+
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.signature import compute_signature, degrees
+from fedspectra.protocol.signature import validate_signature
+
+NODE_COUNT = 12
+
+
+def build_from_edges(edges, account_count=8):
+    transfers = pl.DataFrame(edges, {"src": pl.Int64, "dst": pl.Int64}, orient="row")
+    return build_graph(pl.DataFrame({"account_id": range(account_count)}), transfers)
+
+
+def compute_with_scipy(edges):
+    src, dst = np.array(edges, np.int64).reshape(-1, 2).T
+    directed = scipy.sparse.coo_array((np.ones(len(src)), (src, dst)), (NODE_COUNT, NODE_COUNT))
+    adjacency = (directed + directed.T).tocsr()
+    degree = adjacency.sum(axis=1)
+    return degree @ laplacian(adjacency) @ degree / (degree @ degree) if edges else 0.0
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(st.lists(st.tuples(*[st.integers(0, NODE_COUNT - 1)] * 2), max_size=60))
+def test_degree_laplacian_agrees_with_scipy(edges):
+    scores = compute_signature(build_from_edges(edges))
+    validate_signature(scores)
+    assert scores["degree_laplacian"] == pytest.approx(compute_with_scipy(edges))
+
+
+@pytest.mark.parametrize(
+    "edges",
+    [[], [(0, 0)], [(0, 0)] * 30, [(0, 1)] * 30 + [(1, 2)], [(10, 11)] * 25 + [(11, 9)]],
+    ids=["empty", "self-transfer", "only self-transfers", "multi-edge", "only external"],
+)
+def test_degenerate_graph_has_valid_signature(edges):
+    scores = compute_signature(build_from_edges(edges))
+    validate_signature(scores)
+    assert scores["degree_laplacian"] == pytest.approx(compute_with_scipy(edges))
+
+
+def test_estimate_for_large_graph_is_close_to_exact_value(monkeypatch):
+    edges = np.random.default_rng(0).zipf(1.5, (50_000, 2)) % 5000
+    graph = build_from_edges(edges, 5000)
+    exact = degrees.compute_degree_laplacian(graph)
+    monkeypatch.setattr(degrees, "EXACT_ROW_COUNT", 0)
+    monkeypatch.setattr(degrees, "SAMPLE_ROW_COUNT", 20_000)
+    assert degrees.compute_degree_laplacian(graph) == pytest.approx(exact, rel=0.03)
