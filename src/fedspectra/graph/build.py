@@ -26,5 +26,8 @@ def build_graph(
     builder.accounts = builder.labels = None
     builder.add_accounts(accounts, "accounts")
     builder.add_transfers(transfers, "transfers")
-    layout = builder.finish_snapshot(previous.snapshot + 1 if previous else 1)
+    layout = builder.finish_snapshot(
+        snapshot=previous.snapshot + 1 if previous else 1,
+        new_row_start=base.layout.transfers.row_count if base else 0,
+    )
     return Graph(Snapshot(layout, storage, builder.node_table))

@@ -42,7 +42,7 @@ class SnapshotBuilder:
     def __init__(
         self,
         storage: ArrayStorage,
-        base: SnapshotLayout | None = None,
+        base: SnapshotLayout | None,
         node_table: NodeTable | None = None,
     ) -> None:
         self._storage = storage
@@ -51,12 +51,13 @@ class SnapshotBuilder:
         self.accounts = base.accounts if base else None
         self.labels = base.labels if base else None
         self.transfers = base.transfers if base else None
-        self._kept_row_count = base.transfers.row_count if base else 0
         self._is_account: NDArray[np.bool_] | None = None
 
     def add_accounts(self, frame: pl.DataFrame, origin: str) -> None:
         storage = self._storage
         feature_names = tuple(name for name in frame.columns if name not in ("account_id", "label"))
+        if self.accounts is not None and self.accounts.nodes.length == 0:
+            self.accounts = None  # A table without rows does not determine the features.
         accounts = self.accounts or AccountsLayout(
             feature_names,
             nodes=storage.create_array("account_nodes", np.uint32),
@@ -123,16 +124,15 @@ class SnapshotBuilder:
         expired_count = self.transfers.expired_count + row_count
         segments = tuple(item for item in self.transfers.segments if item.stop > expired_count)
         self.transfers = replace(self.transfers, expired_count=expired_count, segments=segments)
-        self._kept_row_count -= row_count
 
-    def finish_snapshot(self, snapshot: int) -> SnapshotLayout:
+    def finish_snapshot(self, snapshot: int, new_row_start: int) -> SnapshotLayout:
         """Index the added transfers. Both tables must have received a batch or have a base."""
         assert self.accounts is not None and self.transfers is not None
         new_keys = self.node_table.keys[self._node_keys.length :]
         return SnapshotLayout(
             snapshot,
             digest_key=secrets.token_bytes(32),
-            new_row_start=self._kept_row_count,
+            new_row_start=new_row_start,
             node_keys=self._storage.append_values(self._node_keys, new_keys),
             accounts=self.accounts,
             labels=self.labels,

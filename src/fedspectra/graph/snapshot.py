@@ -34,13 +34,13 @@ class Snapshot:
             name: self.arrays[array][layout.transfers.expired_count :]
             for name, array in layout.transfers.columns.items()
         }
-        self._node_table = node_table
+        self.node_table = node_table
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1."""
-        if self._node_table is None:
-            self._node_table = NodeTable(self.node_keys)
-        nodes = self._node_table.find_nodes(keys)
+        if self.node_table is None:
+            self.node_table = NodeTable(self.node_keys)
+        nodes = self.node_table.find_nodes(keys)
         # Later snapshots share the table and add to it.
         nodes[nodes >= len(self.node_keys)] = MISSING
         return nodes.view(np.int32)

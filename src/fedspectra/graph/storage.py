@@ -71,32 +71,37 @@ class FileStorage(ArrayStorage):
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._unsynced_paths: set[Path] = set()
+        self._original_sizes: dict[Path, int] = {}
 
-    def sync_files(self) -> None:
+    def sync_writes(self) -> None:
         """Make everything that was written through this object durable."""
-        for path in self._unsynced_paths:
+        for path in self._original_sizes:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
-        self._unsynced_paths.clear()
         sync_directory(self.directory)
+
+    def discard_writes(self) -> None:
+        """Free the space of everything that was written through this object."""
+        for path, size in self._original_sizes.items():
+            if size:
+                os.truncate(path, size)
+            else:
+                path.unlink(missing_ok=True)
 
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None:
         path = self.directory / array.name
-        self._unsynced_paths.add(path)
-        with path.open("r+b" if array.length else "wb") as file:
-            # Bytes past the referenced prefix are left from an interrupted ingest.
-            file.seek(array.length * values.itemsize)
+        offset = array.length * values.itemsize
+        self._original_sizes.setdefault(path, offset)
+        with path.open("r+b" if offset else "wb") as file:
+            # Any bytes past the offset are left from an ingest that was killed.
+            file.seek(offset)
             file.write(values.data)
 
     def _read_values(self, array: ArrayReference) -> NDArray[Any]:
         path = self.directory / array.name
         byte_count = array.length * np.dtype(array.dtype).itemsize
         if not path.is_file() or path.stat().st_size < byte_count:
-            raise StorageError(
-                f"{path} is missing or shorter than {byte_count} bytes. Delete "
-                f"{self.directory.parent} to rebuild the graph store from the source files."
-            )
+            raise create_damage_error(path, f"is missing or shorter than {byte_count} bytes")
         if byte_count < _MIN_MAPPED_BYTES:
             return np.fromfile(path, array.dtype, array.length)
         # A copy-on-write mapping protects the file and has the same Numba type as an ordinary
@@ -104,3 +109,11 @@ class FileStorage(ArrayStorage):
         with path.open("rb") as file:
             mapping = mmap.mmap(file.fileno(), byte_count, access=mmap.ACCESS_COPY)
         return np.frombuffer(mapping, array.dtype)
+
+
+def create_damage_error(path: Path, problem: str) -> StorageError:
+    """Return the error for an unusable file in a subdirectory of a graph store."""
+    return StorageError(
+        f"{path} {problem}. Delete {path.parent.parent} to rebuild the graph store from the "
+        "source files."
+    )

@@ -1,0 +1,42 @@
+"""Refusal of an ingest that cannot fit, before it writes anything."""
+
+import shutil
+import zlib
+from collections.abc import Iterable
+from pathlib import Path
+
+import polars as pl
+
+from fedspectra.graph.tables import Part
+from fedspectra.protocol.errors import StorageError
+
+_SAMPLE_BYTES = 1 << 16
+_GZIP_MAGIC = b"\x1f\x8b"
+_PARQUET_MAGIC = b"PAR1"
+
+
+def estimate_row_count(parts: Iterable[Part]) -> int:
+    """Return the rows in `parts`: exact for Parquet, and extrapolated from a sample for text."""
+    return sum(_estimate_part_rows(part) for part in parts)
+
+
+def check_free_space(directory: Path, byte_count: int, purpose: str) -> None:
+    free_bytes = shutil.disk_usage(directory).free
+    if byte_count > free_bytes:
+        raise StorageError(
+            f"{directory}: {purpose} needs about {byte_count / 1e9:,.2f} GB, but the disk has "
+            f"{free_bytes / 1e9:,.2f} GB free. Free some space or use a larger disk."
+        )
+
+
+def _estimate_part_rows(part: Part) -> int:
+    try:
+        with part.path.open("rb") as file:
+            sample = file.read(_SAMPLE_BYTES)
+        if sample.startswith(_PARQUET_MAGIC):
+            return int(pl.scan_parquet(part.path, glob=False).select(pl.len()).collect().item())
+        text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
+    except (OSError, zlib.error, pl.exceptions.PolarsError):
+        # The table reader reports what is wrong with the file.
+        return 0
+    return text.count(b"\n") * part.size // max(len(sample), 1)

@@ -1,0 +1,67 @@
+"""The files that publish a snapshot or an overlay."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from safetensors import SafetensorError
+from safetensors.numpy import load_file, save
+
+from fedspectra.graph.changes import IngestedSource
+from fedspectra.graph.layout import SnapshotLayout
+from fedspectra.graph.overlay import AppliedOverlay
+from fedspectra.graph.storage import create_damage_error
+from fedspectra.graph.transfers import Overlay, Transfers
+from fedspectra.protocol.files import write_atomically
+
+FORMAT_VERSION = 1
+
+
+class SnapshotRecord(msgspec.Struct, frozen=True):
+    layout: SnapshotLayout
+    source: IngestedSource
+    initial_node_count: int
+    """The nodes after the most recent ingest that read every file."""
+
+
+class _Envelope(msgspec.Struct):
+    format_version: int
+    checksum: str = ""
+    record: msgspec.Raw = msgspec.Raw()
+
+
+def write_record(directory: Path, record: SnapshotRecord) -> None:
+    content = msgspec.json.encode(record)
+    envelope = _Envelope(FORMAT_VERSION, hashlib.sha256(content).hexdigest(), msgspec.Raw(content))
+    name = f"{record.layout.snapshot:010}-{record.layout.compute_version()}.json"
+    write_atomically(directory / name, msgspec.json.encode(envelope))
+
+
+def read_record(path: Path) -> SnapshotRecord:
+    try:
+        envelope = msgspec.json.decode(path.read_bytes(), type=_Envelope)
+    except msgspec.DecodeError as error:
+        raise create_damage_error(path, f"is not a snapshot record ({error})") from error
+    if envelope.format_version != FORMAT_VERSION:
+        raise create_damage_error(
+            path, f"has format version {envelope.format_version}, not {FORMAT_VERSION}"
+        )
+    if hashlib.sha256(envelope.record).hexdigest() != envelope.checksum:
+        raise create_damage_error(path, "does not match its checksum")
+    return msgspec.json.decode(envelope.record, type=SnapshotRecord)
+
+
+def write_overlay(path: Path, overlay: AppliedOverlay) -> None:
+    write_atomically(path, save({"removed_rows": overlay.removed_rows, **overlay.added_columns}))
+
+
+def read_overlay(path: Path) -> Overlay:
+    try:
+        arrays = load_file(path)
+    except SafetensorError as error:
+        raise create_damage_error(path, f"is not an overlay ({error})") from error
+    removed_rows = arrays.pop("removed_rows")
+    return Overlay(
+        removed_rows, Transfers(np.arange(len(arrays["src"]), dtype=np.uint32), **arrays)
+    )

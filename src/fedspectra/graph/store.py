@@ -1,0 +1,232 @@
+"""The directory of a bank's graph versions.
+
+    arrays/     append-only raw arrays, shared between snapshots
+    snapshots/  NUMBER-ID.json, one record per snapshot
+    overlays/   SNAPSHOT_ID-VERSION.safetensors
+
+A version exists once its file is renamed into place, which follows the fsync of everything that it
+refers to. Deletion takes the opposite order. A kill therefore leaves unreferenced bytes at worst.
+"""
+
+import fcntl
+import weakref
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedspectra.graph.builder import SnapshotBuilder
+from fedspectra.graph.capacity import check_free_space
+from fedspectra.graph.changes import IngestedSource, SourceChange, compare_source
+from fedspectra.graph.ingest import apply_change
+from fedspectra.graph.layout import iter_references
+from fedspectra.graph.node_table import NodeTable
+from fedspectra.graph.records import (
+    SnapshotRecord,
+    read_overlay,
+    read_record,
+    write_overlay,
+    write_record,
+)
+from fedspectra.graph.segments import compact_transfers, estimate_compaction_bytes
+from fedspectra.graph.snapshot import Snapshot
+from fedspectra.graph.storage import FileStorage, create_damage_error
+from fedspectra.graph.tables import BankSource
+from fedspectra.graph.transfers import Overlay
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.errors import IncompleteFileError, StorageError
+from fedspectra.protocol.files import sync_directory
+
+
+class GraphStore:
+    """Immutable graph versions on disk. Any thread or process may call any method.
+
+    `ingest`, `compact` and `collect_garbage` wait for each other; the other methods do not wait
+    for an ingest or a compaction. A `Graph` stays valid whatever happens to the store.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._arrays = directory / "arrays"
+        self._snapshots = directory / "snapshots"
+        self._overlays = directory / "overlays"
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for path in (self._arrays, self._snapshots, self._overlays):
+            path.mkdir(exist_ok=True)
+        sync_directory(directory)
+        self._latest: Graph | None = None
+        self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
+
+    def ingest(self, source: BankSource) -> Graph | None:
+        """Publish the next snapshot, or return None if the files of `source` are unchanged.
+
+        New part files are appended and the oldest ones expire. Any other change to the transfer
+        files, or to the options, reads everything again as a full window.
+        """
+        with self._write_exclusively():
+            record = self._read_latest_record()
+            change = compare_source(source, record.source if record else IngestedSource())
+            while not change.is_empty:
+                try:
+                    return self._ingest_change(source, change, record)
+                except IncompleteFileError:
+                    # A job that is always writing its next file must not block the finished ones.
+                    if (shorter_change := change.defer_last_part()) is None:
+                        raise
+                    change = shorter_change
+            return None
+
+    def get_latest(self) -> Graph | None:
+        """Return the most recent snapshot without an overlay, or None if there is none."""
+        with self._lock_file("delete.lock", fcntl.LOCK_SH):
+            record = self._read_latest_record()
+            return self._open_latest(record) if record else None
+
+    def open_version(self, version: str) -> Graph:
+        """Return the snapshot or the repaired graph whose id is `version`."""
+        with self._lock_file("delete.lock", fcntl.LOCK_SH):
+            overlay_path = _list_versions(self._overlays).get(version)
+            snapshot_id = overlay_path.stem.partition("-")[0] if overlay_path else version
+            record_path = _list_versions(self._snapshots).get(snapshot_id)
+            if record_path is None:
+                raise StorageError(f"{self.directory}: graph version {version} is not stored.")
+            graph = self._open_graphs.get(snapshot_id) or self._open(read_record(record_path))
+            if overlay_path:
+                graph = graph.with_overlay(read_overlay(overlay_path))
+                if graph.version != version:
+                    raise create_damage_error(overlay_path, "does not match its digest")
+            return self._open_graphs.setdefault(version, graph)
+
+    def publish_overlay(self, snapshot: Graph, overlay: Overlay) -> Graph:
+        """Store and return the version that applies `overlay` to the snapshot."""
+        graph = snapshot.with_overlay(overlay)
+        assert graph.overlay is not None
+        with self._lock_file("delete.lock", fcntl.LOCK_SH), self._translate_errors():
+            name = f"{graph.snapshot_id}-{graph.version}.safetensors"
+            write_overlay(self._overlays / name, graph.overlay)
+            self._open_graphs[graph.version] = graph
+        return graph
+
+    def compact(self) -> None:
+        """Merge the latest snapshot's segments and drop its expired rows, if that is due.
+
+        The snapshot keeps its id and its content. `collect_garbage` frees the replaced arrays.
+        """
+        with self._write_exclusively():
+            record = self._read_latest_record()
+            if record is None or not (size := estimate_compaction_bytes(record.layout.transfers)):
+                return
+            node_table = self._open_latest(record).storage.node_table
+            with self._write_arrays() as storage:
+                check_free_space(self.directory, size, "compaction")
+                layout = record.layout
+                transfers = compact_transfers(storage, layout.transfers, layout.node_keys.length)
+            self._publish(replace(record, layout=replace(layout, transfers=transfers)), node_table)
+
+    def collect_garbage(self, keep: Collection[str] = ()) -> None:
+        """Delete every version except `keep`, the latest snapshot, and those still in use.
+
+        A version is in use while a `Graph` that this object returned for it is referenced.
+        """
+        with self._write_exclusively(), self._lock_file("delete.lock", fcntl.LOCK_EX):
+            overlays, records = _list_versions(self._overlays), _list_versions(self._snapshots)
+            pinned = {*keep, *self._open_graphs.keys(), *list(records)[-1:]}
+            kept_paths = {path for version, path in overlays.items() if version in pinned}
+            pinned |= {path.stem.partition("-")[0] for path in kept_paths}
+            kept_paths |= {path for version, path in records.items() if version in pinned}
+            for directory in (self._overlays, self._snapshots):
+                if obsolete_paths := set(directory.iterdir()) - kept_paths:
+                    for path in obsolete_paths:
+                        path.unlink()
+                    sync_directory(directory)
+            self._delete_unreferenced_arrays()
+
+    def _ingest_change(
+        self, source: BankSource, change: SourceChange, record: SnapshotRecord | None
+    ) -> Graph:
+        base = self._open_latest(record).storage if record and change.transfers.kept else None
+        initial_node_count = record.initial_node_count if record else 0
+        kept_row_count = sum(part.row_count for part in change.transfers.kept)
+        # Expiry leaves the nodes of expired rows behind. Numbering the nodes afresh each time that
+        # their count doubles bounds that waste at a constant cost per row.
+        if base and change.transfers.expired and len(base.node_keys) > 2 * initial_node_count:
+            base = None
+        with self._write_arrays() as storage:
+            if base:
+                builder = SnapshotBuilder(storage, base.layout, base.node_table)
+            else:
+                builder, change = SnapshotBuilder(storage, None), change.reread_parts()
+            ingested = apply_change(builder, source, change, self.directory)
+            number = record.layout.snapshot + 1 if record else 1
+            layout = builder.finish_snapshot(number, kept_row_count)
+        node_count = initial_node_count if base else layout.node_keys.length
+        return self._publish(SnapshotRecord(layout, ingested, node_count), builder.node_table)
+
+    def _publish(self, record: SnapshotRecord, node_table: NodeTable | None) -> Graph:
+        write_record(self._snapshots, record)
+        self._latest = self._open(record, node_table)
+        return self._latest
+
+    def _read_latest_record(self) -> SnapshotRecord | None:
+        paths = list(_list_versions(self._snapshots).values())
+        return read_record(paths[-1]) if paths else None
+
+    def _open_latest(self, record: SnapshotRecord) -> Graph:
+        graph = self._latest
+        if graph is None or graph.storage.layout != record.layout:
+            self._latest = graph = self._open(record)
+        return graph
+
+    def _open(self, record: SnapshotRecord, node_table: NodeTable | None = None) -> Graph:
+        graph = Graph(Snapshot(record.layout, FileStorage(self._arrays), node_table))
+        self._open_graphs[graph.version] = graph
+        return graph
+
+    def _delete_unreferenced_arrays(self) -> None:
+        layouts = [read_record(path).layout for path in _list_versions(self._snapshots).values()]
+        names = {array.name for array in iter_references(tuple(layouts))}
+        for path in self._arrays.iterdir():
+            if path.name not in names:
+                path.unlink()
+
+    @contextmanager
+    def _write_arrays(self) -> Iterator[FileStorage]:
+        # A killed process may have left arrays that use the space that this write needs.
+        with self._lock_file("delete.lock", fcntl.LOCK_EX):
+            self._delete_unreferenced_arrays()
+        storage = FileStorage(self._arrays)
+        try:
+            yield storage
+            storage.sync_writes()
+        except BaseException:
+            # Its node table may have gained nodes that no snapshot has.
+            self._latest = None
+            storage.discard_writes()
+            raise
+
+    @contextmanager
+    def _write_exclusively(self) -> Iterator[None]:
+        with self._translate_errors(), self._lock_file("write.lock", fcntl.LOCK_EX):
+            yield
+
+    @contextmanager
+    def _lock_file(self, name: str, mode: int) -> Iterator[None]:
+        with (self.directory / name).open("a") as file:
+            fcntl.flock(file, mode)
+            yield
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise StorageError(
+                f"{self.directory}: cannot write the graph store ({error}). The stored versions "
+                "are intact. Check the disk's free space and permissions."
+            ) from error
+
+
+def _list_versions(directory: Path) -> dict[str, Path]:
+    """Return the published files in `directory` by version id, in the order of their names."""
+    return {path.stem.partition("-")[2]: path for path in sorted(directory.glob("[!.]*"))}

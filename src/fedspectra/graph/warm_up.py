@@ -1,0 +1,16 @@
+"""Compilation of the graph kernels ahead of their first use."""
+
+import numpy as np
+import polars as pl
+
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.transfers import Overlay
+
+
+def compile_graph_kernels() -> None:
+    """Fill Numba's disk cache, so that processes started afterwards load instead of compiling."""
+    accounts = pl.DataFrame({"account_id": ["a", "b"], "feature": [0.0, 1.0]})
+    graph = build_graph(accounts, pl.DataFrame({"src": ["a", "b"], "dst": ["b", "a"]}))
+    graph = graph.with_overlay(Overlay(np.array([0], np.uint32)))
+    graph.sample_transfers(graph.account_nodes, "outgoing", fanout=1, seed=0)
+    graph.aggregate_neighbors(graph.features, "outgoing")
