@@ -1,0 +1,89 @@
+"""What a replica reads from its start-up kit."""
+
+import ipaddress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.kit import Enrolment, ReplicaAddress, read_kit, read_kit_file
+from fedspectra.protocol.policy import Policy
+
+GENESIS_FILE = "genesis.json"
+
+
+class Genesis(Message, frozen=True, kw_only=True):
+    """Version 0 and the first enrolments. A replica uses it only if etcd has no version yet."""
+
+    format_version: Literal[1] = 1
+    policy: Policy
+    model: bytes
+    enrolments: dict[ClientId, Enrolment]
+    restored_header_digest: Digest | None = None
+    """After a restore: the header that the first new version has as its parent."""
+    version_floor: int = 0
+    """After a restore: the first new version is this plus 1."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReplicaConfig:
+    """The identity, peers and directories of one replica."""
+
+    kit_directory: Path
+    data_directory: Path
+    etcd_binary: Path
+    name: str
+    replicas: tuple[ReplicaAddress, ...]
+
+    @property
+    def address(self) -> ReplicaAddress:
+        return next(replica for replica in self.replicas if replica.name == self.name)
+
+    @property
+    def peers(self) -> tuple[ReplicaAddress, ...]:
+        return tuple(replica for replica in self.replicas if replica.name != self.name)
+
+    @property
+    def majority(self) -> int:
+        return len(self.replicas) // 2 + 1
+
+    @property
+    def listen_host(self) -> str:
+        """The IP address to bind: loopback for a loopback host, otherwise every interface."""
+        host = self.address.host
+        if is_loopback(host):
+            return "127.0.0.1" if host == "localhost" else host
+        return "::" if ":" in host else "0.0.0.0"
+
+
+def is_loopback(host: str) -> bool:
+    """Return whether `host` is `localhost` or a loopback IP address."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def load_replica_config(
+    kit_directory: Path, data_directory: Path | None = None, etcd_binary: Path | None = None
+) -> ReplicaConfig:
+    """Return the configuration of the replica whose kit is `kit_directory`.
+
+    `data_directory` defaults to `data` inside the kit. The production minimum of the etcd version
+    applies unless every replica is on loopback.
+    """
+    kit = read_kit(kit_directory, "replica")
+    is_local = all(is_loopback(replica.host) for replica in kit.replicas)
+    return ReplicaConfig(
+        kit_directory=kit_directory.absolute(),
+        data_directory=(data_directory or kit_directory / "data").absolute(),
+        etcd_binary=find_etcd_binary(etcd_binary, allow_install=False, is_local=is_local),
+        name=kit.name,
+        replicas=kit.replicas,
+    )
+
+
+def read_genesis(kit_directory: Path) -> Genesis:
+    """Return the genesis record in a replica's kit."""
+    return read_kit_file(kit_directory / GENESIS_FILE, Genesis)

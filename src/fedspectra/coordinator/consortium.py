@@ -1,0 +1,125 @@
+"""Creation of a consortium: its authority and the first start-up kits."""
+
+import contextlib
+import random
+import socket
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.coordinator.config import GENESIS_FILE, Genesis
+from fedspectra.pki import layout
+from fedspectra.pki.authority import Authority, encode_certificate
+from fedspectra.pki.keys import compute_key_digest, create_private_key, encode_private_key
+from fedspectra.pki.signing import create_signing_keys
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.kit import KIT_FILE, Enrolment, Kit, ReplicaAddress, validate_name
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.tensors import Tensors, encode_tensors
+
+REPLICA_COUNTS = (1, 3, 5)
+# Below Linux's ephemeral range, so no outgoing connection takes a restarting replica's port.
+LOCAL_PORTS = range(10_000, 32_768)
+
+
+def create_consortium(
+    directory: Path,
+    policy: Policy,
+    initial_parameters: Tensors,
+    replica_addresses: Sequence[ReplicaAddress],
+    banks: Mapping[ClientId, int] = {},
+) -> None:
+    """Write the kits `operator/`, `replicas/<name>/` and `banks/<id>/` under `directory`.
+
+    `banks` maps an id to its account count. Those banks are enrolled in version 0, with keys that
+    are generated here, which suits a local cluster only.
+    """
+    replicas = tuple(replica_addresses)
+    _validate_replicas(replicas)
+    for client_id in banks:
+        validate_name(client_id)
+    for name in ("operator", "replicas", "banks"):
+        if (directory / name).exists():
+            raise ConfigurationError(
+                f"{directory / name} exists and may hold another consortium's keys. "
+                "Pass a new directory."
+            )
+    authority = Authority.create()
+    signing_key, verification_key = create_signing_keys()
+
+    def write_kit(
+        path: Path, kit: Kit, extra_files: Mapping[str, bytes], host: str | None = None
+    ) -> Digest:
+        key = create_private_key()
+        certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name, host)
+        files = {
+            KIT_FILE: msgspec.json.format(msgspec.json.encode(kit)) + b"\n",
+            layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
+            layout.VERIFICATION_KEY: verification_key,
+            layout.CERTIFICATE: encode_certificate(certificate),
+            layout.PRIVATE_KEY: encode_private_key(key),
+            **extra_files,
+        }
+        path.mkdir(mode=0o700, parents=True)
+        for file_name, content in files.items():
+            (path / file_name).touch(mode=0o600)
+            (path / file_name).write_bytes(content)
+        return compute_key_digest(key.public_key())
+
+    write_kit(
+        directory / "operator",
+        Kit(role="operator", name="operator", replicas=replicas),
+        {layout.AUTHORITY_KEY: encode_private_key(authority.key)},
+    )
+    enrolments = {}
+    for client_id, account_count in banks.items():
+        kit = Kit(role="bank", name=client_id, replicas=replicas)
+        key_digest = write_kit(directory / "banks" / client_id, kit, {})
+        enrolments[client_id] = Enrolment(account_count, key_digest)
+    genesis = Genesis(
+        policy=policy, model=encode_tensors(initial_parameters), enrolments=enrolments
+    )
+    for replica in replicas:
+        write_kit(
+            directory / "replicas" / replica.name,
+            Kit(role="replica", name=replica.name, replicas=replicas),
+            {layout.SIGNING_KEY: signing_key, GENESIS_FILE: msgspec.json.encode(genesis)},
+            replica.host,
+        )
+
+
+def allocate_local_addresses(replica_count: int) -> tuple[ReplicaAddress, ...]:
+    """Return addresses `replica-1`, `replica-2`, ... on loopback ports that are free now."""
+    ports: list[int] = []
+    # SystemRandom: processes that seed the global generator alike must not draw the same ports.
+    for port in random.SystemRandom().sample(LOCAL_PORTS, 200):
+        with contextlib.suppress(OSError), socket.socket() as probe:
+            probe.bind(("127.0.0.1", port))
+            ports.append(port)
+    return tuple(
+        ReplicaAddress(f"replica-{index + 1}", "127.0.0.1", ports.pop(), ports.pop())
+        for index in range(replica_count)
+    )
+
+
+def _validate_replicas(replicas: tuple[ReplicaAddress, ...]) -> None:
+    if len(replicas) not in REPLICA_COUNTS:
+        raise ConfigurationError(
+            f"{len(replicas)} replicas were given. Use 3 or 5, or 1 without fault tolerance."
+        )
+    names: set[str] = set()
+    endpoints: set[tuple[str, int]] = set()
+    for replica in replicas:
+        validate_name(replica.name)
+        if replica.name in names:
+            raise ConfigurationError(f"two replicas are named {replica.name!r}. Rename one.")
+        names.add(replica.name)
+        for port in (replica.port, replica.peer_port):
+            if not 0 < port < 65_536 or (replica.host, port) in endpoints:
+                raise ConfigurationError(
+                    f"replica {replica.name!r}: port {port} of {replica.host} is used twice or "
+                    "is outside 1-65535. Each replica needs two ports of its own."
+                )
+            endpoints.add((replica.host, port))

@@ -1,0 +1,1 @@
+"""The etcd member that each replica runs: its client, its supervisor and its safe rejoin."""

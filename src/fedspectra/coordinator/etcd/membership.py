@@ -1,0 +1,61 @@
+"""Membership changes and state digests, executed on the local member."""
+
+import hashlib
+
+import msgspec
+
+from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdRejectedError
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.kit import ReplicaAddress
+
+
+class ClusterMember(Message, frozen=True):
+    """One entry of etcd's member list."""
+
+    member_id: int
+    peer_url: str
+    is_learner: bool
+
+
+async def list_members(gateway: EtcdGateway) -> list[ClusterMember]:
+    """Return the member list as of a new write barrier."""
+    await gateway.write_barrier()
+    reply = await gateway.call("cluster/member/list", {})
+    return [
+        ClusterMember(int(member["ID"]), member["peerURLs"][0], member.get("isLearner", False))
+        for member in reply["members"]
+    ]
+
+
+async def add_learner(gateway: EtcdGateway, address: ReplicaAddress) -> list[ClusterMember]:
+    """Replace the member at `address`, if any, by a learner with a new id; return the members."""
+    members = await list_members(gateway)
+    for member in members:
+        # Removing a second voter of five would shrink the quorum below a majority of replicas.
+        if member.is_learner and member.peer_url != address.peer_url:
+            raise EtcdRejectedError(f"the replica at {member.peer_url} must finish joining first")
+    for member in members:
+        if member.peer_url == address.peer_url:
+            await gateway.call("cluster/member/remove", {"ID": member.member_id})
+    await gateway.call("cluster/member/add", {"peerURLs": [address.peer_url], "isLearner": True})
+    return await list_members(gateway)
+
+
+async def promote_learner(gateway: EtcdGateway, address: ReplicaAddress) -> None:
+    """Make the member at `address` a voter. etcd rejects this until the learner is in sync."""
+    for member in await list_members(gateway):
+        if member.peer_url == address.peer_url and member.is_learner:
+            await gateway.call("cluster/member/promote", {"ID": member.member_id})
+
+
+async def compute_state_digest(gateway: EtcdGateway, revision: int) -> str:
+    """Return a digest of all keys at `revision`, or the reason why the member lacks `revision`.
+
+    etcd's database has no checksums. Its own hash depends on the progress of compaction, so equal
+    states can have unequal hashes.
+    """
+    try:
+        items = (await gateway.read_range("", prefix=True, revision=revision)).items
+    except EtcdRejectedError as error:
+        return str(error)
+    return hashlib.sha256(msgspec.msgpack.encode(items)).hexdigest()

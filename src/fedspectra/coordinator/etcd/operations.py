@@ -1,0 +1,123 @@
+"""Requests and results of etcd's key-value API, and their form in the JSON gateway.
+
+The gateway encodes bytes as base64 and 64-bit integers as strings, and omits zero values.
+"""
+
+from dataclasses import dataclass
+from typing import Any, Literal
+
+_RESULTS = {"==": "EQUAL", "!=": "NOT_EQUAL", "<": "LESS", ">": "GREATER"}
+_OPERAND_FIELDS = {
+    "version": "version",
+    "create": "create_revision",
+    "mod": "mod_revision",
+    "value": "value",
+}
+
+
+def encode_key_range(key: str, prefix: bool) -> dict[str, Any]:
+    """Return the fields that select `key`, or every key that starts with it."""
+    start = key.encode()
+    if not prefix:
+        return {"key": start}
+    if not start:
+        return {"key": b"\0", "range_end": b"\0"}
+    # UTF-8 has no byte 0xff, so the increment cannot overflow.
+    return {"key": start, "range_end": start[:-1] + bytes([start[-1] + 1])}
+
+
+@dataclass(frozen=True, slots=True)
+class Put:
+    """Set `key` to `value`."""
+
+    key: str
+    value: bytes
+
+    def encode(self) -> dict[str, Any]:
+        return {"request_put": {"key": self.key.encode(), "value": self.value}}
+
+
+@dataclass(frozen=True, slots=True)
+class Delete:
+    """Delete `key`, or every key that starts with it."""
+
+    key: str
+    prefix: bool = False
+
+    def encode(self) -> dict[str, Any]:
+        return {"request_delete_range": encode_key_range(self.key, self.prefix)}
+
+
+@dataclass(frozen=True, slots=True)
+class Get:
+    """Read `key`, or every key that starts with it."""
+
+    key: str
+    prefix: bool = False
+    min_mod_revision: int = 0
+    """Omit the keys that were last changed before this revision."""
+
+    def encode(self) -> dict[str, Any]:
+        key_range = encode_key_range(self.key, self.prefix)
+        return {"request_range": {**key_range, "min_mod_revision": self.min_mod_revision}}
+
+
+Operation = Put | Delete | Get
+
+
+@dataclass(frozen=True, slots=True)
+class Compare:
+    """A condition of a transaction. With `prefix`, it must hold for every key in the range.
+
+    An absent key has version, create and mod 0, and fails every comparison of its value.
+    """
+
+    key: str
+    target: Literal["version", "create", "mod", "value"]
+    operator: Literal["==", "!=", "<", ">"]
+    operand: int | bytes
+    prefix: bool = False
+
+    def encode(self) -> dict[str, Any]:
+        return {
+            **encode_key_range(self.key, self.prefix),
+            "target": self.target.upper(),
+            "result": _RESULTS[self.operator],
+            _OPERAND_FIELDS[self.target]: self.operand,
+        }
+
+
+@dataclass(frozen=True, slots=True)
+class KeyValue:
+    """A stored key."""
+
+    key: str
+    value: bytes
+    create_revision: int
+    mod_revision: int
+    version: int
+
+
+@dataclass(frozen=True, slots=True)
+class RangeResult:
+    """The items of a read, in key order, and the store's current revision."""
+
+    revision: int
+    items: list[KeyValue]
+
+
+@dataclass(frozen=True, slots=True)
+class TransactionResult:
+    """The outcome of a transaction; `ranges` has one list for each Get of the executed branch."""
+
+    succeeded: bool
+    revision: int
+    ranges: list[list[KeyValue]]
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    """One change seen by a watch. A deleted item has only its key and `mod_revision`."""
+
+    deleted: bool
+    item: KeyValue

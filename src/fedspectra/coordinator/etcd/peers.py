@@ -1,0 +1,110 @@
+"""The endpoints through which the supervisors of the etcd members call each other."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd import membership
+from fedspectra.coordinator.etcd.admission import MemberStatus
+from fedspectra.coordinator.etcd.gateway import (
+    REQUEST_TIMEOUT,
+    EtcdError,
+    EtcdGateway,
+    EtcdUnavailableError,
+)
+from fedspectra.pki.identity import get_peer_identity
+from fedspectra.protocol.kit import ReplicaAddress
+
+STATUS_TIMEOUT = 1.5
+
+Reply = TypeVar("Reply")
+
+
+def create_peer_routes(
+    config: ReplicaConfig, gateway: EtcdGateway, get_status: Callable[[], Awaitable[MemberStatus]]
+) -> list[web.RouteDef]:
+    """Return the routes under `/etcd/`. A replica can change only its own membership."""
+    addresses = {address.name: address for address in config.peers}
+    membership_lock = asyncio.Lock()
+
+    async def add_learner(caller: ReplicaAddress, _: int) -> object:
+        async with membership_lock:
+            return await membership.add_learner(gateway, caller)
+
+    methods: dict[str, Callable[[ReplicaAddress, int], Awaitable[object]]] = {
+        "status": lambda _caller, _revision: get_status(),
+        "members": lambda _caller, _revision: membership.list_members(gateway),
+        "add-learner": add_learner,
+        "promote": lambda caller, _revision: membership.promote_learner(gateway, caller),
+        "digest": lambda _caller, revision: membership.compute_state_digest(gateway, revision),
+    }
+
+    async def handle_request(request: web.Request) -> web.Response:
+        identity = get_peer_identity(request.transport)
+        if identity.role != "replica" or identity.name not in addresses:
+            message = f"{identity.role} {identity.name!r} is not a peer of this replica"
+            return web.Response(status=403, text=message)
+        method = methods[request.match_info["method"]]
+        try:
+            reply = await method(addresses[identity.name], int(request.query["revision"]))
+        except (EtcdError, OSError) as error:
+            return web.Response(status=503, text=str(error))
+        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+
+    return [web.post("/etcd/{method:" + "|".join(methods) + "}", handle_request)]
+
+
+class PeerClient:
+    """Calls the `/etcd/` endpoints of the other replicas."""
+
+    def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession) -> None:
+        self._addresses = {address.name: address for address in config.peers}
+        self._session = session
+
+    async def call(
+        self, name: str, method: str, reply_type: type[Reply], revision: int = 0
+    ) -> Reply:
+        """Return the reply of replica `name`; raise EtcdUnavailableError on any failure."""
+        url = f"{self._addresses[name].url}/etcd/{method}?revision={revision}"
+        try:
+            async with (
+                asyncio.timeout(STATUS_TIMEOUT if method == "status" else REQUEST_TIMEOUT),
+                self._session.post(url) as response,
+            ):
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdUnavailableError(f"replica {name}: {error!r}") from error
+        if not response.ok:
+            raise EtcdUnavailableError(f"replica {name}: {body.decode(errors='replace')}")
+        return msgspec.json.decode(body, type=reply_type)
+
+    async def call_all(
+        self,
+        method: str,
+        reply_type: type[Reply],
+        is_sufficient: Callable[[dict[str, Reply]], bool],
+        revision: int = 0,
+    ) -> dict[str, Reply]:
+        """Return the replies by replica name, as soon as they are sufficient or all calls ended."""
+        replies: dict[str, Reply] = {}
+
+        async def collect_reply(name: str) -> None:
+            with contextlib.suppress(EtcdUnavailableError):
+                replies[name] = await self.call(name, method, reply_type, revision)
+
+        pending = {asyncio.create_task(collect_reply(name)) for name in self._addresses}
+        try:
+            while pending and not is_sufficient(replies):
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    task.result()
+        finally:
+            for task in pending:
+                task.cancel()
+        return dict(replies)

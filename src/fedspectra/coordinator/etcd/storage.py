@@ -1,0 +1,116 @@
+"""The directory of an etcd member: its data, what is known about that data, and its socket."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import shutil
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedspectra.coordinator.etcd.wal import LogSummary, read_log_summary
+from fedspectra.protocol.base import Message, compute_digest
+from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.files import sync_directory, write_atomically
+
+# etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
+SOCKET_NAME = "client.sock:0"
+LOCK_TIMEOUT = 5.0
+
+
+class MemberState(Message, frozen=True, kw_only=True):
+    """What the supervisor records beside etcd's data."""
+
+    format_version: Literal[1] = 1
+    epoch: int = 0
+    is_joining: bool = False
+    """Whether the data is an unfinished copy, which a restart discards."""
+
+
+class MemberStorage:
+    """`current/` holds the member; `discarded/` holds the previous one, for inspection."""
+
+    def __init__(self, directory: Path, descriptor: int) -> None:
+        self.directory = directory
+        self.descriptor = descriptor
+        """Holds the directory's lock. etcd inherits it, so the lock also covers a dying etcd."""
+        self.data_directory = directory / "current" / "data"
+        self._state_path = directory / "current" / "state"
+
+    @property
+    def socket_path(self) -> str:
+        """A path to the client socket that is below the limit of 108 bytes for any directory."""
+        return f"/proc/self/fd/{self.descriptor}/{SOCKET_NAME}"
+
+    def read_state(self) -> MemberState | None:
+        """Return the recorded state, or None if it is absent or fails its checksum."""
+        try:
+            checksum, _, content = self._state_path.read_bytes().partition(b"\n")
+        except FileNotFoundError:
+            return None
+        if checksum != compute_digest(content).encode():
+            return None
+        try:
+            return msgspec.json.decode(content, type=MemberState)
+        except msgspec.ValidationError as error:
+            raise ConfigurationError(
+                f"{self._state_path}: {error}. Run the fedspectra release that wrote it."
+            ) from error
+
+    def write_state(self, state: MemberState) -> None:
+        """Record `state` durably."""
+        content = msgspec.json.encode(state)
+        self._state_path.parent.mkdir(exist_ok=True)
+        sync_directory(self.directory)
+        write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
+
+    def read_log(self) -> LogSummary | None:
+        """Return the summary of the raft log, or None if there is no usable one."""
+        state = self.read_state()
+        if state is None or state.is_joining:
+            return None
+        return read_log_summary(self.data_directory / "member" / "wal")
+
+    def discard_data(self) -> None:
+        """Leave the member without data. Data that was ever complete moves to `discarded/`."""
+        current, discarded = self.data_directory.parent, self.directory / "discarded"
+        state = self.read_state()
+        if state is not None and state.is_joining:
+            shutil.rmtree(current)
+        elif current.exists():
+            shutil.rmtree(discarded, ignore_errors=True)
+            current.rename(discarded)
+
+
+@contextlib.asynccontextmanager
+async def open_member_storage(replica_data_directory: Path) -> AsyncIterator[MemberStorage]:
+    """Lock the member's directory, which only its owner may enter."""
+    directory = replica_data_directory / "etcd"
+    directory.mkdir(parents=True, exist_ok=True)
+    directory.chmod(0o700)
+    sync_directory(replica_data_directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        deadline = time.monotonic() + LOCK_TIMEOUT
+        while not _try_lock(descriptor):
+            if time.monotonic() > deadline:
+                raise ConfigurationError(
+                    f"{replica_data_directory} is in use by another coordinator. "
+                    "Stop that process, or pass another --data-directory."
+                )
+            await asyncio.sleep(0.02)
+        yield MemberStorage(directory, descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

@@ -1,0 +1,59 @@
+"""The role and name that a certificate carries.
+
+The subject's common name is the role, because etcd restricts its peers by common name. The
+subject's user id is the name.
+"""
+
+import asyncio
+import functools
+from dataclasses import dataclass
+from typing import Literal, cast
+
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
+from fedspectra.pki.keys import compute_key_digest
+
+Role = Literal["bank", "replica", "operator"]
+
+
+@dataclass(frozen=True)
+class Identity:
+    """Who holds a certificate."""
+
+    role: Role
+    name: str
+    key_digest: str
+    """Digest of the public key. A renewal keeps it; a new key under the same name does not."""
+
+
+def create_subject(role: Role, name: str) -> x509.Name:
+    """Return the certificate subject of `name` in `role`."""
+    return x509.Name(
+        [x509.NameAttribute(NameOID.COMMON_NAME, role), x509.NameAttribute(NameOID.USER_ID, name)]
+    )
+
+
+def get_identity(certificate: x509.Certificate | x509.CertificateSigningRequest) -> Identity:
+    """Return the identity in `certificate`; raise ValueError if its subject has none."""
+    subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    if NameOID.COMMON_NAME not in subject or NameOID.USER_ID not in subject:
+        raise ValueError(f"subject {certificate.subject.rfc4514_string()!r} lacks CN or UID")
+    return Identity(
+        role=cast(Role, subject[NameOID.COMMON_NAME]),
+        name=subject[NameOID.USER_ID],
+        key_digest=compute_key_digest(certificate.public_key()),
+    )
+
+
+def get_peer_identity(transport: asyncio.BaseTransport | None) -> Identity:
+    """Return the identity that the peer of a TLS connection proved in the handshake."""
+    ssl_object = transport.get_extra_info("ssl_object") if transport else None
+    if ssl_object is None:
+        raise ConnectionResetError("the TLS connection is closed")
+    return _decode_identity(ssl_object.getpeercert(binary_form=True))
+
+
+@functools.lru_cache(maxsize=4096)
+def _decode_identity(der_certificate: bytes) -> Identity:
+    return get_identity(x509.load_der_x509_certificate(der_certificate))

@@ -1,0 +1,92 @@
+"""A start-up kit: the directory that tells one process who it is and where the replicas are."""
+
+import re
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from fedspectra.protocol.base import Digest, Message
+from fedspectra.protocol.errors import ConfigurationError, InputError
+
+KIT_FILE = "kit.json"
+NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+KitRole = Literal["bank", "replica", "operator"]
+Record = TypeVar("Record")
+
+
+class ReplicaAddress(Message, frozen=True):
+    """Where one replica listens."""
+
+    name: str
+    host: str
+    port: int
+    """HTTPS port, for banks, the operator and the other replicas."""
+    peer_port: int
+    """etcd peer port, for the other replicas only."""
+
+    @property
+    def url(self) -> str:
+        return format_url(self.host, self.port)
+
+    @property
+    def peer_url(self) -> str:
+        return format_url(self.host, self.peer_port)
+
+
+class Kit(Message, frozen=True, kw_only=True):
+    """The content of `kit.json`."""
+
+    format_version: Literal[1] = 1
+    role: KitRole
+    name: str
+    replicas: tuple[ReplicaAddress, ...]
+
+
+class Enrolment(Message, frozen=True):
+    """What the consortium records about a bank."""
+
+    account_count: int
+    key_digest: Digest
+    """Digest of the only public key that may act as this bank."""
+    revoked: bool = False
+    baseline_acceptance_count: int = 0
+    """Increased each time an operator accepts the bank's current signature as its baseline."""
+
+
+def format_url(host: str, port: int) -> str:
+    """Return the HTTPS URL of `host`, which may be an IPv6 address."""
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def validate_name(name: str) -> None:
+    """Raise InputError unless `name` is safe as a path component, URL segment and etcd key."""
+    if not NAME_PATTERN.fullmatch(name):
+        raise InputError(
+            f"name {name!r} is invalid. Use 1 to 64 ASCII letters, digits, '.', '_' or '-', "
+            "starting with a letter or digit."
+        )
+
+
+def read_kit_file(path: Path, record_type: type[Record]) -> Record:
+    """Return the JSON file of a kit at `path` as a `record_type`."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=record_type)
+    except (FileNotFoundError, NotADirectoryError) as error:
+        raise ConfigurationError(
+            f"{path.parent} is not a start-up kit: {path.name} is missing. "
+            "`fedspectra init` and `fedspectra enroll` write kits."
+        ) from error
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"{path}: {error}. Restore the file from the kit.") from error
+
+
+def read_kit(directory: Path, role: KitRole | None = None) -> Kit:
+    """Return the kit in `directory`, which must belong to `role` if that is given."""
+    kit = read_kit_file(directory / KIT_FILE, Kit)
+    if role is not None and kit.role != role:
+        raise ConfigurationError(
+            f"{directory} is the kit of {kit.role} {kit.name!r}. Pass a kit with role {role!r}."
+        )
+    return kit

@@ -1,0 +1,109 @@
+"""Real etcd members under their supervisors, in the test's event loop."""
+
+import asyncio
+import contextlib
+import shutil
+
+import numpy as np
+from aiohttp import web
+
+from fedspectra.coordinator.config import load_replica_config
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.pki.tls import create_server_context
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.policy import Policy
+
+READY_TIMEOUT = 90
+
+
+class MemberCluster:
+    """Stopping a member kills its etcd with SIGKILL."""
+
+    def __init__(self, directory, replica_count):
+        addresses = allocate_local_addresses(replica_count)
+        policy = Policy(model=ModelSpec(feature_names=("balance",)))
+        parameters = {"weight": np.zeros(2, np.float32)}
+        create_consortium(directory, policy, parameters, addresses, {"bank": 10})
+        binary = find_etcd_binary(allow_install=True)
+        self.directory = directory
+        self.configs = [
+            load_replica_config(directory / "replicas" / address.name, etcd_binary=binary)
+            for address in addresses
+        ]
+        self.members = {}
+        self._tasks = {}
+
+    async def __aenter__(self):
+        self.start(*range(len(self.configs)))
+        await self.wait_until_ready()
+        return self
+
+    async def __aexit__(self, *_):
+        await self.stop(*self.members)
+
+    def start(self, *indices):
+        for index in indices:
+            self.members[index] = EtcdMember(self.configs[index])
+            self._tasks[index] = asyncio.create_task(self._serve(index))
+
+    async def stop(self, *indices):
+        tasks = [self._tasks.pop(index) for index in indices]
+        for index, task in zip(indices, tasks, strict=True):
+            del self.members[index]
+            task.cancel()
+        for task in tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    async def wait_until_ready(self):
+        async with asyncio.timeout(READY_TIMEOUT):
+            while not all(member.is_ready for member in self.members.values()):
+                for task in self._tasks.values():
+                    if task.done():
+                        task.result()
+                await asyncio.sleep(0.01)
+
+    async def write(self, index, key, value):
+        await self.retry(lambda: self.members[index].gateway.transact(success=[Put(key, value)]))
+
+    async def read(self, index, key):
+        result = await self.retry(lambda: self.members[index].gateway.read_range(key))
+        return result.items[0].value if result.items else None
+
+    def save_disk(self, index):
+        shutil.copytree(self._get_member_directory(index), self.directory / f"saved-{index}")
+
+    def roll_back_disk(self, index):
+        self.wipe_disk(index)
+        shutil.move(self.directory / f"saved-{index}", self._get_member_directory(index))
+
+    def wipe_disk(self, index):
+        shutil.rmtree(self._get_member_directory(index))
+
+    def _get_member_directory(self, index):
+        return self.configs[index].data_directory / "etcd" / "current"
+
+    async def retry(self, request):
+        async with asyncio.timeout(READY_TIMEOUT):
+            while True:
+                with contextlib.suppress(EtcdUnavailableError):
+                    return await request()
+                await asyncio.sleep(0.01)
+
+    async def _serve(self, index):
+        config, member = self.configs[index], self.members[index]
+        application = web.Application()
+        application.add_routes(member.routes)
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.01)
+        await runner.setup()
+        try:
+            context = create_server_context(config.kit_directory)
+            site = web.TCPSite(runner, config.listen_host, config.address.port, ssl_context=context)
+            await site.start()
+            await member.run()
+        finally:
+            await runner.cleanup()

@@ -1,0 +1,122 @@
+import asyncio
+
+import pytest
+
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.membership import list_members
+from tests.coordinator.etcd.member_cluster import MemberCluster
+
+# Several election timeouts: long enough for an unsafe quorum to form if it were allowed to.
+OBSERVATION_SECONDS = 4
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        yield cluster
+
+
+async def get_member_ids(cluster):
+    members = await cluster.retry(lambda: list_members(cluster.members[0].gateway))
+    assert not any(member.is_learner for member in members)
+    return {member.member_id for member in members}
+
+
+async def assert_value_everywhere(cluster, key, expected):
+    await cluster.wait_until_ready()
+    for index in cluster.members:
+        assert await cluster.read(index, key) == expected
+
+
+def flip_bit(cluster, index, pattern, marker):
+    [path] = (cluster.configs[index].data_directory / "etcd" / "current").rglob(pattern)
+    content = path.read_bytes()
+    assert marker in content
+    path.write_bytes(content.replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
+
+
+async def test_restart_with_intact_disk_keeps_the_member_id(cluster):
+    member_ids = await get_member_ids(cluster)
+    await cluster.stop(2)
+    await cluster.write(0, "key", b"missed")
+    cluster.start(2)
+    await assert_value_everywhere(cluster, "key", b"missed")
+    assert await get_member_ids(cluster) == member_ids
+
+
+async def test_empty_disk_rejoins_under_a_new_member_id(cluster):
+    member_ids = await get_member_ids(cluster)
+    await cluster.write(2, "key", b"value")
+    await cluster.stop(2)
+    cluster.wipe_disk(2)
+    cluster.start(2)
+    await assert_value_everywhere(cluster, "key", b"value")
+    assert len(await get_member_ids(cluster) - member_ids) == 1
+    await cluster.stop(1)
+    await cluster.write(2, "key", b"the new member votes")
+
+
+async def test_rolled_back_disk_catches_up_under_a_live_leader(cluster):
+    await cluster.stop(2)
+    cluster.save_disk(2)
+    cluster.start(2)
+    await cluster.write(2, "key", b"acknowledged")
+    await cluster.stop(2)
+    cluster.roll_back_disk(2)
+    cluster.start(2)
+    await assert_value_everywhere(cluster, "key", b"acknowledged")
+
+
+@pytest.mark.parametrize("fault", ["roll_back_disk", "wipe_disk"])
+async def test_stale_pair_cannot_erase_an_acknowledged_write(cluster, fault):
+    await cluster.stop(1)
+    cluster.save_disk(1)
+    cluster.start(1)
+    await cluster.wait_until_ready()
+    await cluster.stop(2)
+    await cluster.write(0, "key", b"acknowledged")
+    await cluster.stop(0, 1)
+    getattr(cluster, fault)(1)
+    cluster.start(1, 2)
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    for member in cluster.members.values():
+        assert not member.has_leader
+        assert member.waiting_reason == "no quorum, and no answer from replica-1"
+    cluster.start(0)
+    await assert_value_everywhere(cluster, "key", b"acknowledged")
+
+
+@pytest.mark.parametrize("pattern", ["db", "*.wal"])
+async def test_flipped_bit_is_never_served(cluster, pattern):
+    await cluster.write(2, "key", b"precious value")
+    await asyncio.sleep(1)  # etcd commits its database every 100 ms.
+    await cluster.write(2, "later", b"")
+    await cluster.stop(0, 1, 2)
+    flip_bit(cluster, 2, pattern, b"precious value")
+    cluster.start(0, 1, 2)
+    assert await cluster.read(2, "key") == b"precious value"
+    await assert_value_everywhere(cluster, "key", b"precious value")
+
+
+async def test_minority_commits_nothing_and_resumes_with_the_majority(cluster):
+    await cluster.stop(1, 2)
+    with pytest.raises(EtcdUnavailableError):
+        await cluster.members[0].gateway.write_barrier()
+    cluster.start(1, 2)
+    await cluster.write(0, "key", b"value")
+    await assert_value_everywhere(cluster, "key", b"value")
+
+
+async def test_five_replicas_restart_with_one_lost_and_replace_two(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.stop(4)
+        await cluster.write(0, "key", b"value")
+        await cluster.stop(0, 1, 2, 3)
+        cluster.start(0, 1, 2, 3)
+        await assert_value_everywhere(cluster, "key", b"value")
+        await cluster.stop(3)
+        cluster.wipe_disk(3)
+        cluster.wipe_disk(4)
+        cluster.start(3, 4)
+        await assert_value_everywhere(cluster, "key", b"value")
+        assert len(await get_member_ids(cluster)) == 5
