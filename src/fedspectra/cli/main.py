@@ -8,6 +8,7 @@ import sys
 
 import typer
 
+from fedspectra.cli import datasets
 from fedspectra.protocol.errors import FedspectraError
 
 app = typer.Typer(
@@ -16,6 +17,8 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("generate")(datasets.generate_dataset)
+app.command("partition")(datasets.partition_graph)
 
 
 def main() -> None:

@@ -20,6 +20,17 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.injection import Fault
 
 GROUND_TRUTH_FORMAT_VERSION = "1"
+_SETTING_RANGES = {
+    "bank_count": (1, 1000),
+    "min_account_count": (50, 10_000_000),
+    "size_ratio": (1, 10_000),
+    "snapshot_count": (1, 1000),
+    "step_share": (0.0001, 1),
+    "fraud_share": (0, 0.3),
+    "withheld_share": (0, 1),
+    "event_share": (0, 1),
+    "seed": (0, 2**63),
+}
 _TRUTH_SCHEMA = {
     "bank_id": pl.String,
     "snapshot": pl.Int64,
@@ -63,6 +74,14 @@ class SnapshotFiles:
     accounts: Path
     transfers: Path
     is_append: bool
+
+
+def check_setting_ranges(settings: object) -> None:
+    """Raise `InputError` if a generation or partition setting is out of range."""
+    for name, (minimum, maximum) in _SETTING_RANGES.items():
+        value = getattr(settings, name, minimum)
+        if not minimum <= value <= maximum:
+            raise InputError(f"{name} is {value}; it must be from {minimum} to {maximum}.")
 
 
 def format_bank_id(bank_index: int) -> str:

@@ -114,7 +114,7 @@ class _BrokenJob:
         if "timestamp" in copies.columns:
             delays = self.rng.integers(1, _MAX_JITTER_TICKS + 1, count)
             # A retry seconds later has the same date or step number in a coarse column.
-            timestamps = self.rows["timestamp"].drop_nulls().to_numpy()
+            timestamps = self._sort_known_timestamps()
             if _find_resolution(timestamps) <= 1 and np.ptp(timestamps) > 10 * _MAX_JITTER_TICKS:
                 copies = copies.with_columns(pl.col("timestamp") + pl.Series(delays))
         return self._insert_rows(copies, originals)
@@ -184,6 +184,9 @@ class _BrokenJob:
     def _remove_rows(self, indices: NDArray[Any]) -> pl.DataFrame:
         return self.rows[np.delete(np.arange(self.rows.height), indices)]
 
+    def _sort_known_timestamps(self) -> NDArray[np.float64]:
+        return np.sort(self.rows["timestamp"].drop_nulls().drop_nans().to_numpy())
+
     def _is_own_account(self, ids: pl.Series) -> NDArray[np.bool_]:
         return ids.is_in(self.account_ids.cast(ids.dtype).implode()).to_numpy()
 
@@ -200,8 +203,8 @@ class _BrokenJob:
         rows = self.rows[templates]
         if "amount" in rows.columns:
             rows = rows.with_columns(self.rows["amount"].gather(self.rng.permutation(templates)))
-        if "timestamp" in rows.columns and rows["timestamp"].count() > 0:
-            known = np.sort(self.rows["timestamp"].drop_nulls().to_numpy())
+        if "timestamp" in rows.columns and rows["timestamp"].is_finite().any():
+            known = self._sort_known_timestamps()
             current = rows["timestamp"].to_numpy()
             # Only the last of equal timestamps is followed by a gap, so ties stay as frequent.
             first, last = (np.searchsorted(known, current, side) for side in ("left", "right"))

@@ -7,14 +7,15 @@ from dataclasses import dataclass
 import numpy as np
 import polars as pl
 
-from fedspectra.simulation.dataset import Bank, Snapshot, format_bank_id
+from fedspectra.simulation.dataset import Bank, format_bank_id
+from fedspectra.simulation.export import IngestJob
 from fedspectra.simulation.fault_schedule import schedule_faults
 from fedspectra.simulation.generation.fraud import FraudModel
 from fedspectra.simulation.generation.payments import create_payments
 from fedspectra.simulation.generation.population import Population, create_population
 from fedspectra.simulation.generation.profiles import BankProfile, draw_profiles
 from fedspectra.simulation.generation.settings import DAY, WINDOW, GenerationSettings
-from fedspectra.simulation.injection import Fault, inject_fault
+from fedspectra.simulation.injection import Fault
 
 _EPOCH = 1_767_571_200
 """Monday 2026-01-05 00:00 UTC, the start of the first window."""
@@ -100,7 +101,7 @@ def _create_ledger(
 
 @dataclass(frozen=True)
 class _Exporter:
-    """Plays each bank's ingest job."""
+    """Cuts each bank's snapshots from its rows of the ledger."""
 
     population: Population
     payday_index: int | None
@@ -130,31 +131,18 @@ class _Exporter:
             .with_columns(first_index=population.first_snapshot_indices[own])
             .sort("account_id")
         )
-        known = table.with_columns(pl.when(~pl.col("withheld")).then("label")).drop("withheld")
-
+        job = IngestJob(transfers, faults, settings.append, rng)
         snapshots = []
-        for index, fault in enumerate(faults):
+        for index in range(settings.snapshot_count):
             end = settings.get_end_time(index)
-            # Appended bad rows stay in the graph, so a fixed job exports everything again.
-            is_backfill = index > 0 and fault is None and faults[index - 1] is not None
-            is_append = settings.append and index > 0 and not is_backfill
             start = 0 if settings.append else end - WINDOW
-            if is_append:
+            if job.is_append(index):
                 start = settings.get_end_time(index - 1)
             window = slice(*np.searchsorted(times, [start, end]))
             clean = transfers[window].filter(first_snapshot_indices[window] <= index)
-            accounts = known.filter(known["first_index"] <= index).drop("first_index")
-            delivered = clean
-            if fault:
-                delivered = inject_fault(
-                    clean,
-                    accounts["account_id"],
-                    fault,
-                    int(rng.integers(2**63)),
-                    next_transfer_id=_get_unused_id(transfers, index),
-                )
+            accounts = table.filter(table["first_index"] <= index).drop("first_index")
             event = self._get_event(profile, index)
-            snapshots.append(Snapshot(accounts, delivered, clean, is_append, fault, event))
+            snapshots.append(job.export_snapshot(index, accounts, clean, event))
         labels = table.select("account_id", "label", "withheld")
         return Bank(format_bank_id(bank_index), tuple(snapshots), labels)
 
@@ -183,16 +171,7 @@ class _Exporter:
         ).select("src", "dst", *profile.columns)
 
     def _get_event(self, profile: BankProfile, index: int) -> str | None:
-        if index == profile.event_snapshot_index or (profile.event == "growth" and index > 0):
-            return profile.event or self._get_payday_event(index)
-        return self._get_payday_event(index)
-
-    def _get_payday_event(self, index: int) -> str | None:
+        is_growing = profile.event == "growth" and index > 0
+        if is_growing or (profile.event and index == profile.event_snapshot_index):
+            return profile.event
         return "payday" if index == self.payday_index else None
-
-
-def _get_unused_id(transfers: pl.DataFrame, snapshot_index: int) -> int | None:
-    """Return the start of an id range that no true row and no other snapshot's fault uses."""
-    if "transfer_id" not in transfers.columns:
-        return None
-    return int(transfers["transfer_id"].to_numpy().max()) + 2 + snapshot_index * transfers.height

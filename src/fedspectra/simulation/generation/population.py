@@ -123,11 +123,8 @@ def _draw_membership(
 ) -> dict[str, np.ndarray]:
     count = business.account_count
     opening_times = np.zeros(count)
-    later_duration = settings.duration - WINDOW
-    growth_per_window = rng.uniform(0.3, 0.8) if profile.event == "growth" else 0.01
-    growth = growth_per_window * later_duration / WINDOW
-    is_new = rng.random(count) < growth / (1 + growth)
-    opening_times[is_new] = WINDOW + later_duration * rng.random(is_new.sum())
+    is_new = rng.permutation(count) < business.new_account_count
+    opening_times[is_new] = rng.uniform(WINDOW, settings.duration, business.new_account_count)
     end_times = [settings.get_end_time(index) for index in range(settings.snapshot_count)]
     first_indices = np.searchsorted(end_times, opening_times)
     if business is profile.acquired_business:

@@ -5,7 +5,7 @@ from typing import Literal, get_args
 
 import numpy as np
 
-from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS, GenerationSettings
+from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS, WINDOW, GenerationSettings
 
 Event = Literal["growth", "merger", "fraud_wave"]
 IdStyle = Literal["sequence", "time_ordered", "random"]
@@ -16,6 +16,8 @@ class Business:
     """The customers of one bank, or of the bank that it acquires."""
 
     account_count: int = 0
+    new_account_count: int = 0
+    """How many of the accounts are opened after the first window."""
     merchant_share: float
     payee_count: float
     """Mean number of regular payees of an account."""
@@ -69,10 +71,14 @@ def draw_profiles(settings: GenerationSettings, rng: np.random.Generator) -> lis
 
 
 def _draw_profile(size: int, settings: GenerationSettings, rng: np.random.Generator) -> BankProfile:
-    business = replace(_draw_business(rng), account_count=size)
     acquired = replace(_draw_business(rng), account_count=int(size * rng.uniform(0.2, 0.7)))
     has_event = rng.random() < settings.event_share and settings.snapshot_count > 1
     event: Event = get_args(Event)[rng.integers(3)]
+    growth_per_window = rng.uniform(0.3, 0.8) if has_event and event == "growth" else 0.01
+    new_count = round(size * growth_per_window * (settings.duration / WINDOW - 1))
+    business = replace(
+        _draw_business(rng), account_count=size + new_count, new_account_count=new_count
+    )
     random_columns = tuple(column for column in OPTIONAL_COLUMNS if rng.random() < 0.7)
     return BankProfile(
         business=business,

@@ -3,24 +3,13 @@
 from dataclasses import dataclass, field
 
 from fedspectra.protocol.errors import InputError
+from fedspectra.simulation.dataset import check_setting_ranges
 from fedspectra.simulation.fault_schedule import FaultSettings
 
 OPTIONAL_COLUMNS = ("amount", "timestamp", "transfer_id")
 DAY = 86_400
 WINDOW = 28 * DAY
 """Length of a full window in seconds."""
-
-_RANGES = {
-    "bank_count": (1, 1000),
-    "min_account_count": (50, 10_000_000),
-    "size_ratio": (1, 10_000),
-    "snapshot_count": (1, 1000),
-    "step_share": (0.0001, 1),
-    "fraud_share": (0, 0.3),
-    "withheld_share": (0, 1),
-    "event_share": (0, 1),
-    "seed": (0, 2**63),
-}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -49,10 +38,7 @@ class GenerationSettings:
     seed: int = 0
 
     def __post_init__(self) -> None:
-        for name, (minimum, maximum) in _RANGES.items():
-            value = getattr(self, name)
-            if not minimum <= value <= maximum:
-                raise InputError(f"{name} is {value}; it must be from {minimum} to {maximum}.")
+        check_setting_ranges(self)
         for column in self.columns or ():
             if column not in OPTIONAL_COLUMNS:
                 raise InputError(f"column {column!r} is not one of {', '.join(OPTIONAL_COLUMNS)}.")

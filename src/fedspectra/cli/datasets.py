@@ -1,0 +1,203 @@
+"""The commands that create a dataset: `generate` and `partition`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from fedspectra.cli import table_options
+
+if TYPE_CHECKING:
+    from fedspectra.simulation.fault_schedule import FaultSettings
+
+
+def _create_fault_option(flag: str, description: str) -> Any:
+    return typer.Option(flag, help=description, rich_help_panel="Faults")
+
+
+DatasetArgument = Annotated[Path, typer.Argument(help="New directory for the dataset.")]
+BanksOption = Annotated[int, typer.Option(help="Number of banks.")]
+SizeRatioOption = Annotated[float, typer.Option(help="Largest bank's size over the smallest's.")]
+SnapshotsOption = Annotated[int, typer.Option(help="Number of snapshots per bank.")]
+AppendOption = Annotated[
+    bool, typer.Option("--append", help="Later snapshots have only their new rows.")
+]
+WithheldOption = Annotated[float, typer.Option(help="Share of the labels kept for `evaluate`.")]
+SeedOption = Annotated[int, typer.Option(help="Equal seeds and options give equal data.")]
+CorruptedOption = Annotated[
+    float, _create_fault_option("--corrupted-share", "Share of the banks with a fault, rounded up.")
+]
+ModeOption = Annotated[
+    list[str] | None,
+    _create_fault_option("--fault", "Fault mode, such as replayed_batch. Repeatable; default all."),
+]
+RateOption = Annotated[
+    list[float] | None,
+    _create_fault_option("--fault-rate", "Share of the rows. Repeatable; default 0.1 to 0.5."),
+]
+TimingOption = Annotated[
+    list[str] | None,
+    _create_fault_option(
+        "--fault-timing",
+        "from_start, later, ramp, intermittent or recovering. Repeatable; default all.",
+    ),
+]
+LargestOption = Annotated[
+    bool, _create_fault_option("--corrupt-largest", "Corrupt the largest banks.")
+]
+SharedOption = Annotated[
+    bool, _create_fault_option("--shared-defect", "Give all corrupted banks the same fault.")
+]
+
+
+def generate_dataset(
+    dataset: DatasetArgument,
+    banks: BanksOption = 20,
+    min_accounts: Annotated[int, typer.Option(help="Accounts of the smallest bank.")] = 1000,
+    size_ratio: SizeRatioOption = 40,
+    snapshots: SnapshotsOption = 4,
+    step_share: Annotated[
+        float, typer.Option(help="Time between snapshots over the 28-day window.")
+    ] = 0.25,
+    append: AppendOption = False,
+    columns: Annotated[
+        str, typer.Option(help="Optional columns: a comma-separated list, none, or mixed.")
+    ] = "amount,timestamp,transfer_id",
+    event_share: Annotated[
+        float, typer.Option(help="Share of the banks with growth, a merger or a fraud wave.")
+    ] = 0.15,
+    payday: Annotated[bool, typer.Option(help="Include a consortium-wide payday.")] = True,
+    withheld_share: WithheldOption = 0.4,
+    seed: SeedOption = 0,
+    corrupted_share: CorruptedOption = 0.05,
+    fault: ModeOption = None,
+    fault_rate: RateOption = None,
+    fault_timing: TimingOption = None,
+    corrupt_largest: LargestOption = False,
+    shared_defect: SharedOption = False,
+) -> None:
+    """Write a synthetic consortium with faults and ground truth."""
+    from fedspectra.simulation.dataset import write_dataset
+    from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+
+    settings = GenerationSettings(
+        bank_count=banks,
+        min_account_count=min_accounts,
+        size_ratio=size_ratio,
+        snapshot_count=snapshots,
+        step_share=step_share,
+        append=append,
+        columns={"mixed": None, "none": ()}.get(columns, tuple(dict.fromkeys(columns.split(",")))),
+        event_share=event_share,
+        payday=payday,
+        withheld_share=withheld_share,
+        seed=seed,
+        faults=_create_fault_settings(
+            corrupted_share, fault, fault_rate, fault_timing, corrupt_largest, shared_defect
+        ),
+    )
+    write_dataset(generate_consortium(settings), dataset)
+    _print_summary(dataset)
+
+
+def partition_graph(
+    accounts: Annotated[Path, typer.Argument(help="Accounts table: Parquet or CSV.")],
+    transfers: Annotated[Path, typer.Argument(help="Transfers table: Parquet or CSV.")],
+    dataset: DatasetArgument,
+    banks: BanksOption = 20,
+    size_ratio: SizeRatioOption = 4,
+    snapshots: SnapshotsOption = 1,
+    append: AppendOption = False,
+    withheld_share: WithheldOption = 0.4,
+    seed: SeedOption = 0,
+    corrupted_share: CorruptedOption = 0,
+    fault: ModeOption = None,
+    fault_rate: RateOption = None,
+    fault_timing: TimingOption = None,
+    corrupt_largest: LargestOption = False,
+    shared_defect: SharedOption = False,
+    column: table_options.ColumnOption = None,
+    ignore: table_options.IgnoreOption = None,
+    categorical: table_options.CategoricalOption = None,
+    label_value: table_options.LabelValueOption = None,
+    encoding: table_options.EncodingOption = "utf-8",
+    decimal_separator: table_options.DecimalSeparatorOption = None,
+    date_order: table_options.DateOrderOption = None,
+) -> None:
+    """Split one real graph into banks, optionally injecting faults."""
+    from fedspectra.graph.tables import read_tables
+    from fedspectra.simulation.dataset import write_dataset
+    from fedspectra.simulation.partition import Partition, PartitionSettings
+
+    settings = PartitionSettings(
+        bank_count=banks,
+        size_ratio=size_ratio,
+        snapshot_count=snapshots,
+        append=append,
+        withheld_share=withheld_share,
+        seed=seed,
+        faults=_create_fault_settings(
+            corrupted_share, fault, fault_rate, fault_timing, corrupt_largest, shared_defect
+        ),
+    )
+    source = table_options.create_source(
+        accounts,
+        transfers,
+        column,
+        ignore,
+        categorical,
+        label_value,
+        encoding,
+        decimal_separator,
+        date_order,
+    )
+    partition = Partition(*read_tables(source), settings)
+    write_dataset(partition.export_banks(), dataset)
+    _print_summary(dataset)
+    print(f"{partition.internal_row_share:.0%} of the transfers are within one bank.")
+    if partition.unassigned_row_count:
+        print(
+            f"{partition.unassigned_row_count:,} transfers are in no bank, "
+            "because neither endpoint is in the accounts table."
+        )
+
+
+def _create_fault_settings(
+    corrupted_share: float,
+    modes: Any,
+    rates: list[float] | None,
+    timings: Any,
+    corrupt_largest: bool,
+    shared_defect: bool,
+) -> "FaultSettings":
+    """Return the settings that the options describe. `FaultSettings` validates the names."""
+    from fedspectra.simulation.fault_schedule import FaultSettings
+
+    if corrupted_share == 0 and (modes or rates or timings or corrupt_largest or shared_defect):
+        raise typer.BadParameter("the fault options need --corrupted-share above 0, such as 0.05.")
+    return FaultSettings(
+        corrupted_share=corrupted_share,
+        modes=tuple(modes or FaultSettings.modes),
+        rates=tuple(rates or FaultSettings.rates),
+        timings=tuple(timings or FaultSettings.timings),
+        corrupt_largest=corrupt_largest,
+        shared_defect=shared_defect,
+    )
+
+
+def _print_summary(dataset: Path) -> None:
+    import polars as pl
+
+    from fedspectra.simulation.dataset import list_banks, read_snapshot_truth
+
+    banks = list_banks(dataset).values()
+    tables = [pl.scan_parquet(snapshots[-1].accounts, glob=False) for snapshots in banks]
+    sizes = [table.select(pl.len()).collect().item() for table in tables]
+    features = tables[0].collect_schema().names()[2:]
+    truth = read_snapshot_truth(dataset)
+    corrupted_count = truth.drop_nulls("fault_mode")["bank_id"].n_unique()
+    print(
+        f"Wrote {dataset}: {len(sizes)} banks ({corrupted_count} corrupted) with {min(sizes):,} to "
+        f"{max(sizes):,} accounts, {truth.height // len(sizes)} snapshot(s) each."
+    )
+    print(f"{len(features)} feature(s): {', '.join(features[:12])}{', ...' * (len(features) > 12)}")
