@@ -1,0 +1,81 @@
+"""Every bank of a consortium twice: healthy, and with one fault."""
+
+from dataclasses import dataclass, replace
+from itertools import product
+
+import numpy as np
+
+from benchmarks.detection.generators.injection import inject_variant
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.signature import compute_signature
+from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
+
+RATES = (0.05, 0.1, 0.2, 0.5)
+TIMINGS = ("from_start", "later", "recovering", "from_start", "later", "intermittent")
+"""A third of the faults have no clean history."""
+
+
+@dataclass(frozen=True)
+class Report:
+    """What the detectors see of one snapshot, and its ground truth."""
+
+    scores: dict[str, float]
+    account_count: int
+    transfer_count: int
+    """Rows that the job delivered."""
+    fault_rate: float
+    event: str | None
+
+
+@dataclass(frozen=True)
+class Case:
+    healthy: list[Report]
+    faulty: list[Report]
+    mode: str
+    kinds: tuple[str, ...]
+    """The correct diagnoses."""
+    timing: str
+    columns: str
+
+
+def measure_snapshots(snapshots, fault_rates, known=()):
+    """Return the reports of one bank. `known` has the reports of its first snapshots."""
+    reports, previous = [], None
+    for index, snapshot in enumerate(snapshots):
+        graph = build_graph(snapshot.accounts, snapshot.transfers, previous, snapshot.is_append)
+        if index < len(known):
+            reports.append(known[index])
+        else:
+            scores = compute_signature(graph, previous)
+            counts = graph.account_count, snapshot.transfers.height
+            reports.append(Report(scores, *counts, fault_rates[index], snapshot.event))
+        previous = graph
+    return reports
+
+
+def create_case(snapshots, seed, bank_index):
+    """Return the case of a bank whose clean snapshots are `snapshots`."""
+    rng = np.random.default_rng([seed, bank_index, 1])
+    plans = list(product(FAULT_KINDS, RATES, TIMINGS))
+    mode, rate, timing = plans[np.random.default_rng(seed).permutation(len(plans))[bank_index % len(plans)]]
+    count = len(snapshots)
+    start = 0 if timing == "from_start" else int(rng.integers(1, max(count - 2, 2)))
+    if timing != "from_start" and any(snapshot.is_append for snapshot in snapshots):
+        timing = "later"  # Appended rows stay in the graph, so the fault cannot end.
+    indices = {"recovering": range(start, start + 1), "intermittent": range(start, count, 2)}
+    rates = [rate * (index in indices.get(timing, range(start, count))) for index in range(count)]
+    inject = inject_variant if rng.random() < 0.5 else inject_fault
+
+    def corrupt(snapshot):
+        account_ids, fault_seed = snapshot.accounts["account_id"], int(rng.integers(2**31))
+        transfers = inject(snapshot.transfers, account_ids, Fault(mode, rate), fault_seed)
+        return replace(snapshot, transfers=transfers)
+
+    corrupted = [corrupt(each) if rates[index] else each for index, each in enumerate(snapshots)]
+    healthy = measure_snapshots(snapshots, [0.0] * count)
+    faulty = measure_snapshots(corrupted, rates, healthy[:start])
+    return Case(healthy, faulty, mode, FAULT_KINDS[mode], timing, describe_columns(snapshots[0]))
+
+
+def describe_columns(snapshot):
+    return "+".join(sorted({*snapshot.transfers.columns} - {"src", "dst"})) or "none"
