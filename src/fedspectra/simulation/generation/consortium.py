@@ -70,8 +70,8 @@ def _create_ledger(
 ) -> pl.DataFrame:
     payday = None
     if payday_index is not None:
-        start = settings.get_end_time(payday_index - 1)
-        payday = (start, min(start + DAY, settings.get_end_time(payday_index)))
+        start = settings.end_times[payday_index - 1]
+        payday = (start, min(start + DAY, settings.end_times[payday_index]))
 
     def remove_impossible_rows(rows: pl.DataFrame) -> pl.DataFrame:
         src, dst, times = (rows[name].to_numpy() for name in ("src", "dst", "time"))
@@ -94,7 +94,7 @@ def _create_ledger(
     for bank_index, profile in enumerate(profiles):
         if profile.event == "fraud_wave":
             index = profile.event_snapshot_index
-            start, end = settings.get_end_time(index - 1), settings.get_end_time(index)
+            start, end = settings.end_times[index - 1], settings.end_times[index]
             frames.append(remove_impossible_rows(fraud_model.create_wave(bank_index, start, end)))
     return pl.concat(frames).rechunk()
 
@@ -124,7 +124,8 @@ class _Exporter:
             population.first_snapshot_indices[endpoints],
             settings.snapshot_count,
         ).min(axis=0)
-        transfers = self._format_transfers(rows, profile, rng)
+        is_acquired = times < np.append(0, settings.end_times)[first_snapshot_indices]
+        transfers = self._format_transfers(rows, is_acquired, profile, rng)
         own = slice(*np.searchsorted(population.bank_indices, [bank_index, bank_index + 1]))
         table = (
             population.table[own]
@@ -134,10 +135,10 @@ class _Exporter:
         job = IngestJob(transfers, faults, settings.append, rng)
         snapshots = []
         for index in range(settings.snapshot_count):
-            end = settings.get_end_time(index)
+            end = settings.end_times[index]
             start = 0 if settings.append else end - WINDOW
             if job.is_append(index):
-                start = settings.get_end_time(index - 1)
+                start = settings.end_times[index - 1]
             window = slice(*np.searchsorted(times, [start, end]))
             clean = transfers[window].filter(first_snapshot_indices[window] <= index)
             accounts = table.filter(table["first_index"] <= index).drop("first_index")
@@ -147,12 +148,18 @@ class _Exporter:
         return Bank(format_bank_id(bank_index), tuple(snapshots), labels)
 
     def _format_transfers(
-        self, rows: pl.DataFrame, profile: BankProfile, rng: np.random.Generator
+        self,
+        rows: pl.DataFrame,
+        is_acquired: np.ndarray,
+        profile: BankProfile,
+        rng: np.random.Generator,
     ) -> pl.DataFrame:
         times = rows["time"].to_numpy()
         resolution = DAY if profile.has_date_only_timestamps else 1
         if profile.id_style == "sequence":
-            ids = rng.integers(10**6, 10**9) + np.arange(len(times))
+            # Rows from before a merger keep the numbers of the acquired bank's own sequence.
+            ranks = np.where(is_acquired, 10**9 + is_acquired.cumsum(), (~is_acquired).cumsum())
+            ids = rng.integers(10**6, 10**9) + ranks
         elif profile.id_style == "time_ordered":
             ids = np.sort(
                 (times * 1000).astype(np.int64) << 22 | rng.integers(2**22, size=len(times))

@@ -125,8 +125,7 @@ def _draw_membership(
     opening_times = np.zeros(count)
     is_new = rng.permutation(count) < business.new_account_count
     opening_times[is_new] = rng.uniform(WINDOW, settings.duration, business.new_account_count)
-    end_times = [settings.get_end_time(index) for index in range(settings.snapshot_count)]
-    first_indices = np.searchsorted(end_times, opening_times)
+    first_indices = np.searchsorted(settings.end_times, opening_times)
     if business is profile.acquired_business:
         first_indices = np.maximum(first_indices, profile.event_snapshot_index)
     return {"opening_times": opening_times, "first_snapshot_indices": first_indices}

@@ -1,6 +1,7 @@
 """The generator's settings, and the time range that they imply."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import check_setting_ranges
@@ -43,11 +44,12 @@ class GenerationSettings:
             if column not in OPTIONAL_COLUMNS:
                 raise InputError(f"column {column!r} is not one of {', '.join(OPTIONAL_COLUMNS)}.")
 
-    def get_end_time(self, snapshot_index: int) -> float:
-        """Return the end of a snapshot, in seconds from the start of the first window."""
-        return WINDOW * (1 + self.step_share * snapshot_index)
+    @cached_property
+    def end_times(self) -> list[float]:
+        """The end of each snapshot, in seconds from the start of the first window."""
+        return [WINDOW * (1 + self.step_share * index) for index in range(self.snapshot_count)]
 
     @property
     def duration(self) -> float:
         """Seconds from the start of the first window to the end of the last."""
-        return self.get_end_time(self.snapshot_count - 1)
+        return self.end_times[-1]
