@@ -1,11 +1,17 @@
 """The hash-chained record of one model version."""
 
+from collections.abc import Sequence
+from typing import Literal
+
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import Diagnosis, Signature
 
 MANIFEST_FORMAT_VERSION = 1
+
+VersionOrigin = Literal["initial", "training", "rollback", "restore"]
+"""Only a `training` version has contributors. Only a `restore` version skips numbers."""
 
 
 class Contribution(Message, frozen=True, kw_only=True):
@@ -43,6 +49,8 @@ class Manifest(Message, frozen=True, kw_only=True):
     format_version: int = MANIFEST_FORMAT_VERSION
     version: int
     round: int
+    """The latest committed round. It equals `version` until the first rollback."""
+    origin: VersionOrigin = "training"
     parent_digest: Digest | None
     model_digest: Digest
     detector_state_digest: Digest
@@ -56,3 +64,20 @@ class Manifest(Message, frozen=True, kw_only=True):
     revoked_clients: tuple[ClientId, ...] = ()
     """Banks revoked since the parent version; the detector state drops them."""
     contributors: tuple[Contributor, ...]
+
+
+def summarize_validation(contributors: Sequence[Contributor]) -> ValidationMetrics:
+    """Return the mean metrics of the unflagged contributors, weighted by account count."""
+    unflagged = [contributor for contributor in contributors if not contributor.flagged]
+    return ValidationMetrics(
+        auprc=_average_metric(unflagged, "auprc"), loss=_average_metric(unflagged, "loss")
+    )
+
+
+def _average_metric(contributors: Sequence[Contributor], name: str) -> float | None:
+    total, account_count = 0.0, 0
+    for contributor in contributors:
+        if (value := getattr(contributor.validation, name)) is not None:
+            total += value * contributor.account_count
+            account_count += contributor.account_count
+    return total / account_count if account_count else None

@@ -17,6 +17,19 @@ class RoundPolicy(Message, frozen=True, kw_only=True):
     round_deadline: float = 240.0
     quorum_percent: int = 60
     staleness_limit: int = 16
+    """Versions by which an update's base may be behind the head when it is accepted."""
+    wait_for_all_clients: bool = False
+    """Seal only when every bank has reported or at the deadline. This makes the contributors
+    reproducible; it is off because one straggler then delays every round (journal/sealing.md)."""
+    payload_retention: int = 2
+    """Rounds for which the replicas keep the payloads of a committed round."""
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.quorum_percent <= 100:
+            raise ValueError(f"quorum_percent is {self.quorum_percent}; use 1 to 100")
+        for name in ("round_interval", "round_deadline", "staleness_limit", "payload_retention"):
+            if not 0 <= getattr(self, name) < float("inf"):
+                raise ValueError(f"{name} is {getattr(self, name)}; use a finite value from 0")
 
 
 class WeightingPolicy(Message, frozen=True, kw_only=True):

@@ -1,0 +1,152 @@
+"""Downloading versions, and checking them against the chain that the bank has seen."""
+
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.client.transport import Transport
+from fedspectra.pki.signing import Verifier
+from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.connection import Response
+from fedspectra.protocol.errors import VerificationError
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.tensors import decode_tensors
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.protocol.wire import (
+    KNOWN_VERSION_HEADER,
+    MODEL_LENGTH_HEADER,
+    RejectedError,
+    SignedHeader,
+    VersionHeader,
+    VersionNotice,
+    decode_message,
+)
+
+
+@dataclass(frozen=True)
+class KnownVersion:
+    """The highest version that the bank has seen."""
+
+    signed_header: SignedHeader
+    header: VersionHeader
+    header_digest: Digest
+
+    @classmethod
+    def from_signed_header(cls, signed_header: SignedHeader) -> "KnownVersion":
+        """Parse `signed_header`, whose signature the caller has checked."""
+        header = decode_message(signed_header.header, VersionHeader)
+        return cls(signed_header, header, compute_digest(signed_header.header.encode()))
+
+
+@dataclass(frozen=True)
+class Download:
+    """A verified version."""
+
+    known: KnownVersion
+    model_version: ModelVersion
+    round_starts_at: float
+    """On the clock of `time.monotonic`."""
+
+
+class VersionClient:
+    """Requests that carry the bank's known version, and refuse anything older or off its chain."""
+
+    def __init__(self, transport: Transport, kit_directory: Path) -> None:
+        self.known: KnownVersion | None = None
+        self._transport = transport
+        self._verifier = Verifier(kit_directory)
+        self._policies: dict[Digest, Policy] = {}
+
+    async def request(
+        self, method: str, path: str, body: bytes = b"", timeout: float | None = None
+    ) -> Response:
+        """Send a request that only a replica on the known version's chain answers."""
+        if (known := self.known) is None:
+            return await self._transport.request(method, path, body, timeout)
+        headers = {KNOWN_VERSION_HEADER: f"{known.header.version} {known.header_digest}"}
+        while True:
+            try:
+                return await self._transport.request(method, path, body, timeout, headers)
+            except RejectedError as error:
+                if error.code != "unknown_version":
+                    raise
+            # The replica has lost a committed version. The proof stops it before it forks.
+            proof = msgspec.json.encode(known.signed_header)
+            await self._transport.request("POST", "/v1/proofs", proof, timeout)
+
+    async def download_version(self, version: int | None, timeout: float | None) -> Download:
+        """Return `version`, or the latest version if it is None."""
+        known = self.known
+        path = f"/v1/versions/{'latest' if version is None else version}/bundle"
+        download = await self._verify(await self.request("GET", path, timeout=timeout), timeout)
+        if version is None:
+            self._advance(known, download.known)
+        elif download.known.header.version != version:
+            raise VerificationError(
+                f"requested version {version}, received {download.known.header.version}"
+            )
+        return download
+
+    async def download_after_round(self, round_number: int) -> Download:
+        """Wait until `round_number` has committed, and return the latest version."""
+        known = self.known
+        path = f"/v1/versions/next/bundle?round={round_number}"
+        while (response := await self.request("GET", path)).status == 204:
+            pass
+        download = await self._verify(response, None)
+        self._advance(known, download.known)
+        return download
+
+    async def _verify(self, response: Response, timeout: float | None) -> Download:
+        model_length = int(response.headers[MODEL_LENGTH_HEADER.lower()])
+        model = response.body[:model_length]
+        notice = decode_message(response.body[model_length:], VersionNotice)
+        signed = notice.signed_header
+        if not self._verifier.is_valid(signed.header.encode(), signed.signature):
+            raise VerificationError("the version header's signature is invalid")
+        known = KnownVersion.from_signed_header(signed)
+        header = known.header
+        _check_digest(model, header.model_digest, f"the model of version {header.version}")
+        if header.policy_digest not in self._policies:
+            path = f"/v1/versions/{header.version}/policy"
+            content = (await self.request("GET", path, timeout=timeout)).body
+            _check_digest(content, header.policy_digest, f"the policy of version {header.version}")
+            self._policies[header.policy_digest] = decode_message(content, Policy)
+        model_version = ModelVersion(
+            version=header.version,
+            policy=self._policies[header.policy_digest],
+            parameters=decode_tensors(model),
+            entry=notice.entry,
+        )
+        return Download(known, model_version, time.monotonic() + notice.start_delay)
+
+    def _advance(self, known: KnownVersion | None, received: KnownVersion) -> None:
+        """Check `received` against `known`, the known version when the request was sent."""
+        if known and not is_continuation(known, received):
+            raise VerificationError(
+                f"version {received.header.version} (header {received.header_digest}) does not "
+                f"continue known version {known.header.version} (header {known.header_digest})"
+            )
+        if self.known is None or received.header.version > self.known.header.version:
+            self.known = received
+
+
+def is_continuation(known: KnownVersion, received: KnownVersion) -> bool:
+    """Return whether `received` can be `known` or a descendant of it.
+
+    Across several versions only the replica can compare the digests, which it does for every
+    request that carries the known version.
+    """
+    distance = received.header.version - known.header.version
+    if distance == 0:
+        return received.header_digest == known.header_digest
+    if distance == 1 and received.header.origin != "restore":
+        return received.header.parent_header_digest == known.header_digest
+    return distance > 0
+
+
+def _check_digest(content: bytes, expected: Digest, description: str) -> None:
+    if (digest := compute_digest(content)) != expected:
+        raise VerificationError(f"{description} has digest {digest}, expected {expected}")

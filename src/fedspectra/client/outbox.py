@@ -1,0 +1,63 @@
+"""The bank's durable copy of its latest update."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.wire import SignedHeader
+
+logger = logging.getLogger(__name__)
+
+OUTBOX_FORMAT_VERSION = 1
+_CHECKSUM_BYTES = 8
+
+
+class OutboxRecord(Message, frozen=True, kw_only=True):
+    """An update's exact request body, and the version that it was trained on."""
+
+    format_version: int = OUTBOX_FORMAT_VERSION
+    signed_header: SignedHeader
+    body: bytes
+
+
+class Outbox:
+    """One file, which each update replaces.
+
+    Nothing is ever cleared: after a restart the bank sends the saved update again, and the
+    coordinator answers with the original receipt if it already has it.
+    """
+
+    def __init__(self, state_directory: Path) -> None:
+        self._path = state_directory / "outbox.bin"
+
+    def save(self, record: OutboxRecord) -> None:
+        """Replace the saved update durably."""
+        content = msgspec.msgpack.encode(record)
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            write_atomically(self._path, xxhash.xxh3_64_digest(content) + content)
+        except OSError as error:
+            raise StorageError(f"{self._path}: cannot save the update: {error}") from error
+
+    def load(self) -> OutboxRecord | None:
+        """Return the saved update, or None if there is none or it is damaged."""
+        if not self._path.exists():
+            return None
+        stored = self._path.read_bytes()
+        checksum, content = stored[:_CHECKSUM_BYTES], stored[_CHECKSUM_BYTES:]
+        if checksum != xxhash.xxh3_64_digest(content):
+            # The update can be trained again, and the coordinator never counts one twice.
+            logger.warning("%s: checksum mismatch; continuing without the update", self._path)
+            return None
+        format_version = msgspec.msgpack.decode(content)["format_version"]
+        if format_version != OUTBOX_FORMAT_VERSION:
+            raise StorageError(
+                f"{self._path}: format version is {format_version}, expected "
+                f"{OUTBOX_FORMAT_VERSION}. Run the release that wrote it, or delete the file."
+            )
+        return msgspec.msgpack.decode(content, type=OutboxRecord)

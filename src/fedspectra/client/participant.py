@@ -1,0 +1,122 @@
+"""The bank's side of the round protocol."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import NoReturn, Self
+
+import msgspec
+
+from fedspectra.client.downloads import Download, KnownVersion, VersionClient
+from fedspectra.client.outbox import Outbox, OutboxRecord
+from fedspectra.client.transport import Transport
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.protocol.wire import Receipt, RejectedError, UpdateMetadata, decode_message
+
+logger = logging.getLogger(__name__)
+
+_FETCH_TIMEOUT = 60.0
+
+
+class Participant:
+    """Fetches versions and submits one update per round, through failures and restarts.
+
+    Example:
+        async with Participant(kit_directory, state_directory) as participant:
+            await participant.run(produce_update)
+    """
+
+    def __init__(self, kit_directory: Path, state_directory: Path) -> None:
+        self._transport = Transport(kit_directory)
+        self._versions = VersionClient(self._transport, kit_directory)
+        self._outbox = Outbox(state_directory)
+        self.client_id: ClientId = self._transport.kit.name
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connections to the replicas."""
+        await self._transport.close()
+
+    async def fetch_version(
+        self, version: int | None = None, timeout: float | None = _FETCH_TIMEOUT
+    ) -> ModelVersion:
+        """Return `version`, or the latest version if it is None."""
+        return (await self._versions.download_version(version, timeout)).model_version
+
+    async def run(
+        self,
+        produce_update: Callable[[ModelVersion], Awaitable[Update]],
+        observe_version: Callable[[ModelVersion], None] | None = None,
+    ) -> NoReturn:
+        """Take part in every round until cancelled, then close the connections.
+
+        `observe_version` is called when a version arrives, and `produce_update` when the round
+        that trains on it starts. An update that the coordinator finds invalid, or a revoked
+        certificate, raises `RejectedError`.
+        """
+        async with self:
+            download = await self._resume()
+            while True:
+                if observe_version:
+                    observe_version(download.model_version)
+                if (start_delay := download.round_starts_at - time.monotonic()) > 0:
+                    await asyncio.sleep(start_delay)
+                record = self._create_record(download, await produce_update(download.model_version))
+                await asyncio.to_thread(self._outbox.save, record)
+                download = await self._deliver_update(record.body)
+
+    async def _resume(self) -> Download:
+        """Deliver the saved update, if there is one, and return the version to train on."""
+        if record := await asyncio.to_thread(self._outbox.load):
+            self._versions.known = KnownVersion.from_signed_header(record.signed_header)
+            try:
+                await self._deliver_update(record.body)
+            except RejectedError as error:
+                if error.code not in ("invalid", "too_large"):
+                    raise
+                # Otherwise the update that stopped the previous process would stop every restart.
+                logger.warning("%s: discarding the saved update: %s", self.client_id, error)
+        # Only this request makes the replica prove that it is current, which matters because
+        # the previous process may have seen a version later than the one in the outbox.
+        return await self._versions.download_version(None, timeout=None)
+
+    def _create_record(self, base: Download, update: Update) -> OutboxRecord:
+        metadata = UpdateMetadata(
+            client_id=self.client_id,
+            base_version=base.model_version.version,
+            graph_version=update.graph_version,
+            report=update.report,
+            validation=update.validation,
+        )
+        body = encode_tensors(update.delta) + msgspec.json.encode(metadata)
+        return OutboxRecord(signed_header=base.known.signed_header, body=body)
+
+    async def _deliver_update(self, body: bytes) -> Download:
+        """Send `body` until it is counted or refused, and return the next version to train on."""
+        while True:
+            try:
+                receipt = await self._send_update(body)
+            except RejectedError as error:
+                if error.code not in ("stale", "conflict", "pending"):
+                    raise
+                logger.warning("%s: %s", self.client_id, error)
+                if error.round is None:
+                    return await self._versions.download_version(None, timeout=None)
+                download = await self._versions.download_after_round(error.round)
+                if error.code == "conflict":
+                    return download
+            else:
+                return await self._versions.download_after_round(receipt.round)
+
+    async def _send_update(self, body: bytes) -> Receipt:
+        response = await self._versions.request("POST", "/v1/updates", body)
+        return decode_message(response.body, Receipt)

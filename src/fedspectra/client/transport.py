@@ -1,0 +1,144 @@
+"""Requests to the coordinator, with failover between its replicas."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Self
+
+from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.connection import ConnectionPool, Response
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.kit import read_kit
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
+from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_message
+
+logger = logging.getLogger(__name__)
+
+_MAX_INACTIVITY_TIMEOUT = 10.0
+_MIN_BACKOFF = 0.1
+_MAX_BACKOFF = 1.0
+_PROBE_INTERVAL = 5.0
+_WARNING_INTERVAL = 30.0
+
+
+class Transport:
+    """Sends each request to one replica, and repeats it at the others until one answers.
+
+    Every request of the protocol is idempotent, so repeating one is safe. Each kit has its own
+    order of the replicas, which spreads the clients evenly, also after a replica is lost.
+    """
+
+    def __init__(self, kit_directory: Path) -> None:
+        self.kit = read_kit(kit_directory)
+        context = create_client_context(kit_directory)
+        self._pools = [
+            ConnectionPool(address.host, address.port, context) for address in self.kit.replicas
+        ]
+        random.Random(self.kit.name).shuffle(self._pools)
+        self._pool_index = 0
+        self._probe: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connections."""
+        for pool in self._pools:
+            pool.close()
+        if self._probe:
+            self._probe.cancel()
+            await asyncio.wait([self._probe])
+        # A transport releases its socket in the next iteration of the event loop.
+        await asyncio.sleep(0)
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        body: bytes = b"",
+        timeout: float | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Response:
+        """Return the first successful reply.
+
+        Raise `RejectedError` if a replica refuses the request, and `UnavailableError` if none
+        answers within `timeout` seconds. With no `timeout`, retry until cancelled.
+        """
+        failures: dict[str, str] = {}
+        try:
+            async with asyncio.timeout(timeout):
+                response = await self._request_until_answered(method, path, body, headers, failures)
+        except TimeoutError:
+            raise UnavailableError(
+                f"no replica answered {method} {path} within {timeout:g} s"
+                + "".join(f"; {replica}: {cause}" for replica, cause in failures.items())
+            ) from None
+        if response.status >= 400:
+            reply = decode_message(response.body, ErrorReply)
+            raise RejectedError(reply.code, reply.message, reply.round)
+        return response
+
+    async def _request_until_answered(
+        self,
+        method: str,
+        path: str,
+        body: bytes,
+        headers: Mapping[str, str] | None,
+        failures: dict[str, str],
+    ) -> Response:
+        inactivity_timeout, backoff = INACTIVITY_TIMEOUT, _MIN_BACKOFF
+        warned_at = time.monotonic()
+        failure_count = 0
+        while True:
+            pool_index = self._pool_index
+            pool = self._pools[pool_index]
+            try:
+                response = await pool.send_request(
+                    method, path, [body], headers, inactivity_timeout=inactivity_timeout
+                )
+            except OSError as error:
+                cause = str(error) or "connection timed out"
+                if isinstance(error, TimeoutError):
+                    # If the replicas are overloaded and not dead, quick retries add to the load.
+                    inactivity_timeout = min(2 * inactivity_timeout, _MAX_INACTIVITY_TIMEOUT)
+            else:
+                if response.status == 429:
+                    await asyncio.sleep(random.uniform(0.5, 1) * _MAX_BACKOFF)
+                    continue
+                if response.status < 500:
+                    return response
+                cause = response.body.decode(errors="replace")
+            failures[f"{pool.host}:{pool.port}"] = cause
+            logger.debug("%s %s failed at %s:%d: %s", method, path, pool.host, pool.port, cause)
+            self._select_next_replica(pool_index)
+            failure_count += 1
+            if failure_count % len(self._pools) == 0:
+                if time.monotonic() - warned_at > _WARNING_INTERVAL:
+                    logger.warning("no replica answers %s %s: %s", method, path, failures)
+                    warned_at = time.monotonic()
+                await asyncio.sleep(random.uniform(0, backoff))
+                backoff = min(2 * backoff, _MAX_BACKOFF)
+
+    def _select_next_replica(self, failed_index: int) -> None:
+        self._pool_index = (failed_index + 1) % len(self._pools)
+        if self._pool_index and (self._probe is None or self._probe.done()):
+            self._probe = asyncio.create_task(self._return_to_first_replica())
+
+    async def _return_to_first_replica(self) -> None:
+        """Rebalance in the background, so that no request waits for a replica that is down."""
+        while self._pool_index:
+            await asyncio.sleep(random.uniform(0.5, 1.5) * _PROBE_INTERVAL)
+            try:
+                response = await self._pools[0].send_request(
+                    "GET", "/readyz", inactivity_timeout=INACTIVITY_TIMEOUT
+                )
+            except OSError:
+                continue
+            if response.status == 200:
+                self._pool_index = 0

@@ -1,0 +1,168 @@
+"""Group commit of updates: one segment, one replication and one transaction per batch."""
+
+import asyncio
+import contextlib
+import itertools
+from collections import deque
+from typing import NamedTuple
+
+from fedspectra.coordinator.rounds import admission
+from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
+from fedspectra.coordinator.rounds.records import Batch, StaleRejection, StoredUpdate
+from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.disk import create_segment_name
+from fedspectra.coordinator.storage.metadata import MetadataStore, Snapshot
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.validation import ValidatedUpdate
+from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.wire import Receipt, RejectedError
+
+_WORKER_COUNT = 3
+_MAX_BATCH_BYTES = 8 << 20
+_MAX_BATCH_LENGTH = 256
+_REJECTION_RECORD_TIMEOUT = 1.0
+
+
+class _Submission(NamedTuple):
+    update: ValidatedUpdate
+    attempted: asyncio.Future[None]
+
+
+class Acceptor:
+    """Turns validated updates into receipts."""
+
+    def __init__(
+        self, metadata: MetadataStore, store: ReplicatedStore, chain: VersionChain
+    ) -> None:
+        self._metadata = metadata
+        self._store = store
+        self._chain = chain
+        self._queue: deque[_Submission] = deque()
+        self._queued = asyncio.Event()
+
+    async def accept_update(self, update: ValidatedUpdate) -> Receipt:
+        """Return the receipt once the update is durable on a majority and recorded in a round.
+
+        The answer always comes from the replicated state, never from the outcome of a write, so
+        a write that timed out or lost a race needs no handling of its own.
+        """
+        if update.key.base_version > self._metadata.snapshot.state.version:
+            await self._metadata.write_barrier()
+        while True:
+            match self._decide(await self._get_consistent_snapshot(), update.key):
+                case Receipt() as receipt:
+                    return receipt
+                case RejectedError() as error:
+                    raise error
+                case Admission.SEARCH_HISTORY:
+                    return await self._search_history(update.key)
+                case Admission.REJECT_STALE:
+                    raise await self._reject_stale(update.key)
+            attempted = asyncio.get_running_loop().create_future()
+            self._queue.append(_Submission(update, attempted))
+            self._queued.set()
+            await attempted
+
+    async def run(self) -> None:
+        """Record batches, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(_WORKER_COUNT):
+                tasks.create_task(self._record_batches())
+
+    def _decide(self, basis: Snapshot, key: UpdateKey) -> Receipt | RejectedError | Admission:
+        entry = self._chain.entries.get(key.client_id)
+        decision = admission.decide_admission(
+            basis.state,
+            entry.update if entry else None,
+            key,
+            self._chain.latest.policy.rounds.staleness_limit,
+        )
+        is_skipped_by_restore = self._chain.find_header_digest(key.base_version) is None
+        if decision is Admission.RECORD and is_skipped_by_restore:
+            return Admission.REJECT_STALE
+        return decision
+
+    async def _get_consistent_snapshot(self) -> Snapshot:
+        """Return the snapshot once the chain, which has the high-water marks, is at its head."""
+        await self._chain.advanced.wait_until(
+            lambda: self._chain.versions[-1] == self._metadata.snapshot.state.version
+        )
+        return self._metadata.snapshot
+
+    async def _get_open_snapshot(self) -> Snapshot:
+        while (basis := await self._get_consistent_snapshot()).state.head.seal:
+            await self._metadata.changed.wait()
+        return basis
+
+    async def _record_batches(self) -> None:
+        while True:
+            await self._queued.wait()
+            basis = await self._get_open_snapshot()
+            if not (submissions := self._take_submissions(basis)):
+                continue
+            failure = None
+            try:
+                await self._record_batch(basis, [submission.update for submission in submissions])
+            except (StorageError, UnavailableError) as error:
+                failure = f"the update was not stored: {error}"
+            for _, attempted in submissions:
+                if attempted.done():
+                    continue
+                if failure:
+                    attempted.set_exception(UnavailableError(failure))
+                else:
+                    attempted.set_result(None)
+
+    def _take_submissions(self, basis: Snapshot) -> list[_Submission]:
+        """Remove the next batch from the queue: updates that `basis` allows to be recorded."""
+        submissions: list[_Submission] = []
+        byte_count = 0
+        while (
+            self._queue and byte_count < _MAX_BATCH_BYTES and len(submissions) < _MAX_BATCH_LENGTH
+        ):
+            submission = self._queue.popleft()
+            if submission.attempted.cancelled():
+                continue
+            if self._decide(basis, submission.update.key) is Admission.RECORD:
+                submissions.append(submission)
+                byte_count += len(submission.update.body)
+            else:
+                submission.attempted.set_result(None)
+        if not self._queue:
+            self._queued.clear()
+        return submissions
+
+    async def _record_batch(self, basis: Snapshot, updates: list[ValidatedUpdate]) -> None:
+        offsets = itertools.accumulate((len(update.body) for update in updates), initial=0)
+        batch = Batch(
+            create_segment_name(basis.state.round),
+            tuple(
+                StoredUpdate(*update.key, update.norm, offset, len(update.body), update.checksum)
+                for update, offset in zip(updates, offsets, strict=False)
+            ),
+        )
+        await self._store.store_segment(batch.segment, [update.body for update in updates])
+        await self._metadata.append_record(basis, batch)
+
+    async def _search_history(self, key: UpdateKey) -> Receipt:
+        counted = await self._chain.find_counted_update(key.client_id, key.base_version)
+        answer = admission.answer_retry(counted, key) if counted else await self._reject_stale(key)
+        if isinstance(answer, RejectedError):
+            raise answer
+        return answer
+
+    async def _reject_stale(self, key: UpdateKey) -> RejectedError:
+        """Return the rejection, after noting it so that a round can wait for this client."""
+        rejection = StaleRejection(key.client_id, key.base_version)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_REJECTION_RECORD_TIMEOUT):
+                basis = await self._get_open_snapshot()
+                if all(noted.client_id != key.client_id for noted in basis.state.rejections):
+                    await self._metadata.append_record(basis, rejection)
+        return RejectedError(
+            "stale",
+            f"base_version {key.base_version} is too old: the latest version is "
+            f"{self._chain.versions[-1]} and staleness_limit is "
+            f"{self._chain.latest.policy.rounds.staleness_limit}, or a later update of "
+            f"{key.client_id} has counted. Train on the latest version.",
+        )

@@ -1,0 +1,36 @@
+"""Per-bank request limits, which keep one client from delaying the others."""
+
+import time
+from dataclasses import dataclass, field
+
+from fedspectra.protocol.limits import (
+    BYTES_PER_TOKEN,
+    MAX_CONCURRENT_REQUESTS,
+    REQUEST_BURST,
+    REQUEST_RATE,
+)
+
+
+@dataclass(slots=True)
+class RequestAllowance:
+    """A token bucket and a count of the requests in progress."""
+
+    _tokens: float = REQUEST_BURST
+    _refilled_at: float = field(default_factory=time.monotonic)
+    _active_count: int = 0
+
+    def start_request(self) -> bool:
+        """Return whether a request may start. If so, `finish_request` must follow."""
+        now = time.monotonic()
+        self._tokens = min(self._tokens + (now - self._refilled_at) * REQUEST_RATE, REQUEST_BURST)
+        self._refilled_at = now
+        if self._tokens < 1 or self._active_count >= MAX_CONCURRENT_REQUESTS:
+            return False
+        self._tokens -= 1
+        self._active_count += 1
+        return True
+
+    def finish_request(self, byte_count: int) -> None:
+        """Charge the bytes that the request transferred, which may leave the bucket in debt."""
+        self._tokens -= byte_count / BYTES_PER_TOKEN
+        self._active_count -= 1

@@ -1,0 +1,136 @@
+"""Sealing and committing rounds.
+
+Every replica runs this loop. The first healthy one acts as soon as a step is due, and each of
+the others a little later, so a takeover needs no election and no lease. If two act at once, the
+compare-and-swap on the head lets one win.
+"""
+
+import asyncio
+import logging
+import time
+
+from fedspectra.coordinator.aggregator import Aggregator
+from fedspectra.coordinator.clock import RoundClock
+from fedspectra.coordinator.health import HealthMonitor
+from fedspectra.coordinator.rounds import sealing
+from fedspectra.coordinator.rounds.records import Seal
+from fedspectra.coordinator.rounds.sealing import SealDecision
+from fedspectra.coordinator.rounds.state import (
+    RoundState,
+    create_committed_head,
+    create_sealed_head,
+)
+from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.metadata import MetadataStore, Snapshot
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.protocol.errors import StorageError, UnavailableError
+
+logger = logging.getLogger(__name__)
+
+_TAKEOVER_DELAY = 1.0
+_TAKEOVER_BYTES_PER_SECOND = 500 << 20
+"""A takeover waits longer for a round with more data, because the aggregation does."""
+_POLL_INTERVAL = 0.1
+"""A change of the replicas' health is noticed within this time."""
+_RETRY_DELAY = 0.2
+
+
+class RoundDriver:
+    """Moves the current round from open to sealed to committed."""
+
+    def __init__(
+        self,
+        name: str,
+        metadata: MetadataStore,
+        store: ReplicatedStore,
+        chain: VersionChain,
+        health: HealthMonitor,
+    ) -> None:
+        self.clock = RoundClock()
+        self._name = name
+        self._metadata = metadata
+        self._store = store
+        self._chain = chain
+        self._health = health
+        self._aggregator = Aggregator(store)
+
+    def decide_step(self, state: RoundState) -> SealDecision:
+        """Return what the round waits for, and when the first replica takes its next step."""
+        self.clock.observe_state(state)
+        if self.clock.sealed_at is not None:
+            return SealDecision("aggregating", self.clock.sealed_at)
+        latest = self._chain.latest
+        return sealing.decide_seal(
+            state, latest.policy.rounds, latest.punctual_clients, self.clock.arrivals
+        )
+
+    async def run(self) -> None:
+        """Drive rounds, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._preload_batches())
+            while True:
+                try:
+                    await self._take_step()
+                except (StorageError, UnavailableError) as error:
+                    logger.warning("the aggregation will be repeated: %s", error)
+                    await asyncio.sleep(_RETRY_DELAY)
+
+    async def _take_step(self) -> None:
+        basis = self._metadata.snapshot
+        state = basis.state
+        if self._chain.versions[-1] != state.version:
+            await self._chain.advanced.wait()
+            return
+        due = self.decide_step(state).due
+        if rank := self._health.rank_replicas().index(self._name):
+            byte_count = len(state.updates) * len(self._chain.latest.model)
+            delay = _TAKEOVER_DELAY + byte_count / _TAKEOVER_BYTES_PER_SECOND
+            due = max(due, self.clock.arrivals.latest) + rank * delay
+        if (remaining := due - self.clock.get_elapsed()) > 0:
+            await self._metadata.changed.wait(min(remaining, _POLL_INTERVAL))
+        elif state.head.seal is None:
+            await self._metadata.seal_round(basis, create_sealed_head(state))
+            if (basis := self._metadata.snapshot).state.round == state.round and (
+                seal := basis.state.head.seal
+            ):
+                await self._commit_round(basis, seal)
+        else:
+            await self._commit_round(basis, state.head.seal)
+
+    async def _commit_round(self, basis: Snapshot, seal: Seal) -> None:
+        state, parent, started_at = basis.state, self._chain.latest, time.monotonic()
+        if parent.header.version != state.version:
+            return
+        self.clock.observe_state(state)
+        round_started_at = started_at - self.clock.get_elapsed()
+        publication = await self._aggregator.aggregate_round(state, seal, parent)
+        if self._metadata.snapshot.state.version != state.version:
+            return
+        await self._store.store_blobs(publication.blobs)
+        next_start = round_started_at + parent.policy.rounds.round_interval
+        head = create_committed_head(
+            state,
+            publication.header,
+            publication.header_digest,
+            start_delay=max(next_start - time.monotonic(), 0.0),
+        )
+        await self._metadata.commit_version(basis, head)
+        if self._metadata.snapshot.state.head.header_digest == head.header_digest:
+            logger.info(
+                "committed version %d with %d contributors, %d flagged, %.0f ms after the seal",
+                head.header.version,
+                head.header.contributor_count,
+                head.header.flagged_count,
+                1000 * (time.monotonic() - started_at),
+            )
+
+    async def _preload_batches(self) -> None:
+        while True:
+            state = self._metadata.snapshot.state
+            if self._health.rank_replicas()[0] == self._name and state.head.seal is None:
+                try:
+                    await self._aggregator.load_batches(state, self._chain.latest.layout)
+                except (StorageError, UnavailableError) as error:
+                    logger.debug("preloading failed; the aggregation repeats it: %s", error)
+            if self._metadata.snapshot.state is state:
+                await self._metadata.changed.wait()

@@ -1,0 +1,112 @@
+"""The versions that no round produces: the initial one, a restore and a rollback."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from fedspectra.coordinator.config import Genesis
+from fedspectra.coordinator.publication import Publication, VersionContent, create_publication
+from fedspectra.coordinator.rounds.records import Head, Seal
+from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.tensors import TensorLayout
+from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.weighting import create_initial_state
+
+
+async def initialize_cluster(
+    genesis: Genesis, metadata: MetadataStore, store: ReplicatedStore
+) -> None:
+    """Try to publish the first version of an empty etcd cluster. Every replica may try."""
+    guard = metadata.create_initialization_guard()
+    publication = await _create_first_version(genesis, store)
+    await store.store_blobs(publication.blobs)
+    head = Head(
+        header=publication.header,
+        header_digest=publication.header_digest,
+        baseline_acceptance_counts={
+            client_id: enrolment.baseline_acceptance_count
+            for client_id, enrolment in genesis.enrolments.items()
+            if enrolment.baseline_acceptance_count
+        },
+    )
+    await metadata.initialize(guard, head, genesis.enrolments)
+
+
+async def roll_back_model(
+    source_version: int, metadata: MetadataStore, store: ReplicatedStore, chain: VersionChain
+) -> int:
+    """Publish the model of `source_version` as a new version, and return its number.
+
+    The open round keeps its accepted updates, which then count as one version staler.
+    """
+    await metadata.write_barrier()
+    await chain.wait_for_version(metadata.snapshot.state.version)
+    model = await store.read_blob((await chain.read_header(source_version)).model_digest)
+    while True:
+        await metadata.changed.wait_until(lambda: metadata.snapshot.state.head.seal is None)
+        basis = metadata.snapshot
+        parent = basis.state.head
+        if parent.header.origin == "rollback" and model == chain.latest.model:
+            return parent.header.version  # This request is a retry.
+        content = VersionContent(
+            version=parent.header.version + 1,
+            round=parent.header.round,
+            origin="rollback",
+            policy=chain.latest.policy,
+            model=model,
+            detector_state=await store.read_blob(parent.header.detector_state_digest),
+            seal=_create_empty_seal(basis.state.enrolments),
+        )
+        publication = create_publication(content, parent)
+        await store.store_blobs(publication.blobs)
+        head = msgspec.structs.replace(
+            parent, header=publication.header, header_digest=publication.header_digest
+        )
+        await metadata.commit_version(basis, head)
+        await chain.wait_for_version(metadata.snapshot.state.version)
+        if chain.find_header_digest(content.version) == publication.header_digest:
+            return content.version
+
+
+async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Publication:
+    seal = _create_empty_seal(genesis.enrolments)
+    if (digest := genesis.restored_header_digest) is None:
+        TensorLayout.from_model(genesis.model)
+        content = VersionContent(
+            version=0,
+            round=0,
+            origin="initial",
+            policy=genesis.policy,
+            model=genesis.model,
+            detector_state=create_initial_state(),
+            seal=seal,
+        )
+        return create_publication(content, None)
+    parent = decode_message(await store.read_blob(digest), VersionHeader)
+    version = max(genesis.version_floor, parent.version) + 1
+    optimizer_digest = parent.optimizer_state_digest
+    content = VersionContent(
+        version=version,
+        round=version,
+        origin="restore",
+        policy=decode_message(await store.read_blob(parent.manifest_digest), Manifest).policy,
+        model=await store.read_blob(parent.model_digest),
+        detector_state=await store.read_blob(parent.detector_state_digest),
+        optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
+        seal=seal,
+    )
+    return create_publication(content, Head(header=parent, header_digest=digest))
+
+
+def _create_empty_seal(enrolments: Mapping[ClientId, Enrolment]) -> Seal:
+    account_counts = {
+        client_id: enrolment.account_count
+        for client_id, enrolment in enrolments.items()
+        if not enrolment.revoked
+    }
+    return Seal(account_counts=account_counts, accepted_baselines=(), revoked_clients=())

@@ -1,0 +1,1 @@
+"""The round state machine: pure functions, for which the caller owns disk, network and time."""

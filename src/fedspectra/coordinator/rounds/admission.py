@@ -1,0 +1,93 @@
+"""The decision about one submitted update.
+
+Every final answer here stays true at all later revisions, so a replica may give it from a state
+that is out of date. Only `Admission.RECORD` needs a transaction that checks the state.
+"""
+
+from enum import Enum, auto
+from typing import NamedTuple
+
+from fedspectra.coordinator.rounds.state import RoundState
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.wire import Receipt, RejectedError, format_update_id
+
+
+class UpdateKey(NamedTuple):
+    """An update's id, and the digest of its bytes."""
+
+    client_id: ClientId
+    base_version: int
+    digest: Digest
+
+
+class CountedUpdate(NamedTuple):
+    """An update that a round has accepted."""
+
+    round: int
+    base_version: int
+    digest: Digest
+
+
+class Admission(Enum):
+    """What a replica must do before it can answer."""
+
+    RECORD = auto()
+    """The update is new: add it to the open round, or to the next if this one is sealed."""
+    SEARCH_HISTORY = auto()
+    """An earlier round may have counted the update; if none did, it is too old."""
+    REJECT_STALE = auto()
+
+
+def decide_admission(
+    state: RoundState, latest: CountedUpdate | None, key: UpdateKey, staleness_limit: int
+) -> Receipt | RejectedError | Admission:
+    """Return the answer to the update `key`, or the next step.
+
+    `latest` is the client's high-water mark: its latest update in a committed round. It may be
+    None if the last `staleness_limit` versions up to `state.version` have none.
+    """
+    current = None
+    if accepted := state.updates.get(key.client_id):
+        current = CountedUpdate(state.round, accepted.stored.base_version, accepted.stored.digest)
+    for counted in (current, latest):
+        if counted and counted.base_version == key.base_version:
+            return answer_retry(counted, key)
+    if key.base_version > state.version:
+        return RejectedError(
+            "invalid",
+            f"base_version is {key.base_version}, but the latest version is {state.version}",
+        )
+    if (mark := current or latest) and key.base_version < mark.base_version:
+        return Admission.SEARCH_HISTORY
+    if state.version - key.base_version > staleness_limit:
+        is_new = latest is not None and latest.base_version < key.base_version
+        return Admission.REJECT_STALE if is_new else Admission.SEARCH_HISTORY
+    if state.enrolments[key.client_id].revoked:
+        return RejectedError("forbidden", f"client {key.client_id} is revoked")
+    if current:
+        return RejectedError(
+            "pending",
+            f"round {current.round} already has an update of {key.client_id}, on base version "
+            f"{current.base_version}. Send this one again after that round commits.",
+            current.round,
+        )
+    return Admission.RECORD
+
+
+def answer_retry(counted: CountedUpdate, key: UpdateKey) -> Receipt | RejectedError:
+    """Return the original receipt for the same bytes, and a conflict for other bytes."""
+    update_id = format_update_id(key.client_id, key.base_version)
+    if counted.digest != key.digest:
+        return RejectedError(
+            "conflict",
+            f"round {counted.round} already has update {update_id} with digest {counted.digest}, "
+            f"not {key.digest}. Train on the next version.",
+            counted.round,
+        )
+    return Receipt(
+        client_id=key.client_id,
+        update_id=update_id,
+        base_version=key.base_version,
+        update_digest=key.digest,
+        round=counted.round,
+    )

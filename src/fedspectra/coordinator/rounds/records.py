@@ -1,0 +1,74 @@
+"""The records that etcd holds for the rounds."""
+
+import msgspec
+
+from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.wire import VersionHeader
+
+HEAD_FORMAT_VERSION = 1
+"""Covers every record here, and the layout of segments."""
+
+
+class StoredUpdate(Message, frozen=True, array_like=True):
+    """One request body in a segment."""
+
+    client_id: ClientId
+    base_version: int
+    digest: Digest
+    norm: float
+    offset: int
+    length: int
+    checksum: str
+
+
+class Batch(Message, frozen=True, tag="batch"):
+    """Updates whose bodies are durable on a majority, in the file `segment`.
+
+    Two replicas may record the same client concurrently. The earlier record counts.
+    """
+
+    segment: str
+    updates: tuple[StoredUpdate, ...]
+
+
+class StaleRejection(Message, frozen=True, tag="rejection"):
+    """A note that an update was refused because its base was too old."""
+
+    client_id: ClientId
+    base_version: int
+
+
+RoundRecord = Batch | StaleRejection
+
+
+class OverdueClient(Message, frozen=True):
+    """A client whose latest updates were all refused as stale."""
+
+    base_version: int
+    rejected_at_version: int
+    rejection_count: int
+
+
+class Seal(Message, frozen=True, kw_only=True):
+    """The enrolment as it was when the round closed."""
+
+    account_counts: dict[ClientId, int]
+    """Every enrolled client, and each revoked one whose update the round had accepted."""
+    accepted_baselines: tuple[ClientId, ...]
+    revoked_clients: tuple[ClientId, ...]
+
+
+class Head(Message, frozen=True, kw_only=True):
+    """The latest committed version, and whether the next round is sealed."""
+
+    format_version: int = HEAD_FORMAT_VERSION
+    header: VersionHeader
+    header_digest: Digest
+    start_delay: float = 0.0
+    """Seconds from the commit to the start of the next round."""
+    seal: Seal | None = None
+    overdue_clients: dict[ClientId, OverdueClient] = msgspec.field(default_factory=dict)
+    baseline_acceptance_counts: dict[ClientId, int] = msgspec.field(default_factory=dict)
+    """The operator's baseline acceptances that a seal has passed on to the detector."""
+    dropped_clients: tuple[ClientId, ...] = ()
+    """The revocations that a seal has passed on to the detector."""

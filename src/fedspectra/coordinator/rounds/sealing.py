@@ -1,0 +1,86 @@
+"""When to close the open round. journal/sealing.md has the measurements behind the constants."""
+
+import math
+from collections.abc import Set
+from typing import NamedTuple
+
+from fedspectra.coordinator.rounds.state import RoundState, has_quorum
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.policy import RoundPolicy
+from fedspectra.protocol.status import RoundPhase
+
+PUNCTUAL_STALENESS = 1
+"""A round waits for the previous round's contributors with at most this staleness."""
+
+_MIN_QUIET_PERIOD = 0.05
+_FAILOVER_QUIET_PERIOD = 3.0
+_OVERDUE_REJECTION_COUNT = 2
+
+
+class Arrivals(NamedTuple):
+    """When the round's first and latest updates arrived, in seconds from the round's start."""
+
+    first: float
+    latest: float
+
+
+class SealDecision(NamedTuple):
+    """Unless another update arrives, seal at `due`, in seconds from the round's start."""
+
+    phase: RoundPhase
+    due: float
+
+
+def decide_seal(
+    state: RoundState,
+    policy: RoundPolicy,
+    punctual_clients: Set[ClientId] | None,
+    arrivals: Arrivals,
+) -> SealDecision:
+    """Return when to seal the open round, and what it waits for until then.
+
+    `punctual_clients` is None if the head is not the result of a round. Only they are waited
+    for: any other client is known to be slow or down, or is still training on an older version.
+    """
+    if not has_quorum(state, policy.quorum_percent):
+        return SealDecision("quorum", math.inf)
+    missing = state.account_counts.keys() - state.updates.keys()
+    if not missing:
+        return SealDecision("clients", 0.0)
+    if state.head.header.origin == "initial":
+        # Version 1 takes the detector's reference from its own contributors, and the banks may
+        # start long after the replicas.
+        return SealDecision("clients", arrivals.first + policy.round_deadline)
+    if policy.wait_for_all_clients:
+        return SealDecision("clients", policy.round_deadline)
+    if find_overdue_clients(state, policy.staleness_limit) & missing:
+        return SealDecision("overdue_client", policy.round_deadline)
+    expected = state.account_counts.keys() if punctual_clients is None else punctual_clients
+    if not (late_count := len(missing.intersection(expected))):
+        return SealDecision("clients", 0.0)
+    due = arrivals.latest + compute_quiet_period(late_count / len(expected), arrivals.latest)
+    # In the first quarter of a paced round, waiting does not delay the next one.
+    return SealDecision("clients", min(max(due, policy.round_interval / 4), policy.round_deadline))
+
+
+def compute_quiet_period(late_share: float, elapsed: float) -> float:
+    """Return how long no update must arrive before the round stops waiting.
+
+    A few late clients are stragglers. Many late clients mean that the machines are busy, or
+    that the clients of a lost replica are failing over.
+    """
+    if late_share <= 0.04:
+        return max(0.1 * elapsed, _MIN_QUIET_PERIOD)
+    if late_share < 0.1:
+        return max(0.5 * elapsed, _MIN_QUIET_PERIOD)
+    return max(elapsed, _FAILOVER_QUIET_PERIOD)
+
+
+def find_overdue_clients(state: RoundState, staleness_limit: int) -> set[ClientId]:
+    """Return the repeatedly rejected clients whose next update only this round can still take."""
+    return {
+        client_id
+        for client_id, overdue in state.head.overdue_clients.items()
+        if overdue.rejection_count >= _OVERDUE_REJECTION_COUNT
+        and state.version == overdue.rejected_at_version + max(staleness_limit, 1)
+    }

@@ -1,0 +1,148 @@
+"""The replicated state at one etcd revision, and the transitions of its head."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import NamedTuple
+
+import msgspec
+
+from fedspectra.coordinator.rounds.records import (
+    Batch,
+    Head,
+    OverdueClient,
+    RoundRecord,
+    Seal,
+    StaleRejection,
+    StoredUpdate,
+)
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.wire import VersionHeader
+
+
+class AcceptedUpdate(NamedTuple):
+    """The update that counts for one client in the current round."""
+
+    batch: Batch
+    stored: StoredUpdate
+
+
+@dataclass(frozen=True)
+class RoundState:
+    """The head, the enrolment, and the records of the round that follows the head."""
+
+    head: Head
+    enrolments: Mapping[ClientId, Enrolment]
+    batches: tuple[Batch, ...] = ()
+    rejections: tuple[StaleRejection, ...] = ()
+    updates: Mapping[ClientId, AcceptedUpdate] = field(default_factory=dict)
+
+    @property
+    def version(self) -> int:
+        """The latest committed version."""
+        return self.head.header.version
+
+    @property
+    def round(self) -> int:
+        """The round that is open or sealed."""
+        return self.head.header.round + 1
+
+    @cached_property
+    def account_counts(self) -> dict[ClientId, int]:
+        """The clients that make up this round's enrolled data.
+
+        A revoked client stays while its accepted update does, so the quorum's numerator never
+        has accounts that its denominator lacks.
+        """
+        if self.head.seal:
+            return self.head.seal.account_counts
+        return {
+            client_id: enrolment.account_count
+            for client_id, enrolment in self.enrolments.items()
+            if not enrolment.revoked or client_id in self.updates
+        }
+
+    @cached_property
+    def enrolled_account_count(self) -> int:
+        return sum(self.account_counts.values())
+
+    @cached_property
+    def reported_account_count(self) -> int:
+        return sum(map(self.account_counts.__getitem__, self.updates))
+
+
+def has_quorum(state: RoundState, quorum_percent: int) -> bool:
+    """Return whether the accepted updates hold `quorum_percent` of the enrolled accounts."""
+    reported, enrolled = state.reported_account_count, state.enrolled_account_count
+    return bool(state.updates) and 100 * reported >= quorum_percent * enrolled
+
+
+def apply_head(state: RoundState, head: Head) -> RoundState:
+    """Return `state` with `head`. A commit ends the round, and with it the round's records."""
+    if head.header.round == state.head.header.round:
+        return replace(state, head=head)
+    return RoundState(head, state.enrolments)
+
+
+def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundState:
+    """Return `state` with `records`, which are in revision order. No update is ever replaced."""
+    batches, rejections, updates = list(state.batches), list(state.rejections), dict(state.updates)
+    for record in records:
+        if isinstance(record, StaleRejection):
+            rejections.append(record)
+            continue
+        batches.append(record)
+        for stored in record.updates:
+            updates.setdefault(stored.client_id, AcceptedUpdate(record, stored))
+    return replace(state, batches=tuple(batches), rejections=tuple(rejections), updates=updates)
+
+
+def create_sealed_head(state: RoundState) -> Head:
+    """Return the head that closes the open round and freezes its enrolment."""
+    head, enrolments = state.head, state.enrolments
+    # The detector can accept a baseline only from a signature in this round.
+    acceptance_counts = {
+        client_id: count
+        for client_id in state.updates
+        if (count := enrolments[client_id].baseline_acceptance_count)
+        > head.baseline_acceptance_counts.get(client_id, 0)
+    }
+    dropped_clients = enrolments.keys() - state.account_counts.keys()
+    seal = Seal(
+        account_counts=state.account_counts,
+        accepted_baselines=tuple(sorted(acceptance_counts)),
+        revoked_clients=tuple(sorted(dropped_clients.difference(head.dropped_clients))),
+    )
+    return msgspec.structs.replace(
+        head,
+        seal=seal,
+        baseline_acceptance_counts=head.baseline_acceptance_counts | acceptance_counts,
+        dropped_clients=tuple(sorted(dropped_clients)),
+    )
+
+
+def create_committed_head(
+    state: RoundState, header: VersionHeader, header_digest: Digest, start_delay: float
+) -> Head:
+    """Return the head that publishes `header` as the result of the sealed round."""
+    overdue_clients = dict(state.head.overdue_clients)
+    for rejection in state.rejections:
+        previous = overdue_clients.get(rejection.client_id)
+        if previous is None or rejection.base_version > previous.base_version:
+            count = previous.rejection_count + 1 if previous else 1
+            overdue_clients[rejection.client_id] = OverdueClient(
+                rejection.base_version, state.version, count
+            )
+    return msgspec.structs.replace(
+        state.head,
+        header=header,
+        header_digest=header_digest,
+        start_delay=start_delay,
+        seal=None,
+        overdue_clients={
+            client_id: overdue
+            for client_id, overdue in overdue_clients.items()
+            if client_id in state.account_counts and client_id not in state.updates
+        },
+    )

@@ -1,0 +1,1 @@
+"""The metadata store, the blob store and the version chain."""

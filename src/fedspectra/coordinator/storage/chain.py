@@ -1,0 +1,200 @@
+"""The committed versions, as far as this replica has followed the head."""
+
+import asyncio
+import bisect
+from array import array
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+from fedspectra.coordinator.concurrency import Signal
+from fedspectra.coordinator.rounds.admission import CountedUpdate
+from fedspectra.coordinator.rounds.records import Head
+from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.errors import VerificationError
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.tensors import TensorLayout
+from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
+
+_DIGEST_BYTES = 32
+
+
+class Entry(NamedTuple):
+    """One client's part of a manifest."""
+
+    update: CountedUpdate
+    version: int
+    flagged: bool
+    trust: float
+    content: bytes
+    """The `Contributor` as JSON."""
+
+
+class _ManifestOutline(msgspec.Struct):
+    policy: Policy
+    contributors: list[msgspec.Raw]
+
+
+class _EntryOutline(msgspec.Struct):
+    client_id: ClientId
+    base_version: int
+    update_digest: Digest
+    flagged: bool
+    trust: float
+
+
+_ENTRY_DECODER = msgspec.json.Decoder(_EntryOutline)
+
+
+@dataclass(frozen=True)
+class LatestVersion:
+    """What a replica keeps in memory of the latest version."""
+
+    header: VersionHeader
+    header_content: bytes
+    model: bytes
+    layout: TensorLayout
+    policy: Policy
+    punctual_clients: frozenset[ClientId] | None
+
+
+class VersionChain:
+    """An index of the version headers, at 48 bytes each, and each client's latest entry.
+
+    All of it is derived from the head in etcd by following digests, so none of it is stored.
+    """
+
+    latest: LatestVersion
+    """Set once `versions` is not empty."""
+
+    def __init__(self, store: ReplicatedStore) -> None:
+        self.versions = array("q")
+        self.entries: dict[ClientId, Entry] = {}
+        """Covers at least the versions in which an update that is not yet stale can count."""
+        self.advanced = Signal()
+        self._rounds = array("q")
+        self._header_digests = bytearray()
+        self._store = store
+
+    async def advance(self, head: Head) -> None:
+        """Extend the chain to `head`. Only one task may call this."""
+        if self.versions and head.header.version <= self.versions[-1]:
+            return
+        headers = await self._read_new_headers(head)
+        header_content, model, (policy, latest_entries) = await asyncio.gather(
+            self._store.read_blob(head.header_digest),
+            self._store.read_blob(head.header.model_digest),
+            self._read_outline(head.header),
+        )
+        entries: dict[ClientId, Entry] = {}
+        for _, header in headers[-policy.rounds.staleness_limit - 1 : -1]:
+            entries |= (await self._read_outline(header))[1]
+        punctual_clients = frozenset(
+            client_id
+            for client_id, entry in latest_entries.items()
+            if entry.version - 1 - entry.update.base_version <= PUNCTUAL_STALENESS
+        )
+        # Nothing below awaits, so other tasks see the chain advance in one step.
+        if len(headers) > policy.rounds.staleness_limit + 1:
+            self.entries.clear()  # A version that was not read may have superseded any of them.
+        self.entries |= entries | latest_entries
+        for digest, header in headers:
+            self.versions.append(header.version)
+            self._rounds.append(header.round)
+            self._header_digests += bytes.fromhex(digest)
+        self.latest = LatestVersion(
+            head.header,
+            header_content,
+            model,
+            TensorLayout.from_model(model),
+            policy,
+            punctual_clients or None,
+        )
+        self.advanced.notify()
+
+    async def wait_for_version(self, version: int) -> None:
+        """Return once the chain has reached `version`."""
+        await self.advanced.wait_until(lambda: self.versions and self.versions[-1] >= version)
+
+    def find_header_digest(self, version: int) -> Digest | None:
+        """Return the digest of the header of `version`, or None if the chain lacks it."""
+        index = bisect.bisect_left(self.versions, version)
+        if index == len(self.versions) or self.versions[index] != version:
+            return None
+        return self._header_digests[index * _DIGEST_BYTES : (index + 1) * _DIGEST_BYTES].hex()
+
+    def find_version_of_round(self, round_number: int) -> int:
+        """Return the first version whose round is at least `round_number`, a committed round."""
+        return self.versions[bisect.bisect_left(self._rounds, round_number)]
+
+    async def read_header_content(self, version: int) -> bytes:
+        """Return the bytes of the header of `version`."""
+        if version == self.versions[-1]:
+            return self.latest.header_content
+        if (digest := self.find_header_digest(version)) is None:
+            raise RejectedError(
+                "not_found", f"version {version} does not exist; the latest is {self.versions[-1]}"
+            )
+        return await self._store.read_blob(digest)
+
+    async def read_header(self, version: int) -> VersionHeader:
+        return decode_message(await self.read_header_content(version), VersionHeader)
+
+    async def read_model(self, version: int) -> bytes:
+        if version == self.versions[-1]:
+            return self.latest.model
+        return await self._store.read_blob((await self.read_header(version)).model_digest)
+
+    async def read_policy(self, version: int) -> Policy:
+        header = await self.read_header(version)
+        if header.policy_digest == self.latest.header.policy_digest:
+            return self.latest.policy
+        return (await self._read_outline(header))[0]
+
+    async def read_entry(self, version: int, client_id: ClientId) -> Entry | None:
+        return (await self._read_outline(await self.read_header(version)))[1].get(client_id)
+
+    async def find_counted_update(
+        self, client_id: ClientId, base_version: int
+    ) -> CountedUpdate | None:
+        """Search the only rounds that can have accepted an update on `base_version`."""
+        index = bisect.bisect_right(self.versions, base_version)
+        if index == 0:
+            return None
+        last_round = self._rounds[index - 1] + self.latest.policy.rounds.staleness_limit + 1
+        for version in self.versions[index : bisect.bisect_right(self._rounds, last_round)]:
+            entry = await self.read_entry(version, client_id)
+            if entry and entry.update.base_version >= base_version:
+                return entry.update if entry.update.base_version == base_version else None
+        return None
+
+    async def _read_new_headers(self, head: Head) -> Sequence[tuple[Digest, VersionHeader]]:
+        """Return the headers after the chain's end up to `head`, oldest first."""
+        end_digest = self.find_header_digest(self.versions[-1]) if self.versions else None
+        headers = [(head.header_digest, head.header)]
+        while (digest := headers[-1][1].parent_header_digest) != end_digest:
+            if digest is None:
+                raise VerificationError(
+                    f"version {head.header.version} in etcd does not descend from committed "
+                    f"version {self.versions[-1]}. Restore the cluster with a version floor."
+                )
+            content = await self._store.read_blob(digest)
+            headers.append((digest, decode_message(content, VersionHeader)))
+        return headers[::-1]
+
+    async def _read_outline(self, header: VersionHeader) -> tuple[Policy, dict[ClientId, Entry]]:
+        """Return a manifest's policy and entries, without decoding the scores."""
+        content = await self._store.read_blob(header.manifest_digest)
+        manifest = decode_message(content, _ManifestOutline)
+        entries = {}
+        for raw in manifest.contributors:
+            outline = _ENTRY_DECODER.decode(raw)
+            update = CountedUpdate(header.round, outline.base_version, outline.update_digest)
+            entries[outline.client_id] = Entry(
+                update, header.version, outline.flagged, outline.trust, bytes(raw)
+            )
+        return manifest.policy, entries

@@ -1,0 +1,140 @@
+"""One replica's files. Every method blocks, and every read is verified.
+
+`blobs/` holds the versions, each file named by its SHA-256 digest. `segments/` holds the updates:
+each file is a concatenation of request bodies, whose offsets and checksums are in etcd.
+"""
+
+import logging
+import os
+import shutil
+import time
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+
+import xxhash
+
+from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
+from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.connection import Buffer
+from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.files import sync_directory
+
+logger = logging.getLogger(__name__)
+
+DIGEST_PATTERN = "[0-9a-f]{64}"
+SEGMENT_PATTERN = "[0-9]{1,19}-[0-9a-f]{32}"
+
+_MAX_WRITE_PARTS = os.sysconf("SC_IOV_MAX")
+
+
+def create_segment_name(round_number: int) -> str:
+    """Return a new name for a segment that only `round_number` may refer to."""
+    return f"{round_number}-{uuid.uuid4().hex}"
+
+
+def compute_checksum(content: Buffer) -> str:
+    """Return a checksum that finds disk damage at over ten times the speed of SHA-256."""
+    return xxhash.xxh3_64_hexdigest(content)
+
+
+def is_intact_segment(batch: Batch, content: bytes) -> bool:
+    """Return whether `content` has every update of `batch`."""
+    view = memoryview(content)
+    return all(
+        compute_checksum(view[stored.offset : stored.offset + stored.length]) == stored.checksum
+        for stored in batch.updates
+    )
+
+
+class DiskStore:
+    """The blobs and segments under one data directory."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self.failed_at = -float("inf")
+        """When a write last failed, on the clock of `time.monotonic`."""
+        self._blob_directory = data_directory / "blobs"
+        self._segment_directory = data_directory / "segments"
+        self._staging_directory = data_directory / "staging"
+        if self._staging_directory.exists():
+            shutil.rmtree(self._staging_directory)
+        for directory in (self._blob_directory, self._segment_directory, self._staging_directory):
+            directory.mkdir(parents=True, exist_ok=True)
+        sync_directory(data_directory)
+        sync_directory(data_directory.parent)
+
+    def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
+        """Store the concatenation of `parts` durably."""
+        self._write_file(self._blob_directory / digest, parts)
+
+    def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
+        """Store the concatenation of `parts` durably."""
+        self._write_file(self._segment_directory / name, parts)
+
+    def has_blob(self, digest: Digest) -> bool:
+        """Return whether the blob's file exists, without verifying it."""
+        return (self._blob_directory / digest).exists()
+
+    def read_blob(self, digest: Digest) -> bytes | None:
+        """Return the blob, or None if it is missing or damaged."""
+        content = _read_file(self._blob_directory / digest)
+        if content is not None and compute_digest(content) != digest:
+            logger.warning("%s does not match its digest", self._blob_directory / digest)
+            return None
+        return content
+
+    def read_segment(self, name: str) -> bytes | None:
+        """Return the segment unverified, or None if it is missing."""
+        return _read_file(self._segment_directory / name)
+
+    def read_update(self, segment: str, stored: StoredUpdate) -> bytes | None:
+        """Return one request body, or None if it is missing or damaged."""
+        try:
+            descriptor = os.open(f"{self._segment_directory}/{segment}", os.O_RDONLY)
+            try:
+                content = os.pread(descriptor, stored.length, stored.offset)
+            finally:
+                os.close(descriptor)
+        except OSError:
+            return None
+        return content if compute_checksum(content) == stored.checksum else None
+
+    def delete_segments(self, last_round: int) -> None:
+        """Delete the segments of the rounds up to `last_round`."""
+        for path in self._segment_directory.glob("[0-9]*-*"):
+            round_text = path.name.partition("-")[0]
+            if round_text.isdecimal() and int(round_text) <= last_round:
+                path.unlink(missing_ok=True)
+
+    def _write_file(self, path: Path, parts: Sequence[Buffer]) -> None:
+        staged_path = self._staging_directory / uuid.uuid4().hex
+        try:
+            with staged_path.open("xb", buffering=0) as file:
+                _write_parts(file.fileno(), parts)
+                os.fsync(file.fileno())
+            staged_path.replace(path)
+            sync_directory(path.parent)
+        except OSError as error:
+            self.failed_at = time.monotonic()
+            staged_path.unlink(missing_ok=True)
+            raise StorageError(f"{path}: cannot write: {error}") from error
+
+
+def _read_file(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except OSError:
+        return None
+
+
+def _write_parts(descriptor: int, parts: Sequence[Buffer]) -> None:
+    """Write `parts` without joining them, in as few system calls as the kernel allows."""
+    remaining = [memoryview(part) for part in parts]
+    index = 0
+    while index < len(remaining):
+        written_bytes = os.writev(descriptor, remaining[index : index + _MAX_WRITE_PARTS])
+        while index < len(remaining) and written_bytes >= len(remaining[index]):
+            written_bytes -= len(remaining[index])
+            index += 1
+        if written_bytes:
+            remaining[index] = remaining[index][written_bytes:]

@@ -1,0 +1,269 @@
+"""The metadata store: the only module that knows how the rounds are laid out in etcd.
+
+Every write is one transaction that compares the revisions of three guard keys with those of the
+snapshot that the decision was made on, and also reads whatever changed. The watch only says when
+to read again, so a lost event costs time and nothing else.
+"""
+
+import asyncio
+import contextlib
+import logging
+import uuid
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from fedspectra.coordinator.concurrency import CoalescedCall, Signal
+from fedspectra.coordinator.etcd.gateway import (
+    BARRIER_KEY,
+    EtcdCompactedError,
+    EtcdGateway,
+    EtcdUnavailableError,
+)
+from fedspectra.coordinator.etcd.operations import (
+    Compare,
+    Delete,
+    Get,
+    KeyValue,
+    Operation,
+    Put,
+    TransactionResult,
+)
+from fedspectra.coordinator.rounds.records import HEAD_FORMAT_VERSION, Head, RoundRecord
+from fedspectra.coordinator.rounds.state import RoundState, apply_head, apply_records
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.kit import Enrolment
+
+logger = logging.getLogger(__name__)
+
+_STATE_PREFIX = "/fedspectra/state/"
+_HEAD_KEY = _STATE_PREFIX + "head"
+_ENROLMENT_KEY = _STATE_PREFIX + "enrolment"
+_INCARNATION_KEY = _STATE_PREFIX + "incarnation"
+_RECORD_PREFIX = _STATE_PREFIX + "batches/"
+_CLIENT_PREFIX = "/fedspectra/clients/"
+_HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
+_GUARD_KEYS = (_HEAD_KEY, _ENROLMENT_KEY, _INCARNATION_KEY)
+
+_MIN_TIMEOUT = 1.0
+_MAX_TIMEOUT = 8.0
+_RETRY_DELAY = 0.05
+
+_RECORD_DECODER: msgspec.json.Decoder[RoundRecord] = msgspec.json.Decoder(RoundRecord)
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The state at `revision`, and the revisions of the guard keys.
+
+    The incarnation key changes whenever a replica starts. Comparing it makes a write fail if a
+    replica that acknowledged its blobs may have lost them since.
+    """
+
+    state: RoundState
+    revision: int
+    guard_revisions: Mapping[str, int]
+
+    def compare(self, *keys: str) -> list[Compare]:
+        return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
+
+
+class MetadataStore:
+    """One replica's view of the replicated state, and the transactions that change it."""
+
+    snapshot: Snapshot
+    """Set once `is_initialized`."""
+
+    def __init__(self, gateway: EtcdGateway) -> None:
+        self.is_initialized = False
+        self.changed = Signal()
+        self.success_count = 0
+        """Transactions answered so far. While it grows, this replica is part of a majority."""
+        self.write_barrier = CoalescedCall(self._write_barrier)
+        """Returns once the snapshot has every write that was confirmed before the call."""
+        self._gateway = gateway
+        self._revision = 0
+        self._incarnation_revision = 0
+        self._apply_lock = asyncio.Lock()
+        self._refresh_requested = asyncio.Event()
+
+    async def run(self) -> None:
+        """Follow the other replicas' writes, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.write_barrier.run())
+            tasks.create_task(self._watch_changes())
+            tasks.create_task(self._refresh_on_request())
+
+    async def start_incarnation(self) -> None:
+        """Invalidate the acknowledgements that this replica gave before it started."""
+        await self._transact([], [Put(_INCARNATION_KEY, b"")])
+
+    def create_initialization_guard(self) -> list[Compare]:
+        """Return the conditions for `initialize`. Call this before replicating the blobs."""
+        return [
+            Compare(_HEAD_KEY, "mod", "==", 0),
+            Compare(_INCARNATION_KEY, "mod", "==", self._incarnation_revision),
+        ]
+
+    async def initialize(
+        self, guard: Sequence[Compare], head: Head, enrolments: Mapping[ClientId, Enrolment]
+    ) -> None:
+        """Write the first head and enrolment, unless another replica has."""
+        operations = [_put_json(_CLIENT_PREFIX + key, value) for key, value in enrolments.items()]
+        operations += [_put_json(_HEAD_KEY, head), Put(_ENROLMENT_KEY, b"")]
+        await self._transact(guard, operations)
+
+    async def append_record(self, basis: Snapshot, record: RoundRecord) -> None:
+        """Add `record` to the round that is open in `basis`, if that is still current."""
+        key = _RECORD_PREFIX + uuid.uuid4().hex
+        compare = [*basis.compare(*_GUARD_KEYS), Compare(key, "mod", "==", 0)]
+        await self._transact(compare, [_put_json(key, record)])
+
+    async def seal_round(self, basis: Snapshot, head: Head) -> None:
+        """Close the round. The snapshot then has exactly the records below the seal."""
+        await self._transact(basis.compare(_HEAD_KEY, _ENROLMENT_KEY), [_put_json(_HEAD_KEY, head)])
+
+    async def commit_version(self, basis: Snapshot, head: Head) -> None:
+        """Publish `head`, whose blobs became durable on a majority after `basis` was taken."""
+        operations: list[Operation] = [_put_json(_HEAD_KEY, head)]
+        if head.header.round != basis.state.head.header.round:
+            operations.append(Delete(_RECORD_PREFIX, prefix=True))
+        await self._transact(basis.compare(_HEAD_KEY, _INCARNATION_KEY), operations)
+
+    async def change_enrolment(
+        self,
+        client_id: ClientId,
+        change: Callable[[Enrolment | None], Enrolment],
+        audit_operations: Sequence[Put] = (),
+    ) -> Enrolment:
+        """Replace a client's enrolment with `change(enrolment)`, which rebases the open round.
+
+        `change` must be idempotent: it is called again until it returns its argument.
+        """
+        await self.write_barrier()
+        while True:
+            basis = self.snapshot
+            current = basis.state.enrolments.get(client_id)
+            if (changed := change(current)) == current:
+                return changed
+            operations = [_put_json(_CLIENT_PREFIX + client_id, changed), Put(_ENROLMENT_KEY, b"")]
+            await self._transact(basis.compare(_ENROLMENT_KEY), [*operations, *audit_operations])
+
+    async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, KeyValue]:
+        """Write this replica's heartbeat, and return the latest heartbeat of every replica."""
+        operations: list[Operation] = [
+            Put(_HEARTBEAT_PREFIX + name, content),
+            Get(_HEARTBEAT_PREFIX, prefix=True),
+        ]
+        result = await self._transact([], operations)
+        return {item.key.removeprefix(_HEARTBEAT_PREFIX): item for item in result.ranges[0]}
+
+    async def _write_barrier(self) -> None:
+        # Before etcd 3.4.42, a linearizable read can be stale after a process pause.
+        await self._transact([], [Put(BARRIER_KEY, b"")])
+
+    async def _transact(
+        self, compare: Sequence[Compare], operations: Sequence[Operation]
+    ) -> TransactionResult:
+        """Repeat an idempotent transaction until etcd answers, and apply what has changed.
+
+        An earlier attempt may have succeeded, so callers read the outcome from the snapshot.
+        """
+        timeout = _MIN_TIMEOUT
+        while True:
+            changes = Get(_STATE_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
+            try:
+                async with asyncio.timeout(timeout):
+                    result = await self._gateway.transact(
+                        compare, [*operations, changes], [changes]
+                    )
+                    await self._apply_changes(result.revision, result.ranges[-1])
+            except TimeoutError:
+                timeout = min(2 * timeout, _MAX_TIMEOUT)
+            except (EtcdUnavailableError, EtcdCompactedError) as error:
+                logger.debug("repeating a transaction: %s", error)
+                await asyncio.sleep(_RETRY_DELAY)
+            else:
+                self.success_count += 1
+                return result
+
+    async def _watch_changes(self) -> None:
+        while True:
+            try:
+                async with contextlib.aclosing(self._gateway.watch(_STATE_PREFIX, 0)) as watch:
+                    async for events in watch:
+                        if events[-1].item.mod_revision > self._revision:
+                            self._refresh_requested.set()
+            except (EtcdUnavailableError, EtcdCompactedError) as error:
+                logger.debug("restarting the watch: %s", error)
+            await asyncio.sleep(_RETRY_DELAY)
+            self._refresh_requested.set()
+
+    async def _refresh_on_request(self) -> None:
+        while True:
+            await self._refresh_requested.wait()
+            self._refresh_requested.clear()
+            try:
+                async with asyncio.timeout(_MIN_TIMEOUT):
+                    result = await self._gateway.read_range(
+                        _STATE_PREFIX, True, min_mod_revision=self._revision + 1, serializable=True
+                    )
+                    await self._apply_changes(result.revision, result.items)
+            except (TimeoutError, EtcdUnavailableError, EtcdCompactedError) as error:
+                logger.debug("skipping a refresh; the next heartbeat repeats it: %s", error)
+
+    async def _apply_changes(self, revision: int, items: Sequence[KeyValue]) -> None:
+        """Advance to `revision`, given the keys under the state prefix that changed up to it."""
+        async with self._apply_lock:
+            if revision <= self._revision:
+                return
+            changes = {item.key: item for item in items if item.mod_revision > self._revision}
+            if changes and (self.is_initialized or _HEAD_KEY in changes):
+                self.snapshot = await self._create_snapshot(revision, changes)
+                self.is_initialized = True
+                self.changed.notify()
+            if _INCARNATION_KEY in changes:
+                self._incarnation_revision = changes[_INCARNATION_KEY].mod_revision
+            if self.is_initialized:
+                self._revision = revision
+
+    async def _create_snapshot(self, revision: int, changes: Mapping[str, KeyValue]) -> Snapshot:
+        if not self.is_initialized:
+            state, guards = RoundState(_decode_head(changes[_HEAD_KEY].value), {}), {}
+        else:
+            state, guards = self.snapshot.state, dict(self.snapshot.guard_revisions)
+            if _HEAD_KEY in changes:
+                state = apply_head(state, _decode_head(changes[_HEAD_KEY].value))
+        if _ENROLMENT_KEY in changes:
+            state = replace(
+                state, enrolments={**state.enrolments, **await self._read_clients(revision)}
+            )
+        records = [item for key, item in changes.items() if key.startswith(_RECORD_PREFIX)]
+        records.sort(key=lambda item: item.mod_revision)
+        state = apply_records(state, [_RECORD_DECODER.decode(item.value) for item in records])
+        guards |= {key: changes[key].mod_revision for key in _GUARD_KEYS if key in changes}
+        return Snapshot(state, revision, guards)
+
+    async def _read_clients(self, revision: int) -> dict[ClientId, Enrolment]:
+        result = await self._gateway.read_range(
+            _CLIENT_PREFIX, True, revision, min_mod_revision=self._revision + 1, serializable=True
+        )
+        return {
+            item.key.removeprefix(_CLIENT_PREFIX): msgspec.json.decode(item.value, type=Enrolment)
+            for item in result.items
+        }
+
+
+def _put_json(key: str, value: object) -> Put:
+    return Put(key, msgspec.json.encode(value))
+
+
+def _decode_head(content: bytes) -> Head:
+    if (format_version := msgspec.json.decode(content)["format_version"]) != HEAD_FORMAT_VERSION:
+        raise StorageError(
+            f"etcd key {_HEAD_KEY} has format version {format_version}, expected "
+            f"{HEAD_FORMAT_VERSION}. Run the release that wrote it."
+        )
+    return msgspec.json.decode(content, type=Head)

@@ -1,0 +1,139 @@
+"""Catching up after a start, background repair, and the deletion of old segments."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+from fedspectra.coordinator.rounds.records import Batch
+from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
+from fedspectra.protocol.errors import StorageError, UnavailableError
+
+logger = logging.getLogger(__name__)
+
+ItemT = TypeVar("ItemT")
+
+_REPAIR_INTERVAL = 0.5
+_CONCURRENCY = 8
+_STARTUP_VERIFICATION_BYTES = 1 << 30
+"""Older blobs are checked only for existence at start-up, and verified by the scrub."""
+_SCRUB_BYTES = 2 << 20
+_SCRUB_VERSION_COUNT = 4
+_SEGMENT_COPY_DELAY = 10.0
+
+
+class Repairer:
+    """Brings every version, and the segments of a lasting round, to this replica's disk."""
+
+    def __init__(
+        self,
+        store: ReplicatedStore,
+        metadata: MetadataStore,
+        chain: VersionChain,
+        is_degraded: Callable[[], bool],
+    ) -> None:
+        self._store = store
+        self._metadata = metadata
+        self._chain = chain
+        self._is_degraded = is_degraded
+        self._repaired_version_count = 0
+        self._verified_bytes = 0
+        self._scrub_index = 0
+        self._round = 0
+        self._round_seen_at = 0.0
+        self._segment_verified_at: dict[str, float] = {}
+
+    async def catch_up(self) -> None:
+        """Fetch everything that the state refers to. Raise if a peer that may have it is down."""
+        state = self._metadata.snapshot.state
+        await _repair_all(self._repair_segment, state.batches)
+        # A round that committed meanwhile may have lost its segments; its version replaces them.
+        await self._metadata.write_barrier()
+        await self._chain.wait_for_version(self._metadata.snapshot.state.version)
+        await self._repair_new_versions()
+
+    async def run(self) -> None:
+        """Repair and delete in the background, until cancelled."""
+        while True:
+            await asyncio.sleep(_REPAIR_INTERVAL)
+            # Deletion comes first because it frees the space that a repair may need.
+            for step in (
+                self._delete_old_segments,
+                self._repair_round_segments,
+                self._repair_new_versions,
+                self._scrub_versions,
+            ):
+                try:
+                    await step()
+                except (StorageError, UnavailableError) as error:
+                    logger.warning("background repair will be repeated: %s", error)
+
+    async def _delete_old_segments(self) -> None:
+        latest = self._chain.latest
+        last_round = latest.header.round - latest.policy.rounds.payload_retention
+        await asyncio.to_thread(self._store.disk.delete_segments, last_round)
+
+    async def _repair_round_segments(self) -> None:
+        state, now = self._metadata.snapshot.state, time.monotonic()
+        if state.round != self._round:
+            self._round, self._round_seen_at, self._segment_verified_at = state.round, now, {}
+            return
+        if self._is_degraded() or now - self._round_seen_at > _SEGMENT_COPY_DELAY:
+            oldest = now - 6 * _SEGMENT_COPY_DELAY
+            batches = [
+                batch
+                for batch in state.batches
+                if self._segment_verified_at.get(batch.segment, oldest) <= oldest
+            ]
+            await _repair_all(self._repair_segment, batches)
+
+    async def _repair_segment(self, batch: Batch) -> None:
+        if batch in self._metadata.snapshot.state.batches:
+            await self._store.repair_segment(batch)
+            self._segment_verified_at[batch.segment] = time.monotonic()
+
+    async def _repair_new_versions(self) -> None:
+        versions = self._chain.versions[self._repaired_version_count :]
+        self._verified_bytes = 0
+        await _repair_all(self._repair_version, reversed(versions))
+        self._repaired_version_count += len(versions)
+
+    async def _scrub_versions(self) -> None:
+        """Verify a few more versions, so that damage is found before the other copies are lost."""
+        self._verified_bytes = 0
+        for _ in range(min(_SCRUB_VERSION_COUNT, len(self._chain.versions))):
+            if self._verified_bytes < _SCRUB_BYTES:
+                self._scrub_index = (self._scrub_index + 1) % len(self._chain.versions)
+                await self._repair_version(self._chain.versions[self._scrub_index])
+
+    async def _repair_version(self, version: int) -> None:
+        header = await self._chain.read_header(version)
+        for digest in filter(None, (self._chain.find_header_digest(version), *header.blob_digests)):
+            is_verifying = self._verified_bytes < _STARTUP_VERIFICATION_BYTES
+            if is_verifying or not self._store.disk.has_blob(digest):
+                size = await self._store.repair_blob(digest)
+                self._verified_bytes += size
+
+
+async def _repair_all(repair: Callable[[ItemT], Awaitable[None]], items: Iterable[ItemT]) -> None:
+    """Repair every item that can be repaired now, then raise the first failure."""
+    iterator = iter(items)
+    failures: list[Exception] = []
+
+    async def repair_items() -> None:
+        for item in iterator:
+            try:
+                await repair(item)
+            except BlobNotFoundError as error:
+                # Waiting cannot bring it back, and the later versions do not depend on it.
+                logger.error("%s", error)
+            except (StorageError, UnavailableError) as error:
+                failures.append(error)
+                return
+
+    await asyncio.gather(*(repair_items() for _ in range(_CONCURRENCY)))
+    if failures:
+        raise failures[0]

@@ -1,0 +1,120 @@
+"""The checks on an update's bytes, which need no replicated state."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.coordinator.rounds.admission import UpdateKey
+from fedspectra.coordinator.storage.disk import compute_checksum
+from fedspectra.protocol.base import ClientId, compute_digest
+from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_UPDATE_NORM
+from fedspectra.protocol.signature import validate_signature
+from fedspectra.protocol.tensors import TensorLayout, decode_tensors, get_encoded_length
+from fedspectra.protocol.wire import RejectedError, UpdateMetadata, decode_message
+
+_MAX_ID_LENGTH = 128
+_MAX_SNAPSHOT = 1 << 31
+_NORM_BLOCK_LENGTH = 1 << 15
+"""The float64 copy of one block stays in the L2 cache."""
+
+
+@dataclass(frozen=True, slots=True)
+class ValidatedUpdate:
+    """A request body that passed every check."""
+
+    key: UpdateKey
+    body: bytes
+    norm: float
+    checksum: str
+
+
+def validate_update(body: bytes, layout: TensorLayout, client_id: ClientId) -> ValidatedUpdate:
+    """Return the update that `client_id` sent as `body`, or raise `ProtocolError`."""
+    if not body.startswith(layout.header) or len(body) < layout.byte_count:
+        raise ProtocolError(_describe_layout_mismatch(body, layout))
+    if (metadata_bytes := len(body) - layout.byte_count) > MAX_METADATA_BYTES:
+        raise RejectedError(
+            "too_large",
+            f"the metadata has {metadata_bytes} bytes; send {MAX_METADATA_BYTES} at most",
+        )
+    metadata = decode_metadata(body, layout)
+    if metadata.client_id != client_id:
+        raise RejectedError(
+            "forbidden",
+            f"client_id is {metadata.client_id!r}, but the certificate is for {client_id!r}",
+        )
+    check_graph_version(metadata)
+    _check_report(metadata)
+    norm = compute_norm(layout.get_values(body))
+    if not norm <= MAX_UPDATE_NORM:
+        raise ProtocolError(_describe_bad_values(body, layout, norm))
+    key = UpdateKey(client_id, metadata.base_version, compute_digest(body))
+    return ValidatedUpdate(key, body, norm, compute_checksum(body))
+
+
+def decode_metadata(body: bytes, layout: TensorLayout) -> UpdateMetadata:
+    """Return the JSON part of an update."""
+    return decode_message(memoryview(body)[layout.byte_count :], UpdateMetadata)
+
+
+def check_graph_version(metadata: UpdateMetadata) -> None:
+    """Refuse scores that describe another graph than the one that was trained on."""
+    if metadata.report.graph_version != metadata.graph_version:
+        raise ProtocolError(
+            f"report.graph_version is {metadata.report.graph_version!r}, but the update was "
+            f"trained on graph_version {metadata.graph_version!r}. Compute both from one graph."
+        )
+
+
+def compute_norm(values: NDArray[np.float32]) -> float:
+    """Return the L2 norm, which is NaN or infinite if any value is."""
+    total = 0.0
+    with np.errstate(invalid="ignore"):
+        for start in range(0, len(values), _NORM_BLOCK_LENGTH):
+            block = values[start : start + _NORM_BLOCK_LENGTH].astype(np.float64)
+            total += float(np.einsum("i,i", block, block))
+    return math.sqrt(total)
+
+
+def _check_report(metadata: UpdateMetadata) -> None:
+    report = metadata.report
+    if not 1 <= report.snapshot < _MAX_SNAPSHOT:
+        raise ProtocolError(f"report.snapshot is {report.snapshot}; use 1 to {_MAX_SNAPSHOT - 1}")
+    if not 1 <= len(report.snapshot_id) <= _MAX_ID_LENGTH:
+        raise ProtocolError(
+            f"report.snapshot_id has {len(report.snapshot_id)} characters; "
+            f"use 1 to {_MAX_ID_LENGTH}"
+        )
+    validate_signature(report.scores)
+    if report.repaired_scores is not None:
+        validate_signature(report.repaired_scores)
+    auprc, loss = metadata.validation.auprc, metadata.validation.loss
+    if auprc is not None and not 0 <= auprc <= 1 + 1e-6:
+        raise ProtocolError(f"validation.auprc is {auprc}; use 0 to 1")
+    if loss is not None and not abs(loss) <= MAX_UPDATE_NORM:
+        raise ProtocolError(f"validation.loss is {loss}; the limit is {MAX_UPDATE_NORM:g}")
+
+
+def _describe_layout_mismatch(body: bytes, layout: TensorLayout) -> str:
+    tensors = decode_tensors(body[: get_encoded_length(body)])
+    for name in sorted(tensors.keys() | layout.shapes.keys()):
+        if name not in layout.shapes:
+            return f"the update has tensor {name!r}, which the model lacks"
+        if name not in tensors:
+            return f"the update lacks the model's tensor {name!r}"
+        if tensors[name].shape != layout.shapes[name] or tensors[name].dtype != np.float32:
+            return (
+                f"tensor {name!r} is {tensors[name].dtype}{list(tensors[name].shape)}, "
+                f"but the model's is float32{list(layout.shapes[name])}"
+            )
+    return "the update's safetensors header differs from the model's. Copy the model's header."
+
+
+def _describe_bad_values(body: bytes, layout: TensorLayout, norm: float) -> str:
+    for name, tensor in decode_tensors(body[: layout.byte_count]).items():
+        if not np.isfinite(tensor).all():
+            return f"tensor {name!r} has non-finite values. Check the features and learning rate."
+    return f"the update's norm is {norm:g}; the limit is {MAX_UPDATE_NORM:g}"

@@ -1,0 +1,23 @@
+"""The limits and timing constants that clients and replicas share."""
+
+MAX_MODEL_BYTES = 64 << 20
+MAX_METADATA_BYTES = 32 << 10
+"""Size of the JSON that follows the tensors in an update."""
+MAX_CONTROL_BYTES = 1 << 20
+"""Size of any request body that is not an update or a blob."""
+MAX_UPDATE_NORM = 1e9
+"""Far above any real update, and low enough that a sum of updates cannot overflow float32."""
+
+REQUEST_RATE = 200.0
+"""Tokens per second that one bank may spend at one replica."""
+REQUEST_BURST = 400.0
+BYTES_PER_TOKEN = 256 << 10
+"""A request costs one token, and one more for this many bytes in either direction."""
+MAX_CONCURRENT_REQUESTS = 8
+"""Requests that one bank may have in progress at one replica."""
+
+LONG_POLL_TIMEOUT = 30.0
+PROGRESS_INTERVAL = 0.3
+"""Seconds between the interim replies that show that a replica is working on a request."""
+INACTIVITY_TIMEOUT = 1.25
+"""Seconds without a received byte after which a client tries another replica."""

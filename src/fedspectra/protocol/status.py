@@ -1,0 +1,62 @@
+"""What `GET /v1/status` returns."""
+
+from typing import Literal
+
+from fedspectra.protocol.base import ClientId, Message
+from fedspectra.protocol.wire import VersionHeader
+
+RoundPhase = Literal["pacing", "quorum", "clients", "overdue_client", "aggregating"]
+"""What a round waits for: its start time, the quorum, more clients, a client whose updates keep
+arriving too late, or the aggregation."""
+
+
+class RoundStatus(Message, frozen=True, kw_only=True):
+    """The round that is open or being aggregated."""
+
+    number: int
+    phase: RoundPhase
+    reason: str
+    """One sentence on why the round has not committed yet."""
+    elapsed_seconds: float
+    """Time since the round's start; negative while it waits for its start."""
+    enrolled_account_count: int
+    reported_account_count: int
+    missing_quorum_share: float
+    """Share of the enrolled accounts that must still report for the quorum; 0 once it holds."""
+    reported_clients: tuple[ClientId, ...]
+    missing_clients: tuple[ClientId, ...]
+    """Enrolled banks without an update in this round, largest first."""
+
+
+class ReplicaStatus(Message, frozen=True, kw_only=True):
+    """One replica as the answering replica sees it."""
+
+    name: str
+    url: str
+    is_healthy: bool
+    is_aggregator: bool
+    version: int | None
+    """The version in its latest heartbeat."""
+
+
+class ClientStatus(Message, frozen=True, kw_only=True):
+    """One enrolled bank. The last three fields come from its latest recent contribution."""
+
+    client_id: ClientId
+    account_count: int
+    revoked: bool
+    last_version: int | None
+    flagged: bool | None
+    trust: float | None
+
+
+class ClusterStatus(Message, frozen=True, kw_only=True):
+    """The cluster as one replica sees it."""
+
+    replica: str
+    has_majority: bool
+    """False if the replica cannot reach a majority; the other fields may then be out of date."""
+    head: VersionHeader
+    round: RoundStatus
+    replicas: tuple[ReplicaStatus, ...]
+    clients: tuple[ClientStatus, ...]

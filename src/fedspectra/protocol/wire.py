@@ -1,0 +1,127 @@
+"""The messages of the HTTP protocol. docs/protocol.md describes the endpoints."""
+
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+
+from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.manifest import Contributor, VersionOrigin
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.signature import ScoreReport
+
+HEADER_FORMAT_VERSION = 1
+
+KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"
+MODEL_LENGTH_HEADER = "Fedspectra-Model-Length"
+SIGNATURE_HEADER = "Fedspectra-Signature"
+
+RejectionCode = Literal[
+    "invalid",
+    "forbidden",
+    "not_found",
+    "conflict",
+    "pending",
+    "stale",
+    "unknown_version",
+    "too_large",
+    "rate_limited",
+    "unavailable",
+]
+
+MessageT = TypeVar("MessageT")
+
+
+class VersionHeader(Message, frozen=True, kw_only=True):
+    """The digests of one version's blobs. Replicas sign a header only after its commit."""
+
+    format_version: int = HEADER_FORMAT_VERSION
+    version: int
+    round: int
+    origin: VersionOrigin
+    parent_header_digest: Digest | None
+    manifest_digest: Digest
+    model_digest: Digest
+    detector_state_digest: Digest
+    optimizer_state_digest: Digest | None
+    policy_digest: Digest
+    committed_at: float
+    contributor_count: int
+    flagged_count: int
+    validation: ValidationMetrics
+    """Mean over the unflagged contributors, weighted by account count."""
+
+    @property
+    def blob_digests(self) -> tuple[Digest, ...]:
+        """Digests of the blobs that belong to this version, apart from the header itself."""
+        digests = (self.manifest_digest, self.model_digest, self.detector_state_digest)
+        return (*digests, self.optimizer_state_digest) if self.optimizer_state_digest else digests
+
+
+class SignedHeader(Message, frozen=True, kw_only=True):
+    """Proof that a version was committed."""
+
+    header: str
+    """The JSON text of a `VersionHeader`; the signature covers its UTF-8 bytes."""
+    signature: bytes
+
+
+class VersionNotice(Message, frozen=True, kw_only=True):
+    """The JSON that follows the model in a bank's download."""
+
+    signed_header: SignedHeader
+    start_delay: float
+    """Seconds until the round that trains on this version starts."""
+    entry: Contributor | None
+    """The bank's entry in the version that counted its latest update."""
+
+
+class UpdateMetadata(Message, frozen=True, kw_only=True):
+    """The JSON that follows the tensors in an update."""
+
+    client_id: ClientId
+    base_version: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+    graph_version: Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
+    report: ScoreReport
+    validation: ValidationMetrics
+
+
+class Receipt(Message, frozen=True, kw_only=True):
+    """The promise that an update is durable and counts in `round`, and in no other."""
+
+    client_id: ClientId
+    update_id: str
+    base_version: int
+    update_digest: Digest
+    round: int
+
+
+class ErrorReply(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """The body of every reply with a status of 400 or more."""
+
+    code: RejectionCode
+    message: str
+    round: int | None = None
+    """For `conflict` and `pending`: the round that holds the bank's earlier update."""
+
+
+class RejectedError(ProtocolError):
+    """A replica refused a request."""
+
+    def __init__(self, code: RejectionCode, message: str, round: int | None = None) -> None:
+        super().__init__(message)
+        self.code = code
+        self.round = round
+
+
+def format_update_id(client_id: ClientId, base_version: int) -> str:
+    """Return the id under which an update counts at most once."""
+    return f"{client_id}:{base_version}"
+
+
+def decode_message(content: bytes | memoryview | str, message_type: type[MessageT]) -> MessageT:
+    """Return `content` decoded as `message_type`, or raise `ProtocolError`."""
+    try:
+        return msgspec.json.decode(content, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProtocolError(f"malformed {message_type.__name__}: {error}") from error

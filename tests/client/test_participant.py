@@ -1,0 +1,141 @@
+import asyncio
+import contextlib
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+from fedspectra.client.participant import Participant
+from fedspectra.protocol.errors import VerificationError
+from fedspectra.protocol.wire import RejectedError
+from tests.coordinator.cluster import create_update, run_cluster, wait_until
+
+
+class Bank:
+    """A participant that records the versions that it trains on."""
+
+    def __init__(self, cluster, name, value=1.0):
+        self.versions = []
+        self.trained_at = []
+        self.update = create_update(value)
+        self.kit_directory = cluster.get_kit_directory(name)
+        self.state_directory = cluster.directory / "state" / name
+
+    async def produce_update(self, version):
+        self.versions.append(version)
+        self.trained_at.append(time.monotonic())
+        return self.update
+
+    @contextlib.asynccontextmanager
+    async def run(self):
+        participant = Participant(self.kit_directory, self.state_directory)
+        task = asyncio.create_task(participant.run(self.produce_update))
+        try:
+            yield task
+        finally:
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+
+def count_updates(cluster):
+    return len(cluster.nodes[0].state.updates)
+
+
+async def test_banks_train_through_the_loss_of_the_aggregating_replica(tmp_path):
+    counts = {f"bank-{index}": 100 for index in range(6)}
+    async with (
+        run_cluster(tmp_path, counts, 3, wait_for_all_clients=True) as cluster,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        banks = [Bank(cluster, name) for name in counts]
+        for bank in banks:
+            await stack.enter_async_context(bank.run())
+        await wait_until(lambda: len(banks[0].versions) > 3)
+        await cluster.stop_replicas(0)
+        target_count = len(banks[0].versions) + 3
+        await wait_until(lambda: all(len(bank.versions) >= target_count for bank in banks))
+    for bank in banks:
+        assert [version.version for version in bank.versions[:target_count]] == list(
+            range(target_count)
+        )
+        for version in bank.versions[1:]:
+            np.testing.assert_allclose(version.parameters["weight"], version.version, rtol=1e-5)
+            assert version.entry.base_version == version.version - 1
+
+
+async def test_restarted_bank_resends_its_update_without_training_again(tmp_path):
+    async with run_cluster(tmp_path, {"a": 50, "b": 50}) as cluster:
+        async with Bank(cluster, "a").run():
+            await wait_until(lambda: count_updates(cluster) == 1)
+        restarted = Bank(cluster, "a", value=2.0)
+        async with restarted.run():
+            await cluster.submit("b", 0)
+            await wait_until(lambda: restarted.versions)
+        assert restarted.versions[0].version == 1
+        assert restarted.versions[0].entry.update_id == "a:0"
+
+
+@pytest.mark.parametrize("damage", ["deleted", "corrupted"])
+async def test_bank_that_lost_its_outbox_resumes_and_counts_once(tmp_path, damage):
+    async with run_cluster(tmp_path, {"a": 50, "b": 50}) as cluster:
+        bank = Bank(cluster, "a")
+        async with bank.run():
+            await wait_until(lambda: count_updates(cluster) == 1)
+        if damage == "deleted":
+            shutil.rmtree(bank.state_directory)
+        else:
+            (bank.state_directory / "outbox.bin").write_bytes(b"damaged")
+        restarted = Bank(cluster, "a", value=5.0)
+        async with restarted.run():
+            await wait_until(lambda: restarted.versions)
+            await cluster.submit("b", 0)
+            await wait_until(lambda: len(restarted.versions) == 2)
+        np.testing.assert_allclose(restarted.versions[1].parameters["bias"], 1.0)
+
+
+async def test_invalid_update_stops_the_bank_but_not_its_restart(tmp_path):
+    async with run_cluster(tmp_path, {"a": 50}) as cluster:
+        with pytest.raises(RejectedError, match="non-finite"):
+            async with Bank(cluster, "a", value=np.nan).run() as task:
+                await asyncio.wait([task])
+        async with Bank(cluster, "a").run():
+            await cluster.wait_for_manifest(1)
+
+
+async def test_paced_rounds_start_no_sooner_than_the_interval(tmp_path):
+    async with run_cluster(tmp_path, {"a": 50}, round_interval=1.0) as cluster:
+        bank = Bank(cluster, "a")
+        started_at = time.monotonic()
+        async with bank.run():
+            await wait_until(lambda: len(bank.versions) == 4)
+    # Round 1 started before the bank did, so only the later intervals are complete.
+    assert bank.trained_at[3] - started_at >= 1.9
+
+
+async def test_fetch_version_returns_old_versions_and_names_a_missing_one(tmp_path):
+    async with run_cluster(tmp_path, {"a": 50}) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.run_round(1, "a")
+        async with Participant(cluster.get_kit_directory("a"), tmp_path / "state") as participant:
+            assert (await participant.fetch_version(None)).version == 2
+            old = await participant.fetch_version(1)
+            assert (old.parameters["bias"][0], old.entry.base_version) == (1.0, 0)
+            with pytest.raises(RejectedError, match="version 7 does not exist"):
+                await participant.fetch_version(7)
+
+
+async def test_replica_that_lost_committed_versions_halts_instead_of_forking(tmp_path):
+    async with run_cluster(tmp_path, {"a": 50}) as cluster:
+        bank = Bank(cluster, "a")
+        async with bank.run():
+            await wait_until(lambda: len(bank.versions) > 3)
+        await cluster.stop_replicas(0)
+        shutil.rmtree(cluster.get_data_directory(0))
+        await cluster.start_replicas(0)
+        restarted = Bank(cluster, "a")
+        async with restarted.run():
+            with pytest.raises(VerificationError, match="Committed data was lost"):
+                await cluster.tasks.pop(0)
+        assert not restarted.versions

@@ -1,0 +1,133 @@
+"""Replicas with real sockets, disks and etcd members, in the test's own event loop."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import numpy as np
+
+from fedspectra.client.transport import Transport
+from fedspectra.coordinator.config import load_replica_config
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.replica import serve_node
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
+from fedspectra.protocol.policy import Policy, RoundPolicy
+from fedspectra.protocol.signature import ScoreReport
+from fedspectra.protocol.status import ClusterStatus
+from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.update import Update
+from fedspectra.protocol.wire import Receipt, UpdateMetadata, decode_message
+
+TIMEOUT = 90
+INITIAL_PARAMETERS = {"bias": np.zeros(3, np.float32), "weight": np.zeros((4, 5), np.float32)}
+TRAINING = TrainingSpec(server_learning_rate=1.0, server_momentum=0.0)
+
+
+def create_update(value=1.0, graph_version="graph-1"):
+    return Update(
+        graph_version=graph_version,
+        delta={name: np.full_like(tensor, value) for name, tensor in INITIAL_PARAMETERS.items()},
+        report=ScoreReport(
+            graph_version="graph-1",
+            snapshot=1,
+            snapshot_id="graph-1",
+            scores={"degree_laplacian": 1.0},
+        ),
+        validation=ValidationMetrics(),
+    )
+
+
+def encode_update(client_id, base_version, update=None):
+    update = update or create_update()
+    metadata = UpdateMetadata(
+        client_id=client_id,
+        base_version=base_version,
+        graph_version=update.graph_version,
+        report=update.report,
+        validation=update.validation,
+    )
+    return encode_tensors(update.delta) + msgspec.json.encode(metadata)
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(TIMEOUT):
+        while not predicate():
+            await asyncio.sleep(0.02)
+
+
+class Cluster:
+    def __init__(self, directory, banks, replica_count, round_options):
+        self.directory = directory
+        self.addresses = allocate_local_addresses(replica_count)
+        self.nodes = {}
+        self.tasks = {}
+        self._transports = {}
+        rounds = RoundPolicy(**{"round_interval": 0.0, **round_options})
+        policy = Policy(model=ModelSpec(feature_names=("x",)), training=TRAINING, rounds=rounds)
+        create_consortium(directory, policy, INITIAL_PARAMETERS, self.addresses, banks)
+
+    def get_kit_directory(self, name):
+        return self.directory / name if name == "operator" else self.directory / "banks" / name
+
+    def get_data_directory(self, index):
+        return self.directory / "data" / str(index)
+
+    async def start_replicas(self, *indices):
+        for index in indices:
+            kit_directory = self.directory / "replicas" / self.addresses[index].name
+            node = Node(load_replica_config(kit_directory, self.get_data_directory(index)))
+            self.nodes[index], self.tasks[index] = node, asyncio.create_task(serve_node(node))
+        await wait_until(lambda: all(self._is_ready(index) for index in indices))
+
+    async def stop_replicas(self, *indices):
+        for index in indices:
+            del self.nodes[index]
+            (task := self.tasks.pop(index)).cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    async def close(self):
+        for transport in self._transports.values():
+            await transport.close()
+        await self.stop_replicas(*self.tasks)
+
+    async def request(self, name, method, path, body=b"", headers=None, timeout=TIMEOUT):
+        if name not in self._transports:
+            self._transports[name] = Transport(self.get_kit_directory(name))
+        return await self._transports[name].request(method, path, body, timeout, headers)
+
+    async def submit(self, client_id, base_version, update=None):
+        body = encode_update(client_id, base_version, update)
+        response = await self.request(client_id, "POST", "/v1/updates", body)
+        return decode_message(response.body, Receipt)
+
+    async def run_round(self, base_version, *client_ids):
+        await asyncio.gather(*(self.submit(client_id, base_version) for client_id in client_ids))
+        return await self.wait_for_manifest(base_version + 1)
+
+    async def wait_for_manifest(self, version):
+        await self.request("operator", "GET", f"/v1/versions/next/header?after={version - 1}")
+        response = await self.request("operator", "GET", f"/v1/versions/{version}/manifest")
+        return decode_message(response.body, Manifest)
+
+    async def get_status(self):
+        await asyncio.gather(*(node.synchronize() for node in self.nodes.values()))
+        response = await self.request("operator", "GET", "/v1/status")
+        return decode_message(response.body, ClusterStatus)
+
+    def _is_ready(self, index):
+        if self.tasks[index].done():
+            self.tasks[index].result()
+        return self.nodes[index].is_ready
+
+
+@contextlib.asynccontextmanager
+async def run_cluster(directory, banks, replica_count=1, **round_options):
+    cluster = Cluster(directory, banks, replica_count, round_options)
+    try:
+        await cluster.start_replicas(*range(replica_count))
+        yield cluster
+    finally:
+        await cluster.close()
