@@ -139,7 +139,11 @@ class Dataset:
     def _create_ids(self, ranks: np.ndarray) -> pl.Series:
         ids = pl.Series(_hash(ranks, 0).view(np.int64))
         # 22 characters, like an IBAN.
-        return "DE" + ids.reinterpret(signed=False).cast(pl.String).str.zfill(20) if self.has_text_ids else ids
+        return (
+            "DE" + ids.reinterpret(signed=False).cast(pl.String).str.zfill(20)
+            if self.has_text_ids
+            else ids
+        )
 
     def _write_part(
         self, table: str, part: int, frame: pl.DataFrame, destination: Path | None = None

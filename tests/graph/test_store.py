@@ -251,7 +251,8 @@ def test_ingest_past_the_disk_or_the_row_limit_is_refused_before_writing(bank, m
 
 def test_kept_overlay_keeps_its_snapshot_and_other_versions_are_deleted(bank):
     node = np.array([1], np.uint32)
-    overlay = Overlay(np.array([5, 2], np.uint32), Transfers(node, node, node, np.ones(1)))
+    added = Transfers(node, node, node, np.ones(1))
+    overlay = Overlay(np.array([5, 2], np.uint32), added, np.array([9], np.uint64))
     repaired = bank.store.publish_overlay(bank.ingest(), overlay)
     assert (repaired.snapshot, repaired.transfer_count) == (1, 299)
     assert repaired.version != repaired.snapshot_id

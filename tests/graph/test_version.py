@@ -39,10 +39,12 @@ def create_graph_and_rows(seed, part_sizes, has_overlay, id_count=40):
     )
     if has_overlay:
         removed = np.flatnonzero(generator.random(len(rows)) < generator.random())
-        added = create_transfers(generator, generator.integers(30), graph.node_count)
+        added = create_transfers(generator, generator.integers(30), graph.node_count + 3)
         added = added.with_row_index("row", len(rows)).cast(rows.schema)
         columns = {name: added[name].to_numpy() for name in added.columns}
-        graph = graph.with_overlay(Overlay(generator.permutation(removed), Transfers(**columns)))
+        new_keys = np.array([11, 12, 13], np.uint64)
+        overlay = Overlay(generator.permutation(removed), Transfers(**columns), new_keys)
+        graph = graph.with_overlay(overlay)
         rows = pl.concat([rows.filter(~pl.col("row").is_in(removed.tolist())), added])
     return graph, rows
 
@@ -65,6 +67,8 @@ def test_every_read_agrees_with_the_row_list(seed, part_sizes, has_overlay):
         assert remaining.is_empty()
 
     nodes = np.arange(graph.node_count)
+    np.testing.assert_array_equal(graph.find_nodes(graph.node_keys), nodes)
+    assert len(graph.account_rows) == graph.node_count
     values = np.random.default_rng(seed).random((graph.node_count, 3), np.float32)
     for (direction, own, other), degrees in zip(
         DIRECTIONS, (graph.out_degree, graph.in_degree), strict=True
@@ -106,5 +110,9 @@ def test_indices_outside_the_graph_are_refused():
     graph, _ = create_graph_and_rows(0, [10], False)
     with pytest.raises(IndexError, match="nodes ranges from -1"):
         graph.gather_transfers(np.array([-1]), "outgoing")
+    with pytest.raises(IndexError, match="nodes has an index outside"):
+        graph.gather_transfers(np.array([graph.node_count], np.uint32), "outgoing")
+    with pytest.raises(InputError, match="added_node_keys"):
+        graph.with_overlay(Overlay(np.array([], np.uint32), None, graph.node_keys[:1]))
     with pytest.raises(InputError, match="removed_rows ranges from 10"):
         graph.with_overlay(Overlay(np.array([10], np.uint32)))

@@ -2,6 +2,7 @@
 
 import polars as pl
 
+from fedspectra.graph.batches import convert_account_batch, convert_transfer_batch
 from fedspectra.graph.builder import SnapshotBuilder
 from fedspectra.graph.snapshot import Snapshot
 from fedspectra.graph.storage import MemoryStorage
@@ -24,8 +25,8 @@ def build_graph(
     storage = MemoryStorage(base.arrays if base else {})
     builder = SnapshotBuilder(storage, base.layout if base else None)
     builder.accounts = builder.labels = None
-    builder.add_accounts(accounts, "accounts")
-    builder.add_transfers(transfers, "transfers")
+    builder.add_accounts(convert_account_batch(accounts, "accounts"))
+    builder.add_transfers(convert_transfer_batch(transfers, "transfers"))
     layout = builder.finish_snapshot(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,

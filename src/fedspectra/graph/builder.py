@@ -7,7 +7,7 @@ import polars as pl
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import compute_node_keys, encode_ids
+from fedspectra.graph.batches import AccountBatch, LabelBatch, TransferBatch
 from fedspectra.graph.layout import (
     AccountsLayout,
     LabelsLayout,
@@ -23,20 +23,11 @@ MAX_NODE_COUNT = 2**31 - 1
 MAX_TRANSFER_COUNT = 2**31 - 1
 """Half the range of a row index: the rest is for expired rows and the rows of an overlay."""
 
-_STORED_COLUMNS = {
-    "src": ("src", np.uint32),
-    "dst": ("dst", np.uint32),
-    "amount": ("amount", np.float32),
-    "timestamp": ("timestamp", np.float64),
-    "transfer_id": ("transfer_key", np.uint64),
-}
-
 
 class SnapshotBuilder:
     """Appends batches to the tables of `base`, or to empty tables.
 
-    To replace a table instead, set its attribute to None before adding its first batch. `origin`
-    parameters name the batch's file in error messages.
+    To replace a table instead, set its attribute to None before adding its first batch.
     """
 
     def __init__(
@@ -53,70 +44,65 @@ class SnapshotBuilder:
         self.transfers = base.transfers if base else None
         self._is_account: NDArray[np.bool_] | None = None
 
-    def add_accounts(self, frame: pl.DataFrame, origin: str) -> None:
+    def add_accounts(self, batch: AccountBatch) -> None:
         storage = self._storage
-        feature_names = tuple(name for name in frame.columns if name not in ("account_id", "label"))
         if self.accounts is not None and self.accounts.nodes.length == 0:
             self.accounts = None  # A table without rows does not determine the features.
         accounts = self.accounts or AccountsLayout(
-            feature_names,
+            batch.feature_names,
             nodes=storage.create_array("account_nodes", np.uint32),
             labels=storage.create_array("labels", np.int16),
             features=storage.create_array("features", np.float32),
             ids=storage.create_array("account_ids", np.uint8),
             id_batch_ends=storage.create_array("account_id_batch_ends", np.int64),
         )
-        _check_columns(origin, feature_names, accounts.feature_names)
-        nodes = self._assign_nodes(frame["account_id"], origin)
-        self._check_new_accounts(accounts, frame["account_id"], nodes, origin)
-        features = frame.select(pl.col(name).cast(pl.Float32) for name in accounts.feature_names)
-        id_file = frame.select("account_id").write_ipc(None, compat_level=pl.CompatLevel.oldest())
-        ids = storage.append_values(accounts.ids, np.frombuffer(id_file.getbuffer(), np.uint8))
+        _check_columns(batch.origin, batch.feature_names, accounts.feature_names)
+        features = batch.features
+        if batch.feature_names != accounts.feature_names:
+            features = features[:, [*map(batch.feature_names.index, accounts.feature_names)]]
+        nodes = self._assign_nodes(batch.keys, batch.origin)
+        self._check_new_accounts(accounts, batch.ids, nodes, batch.origin)
+        ids = storage.append_values(accounts.ids, batch.id_file)
         self.accounts = replace(
             accounts,
             nodes=storage.append_values(accounts.nodes, nodes),
-            labels=storage.append_values(accounts.labels, _convert_labels(frame)),
-            features=storage.append_values(accounts.features, features.to_numpy(order="c")),
+            labels=storage.append_values(accounts.labels, batch.labels),
+            features=storage.append_values(accounts.features, features),
             ids=ids,
             id_batch_ends=storage.append_values(accounts.id_batch_ends, np.array([ids.length])),
         )
 
-    def add_labels(self, frame: pl.DataFrame) -> None:
+    def add_labels(self, batch: LabelBatch) -> None:
         storage = self._storage
         labels = self.labels or LabelsLayout(
             storage.create_array("label_keys", np.uint64),
             storage.create_array("label_values", np.int16),
         )
         self.labels = LabelsLayout(
-            storage.append_values(labels.keys, compute_node_keys(frame["account_id"])),
-            storage.append_values(labels.labels, _convert_labels(frame)),
+            storage.append_values(labels.keys, batch.keys),
+            storage.append_values(labels.labels, batch.labels),
         )
 
-    def add_transfers(self, frame: pl.DataFrame, origin: str) -> None:
-        names = [name for name in _STORED_COLUMNS if name in frame.columns]
-        if self.transfers is None:
-            empty_columns = {
-                _STORED_COLUMNS[name][0]: self._storage.create_array(*_STORED_COLUMNS[name])
-                for name in names
-            }
-            self.transfers = TransfersLayout(empty_columns, expired_count=0, segments=())
-        columns = dict(self.transfers.columns)
-        _check_columns(
-            origin,
-            tuple(names),
-            tuple(name for name, (stored, _) in _STORED_COLUMNS.items() if stored in columns),
+    def add_transfers(self, batch: TransferBatch) -> None:
+        storage = self._storage
+        values = {
+            "src": self._assign_nodes(batch.src_keys, batch.origin),
+            "dst": self._assign_nodes(batch.dst_keys, batch.origin),
+            **batch.optional_columns,
+        }
+        transfers = self.transfers or TransfersLayout(
+            {name: storage.create_array(name, column.dtype) for name, column in values.items()},
+            expired_count=0,
+            segments=(),
         )
-        check_limit(origin, "transfers", self.transfers.row_count + len(frame), MAX_TRANSFER_COUNT)
-        for name in names:
-            stored_name = _STORED_COLUMNS[name][0]
-            if name in ("src", "dst"):
-                values: NDArray[np.generic] = self._assign_nodes(frame[name], origin)
-            else:
-                values = (
-                    encode_ids(frame[name]) if name == "transfer_id" else frame[name].to_numpy()
-                )
-            columns[stored_name] = self._storage.append_values(columns[stored_name], values)
-        self.transfers = replace(self.transfers, columns=columns)
+        _check_columns(batch.origin, tuple(values), tuple(transfers.columns))
+        row_count = transfers.row_count + batch.row_count
+        check_limit(batch.origin, "transfers", row_count, MAX_TRANSFER_COUNT)
+        columns = {
+            name: storage.append_values(array, values[name])
+            for name, array in transfers.columns.items()
+        }
+        self.transfers = replace(transfers, columns=columns)
 
     def expire_transfers(self, row_count: int) -> None:
         """Remove the oldest `row_count` transfers."""
@@ -139,13 +125,8 @@ class SnapshotBuilder:
             transfers=index_new_rows(self._storage, self.transfers, self.node_table.node_count),
         )
 
-    def _assign_nodes(self, ids: pl.Series, origin: str) -> NDArray[np.uint32]:
-        if ids.has_nulls():
-            raise InputError(
-                f'{origin}: column "{ids.name}" is empty in {ids.null_count()} rows. '
-                "Fill in the ids or remove those rows."
-            )
-        nodes = self.node_table.assign_nodes(compute_node_keys(ids))
+    def _assign_nodes(self, keys: NDArray[np.uint64], origin: str) -> NDArray[np.uint32]:
+        nodes = self.node_table.assign_nodes(keys)
         check_limit(origin, "distinct ids", self.node_table.node_count, MAX_NODE_COUNT)
         return nodes
 
@@ -174,12 +155,6 @@ def check_limit(origin: str, quantity: str, count: int, limit: int) -> None:
         raise InputError(
             f"{origin}: {count:,} {quantity} exceed the limit of {limit:,}. Use a shorter window."
         )
-
-
-def _convert_labels(frame: pl.DataFrame) -> NDArray[np.int16]:
-    if "label" not in frame.columns:
-        return np.full(len(frame), -1, np.int16)
-    return frame["label"].cast(pl.Int16).fill_null(-1).to_numpy()
 
 
 def _check_columns(origin: str, names: tuple[str, ...], expected: tuple[str, ...]) -> None:

@@ -17,6 +17,7 @@ import numpy as np
 from llvmlite import ir
 from numba.core import cgutils, types
 from numba.extending import intrinsic
+from numpy.typing import NDArray
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -54,6 +55,8 @@ def run_in_parallel(
     calling thread takes chunks too, so it makes progress while another caller occupies the pool.
     A nested call runs on the calling thread alone.
     """
+    if 0 < item_count <= chunk_size:
+        return [function(0, item_count, *arguments)]
     starts = range(0, item_count, chunk_size)
     results: dict[int, T] = {}
     counter = itertools.count()
@@ -98,6 +101,23 @@ def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
 
 prefetch = cast(Callable[[Any, Any], None], intrinsic(_define_prefetch))
 """In a kernel, `prefetch(array, index)` starts loading `array[index]`. Any index is safe."""
+
+
+def _define_pointer_cast(typing_context: Any, address: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
+
+    return types.CPointer(types.uint32)(address), generate  # type: ignore[no-untyped-call]
+
+
+_cast_to_pointer = cast(Callable[[Any], Any], intrinsic(_define_pointer_cast))
+
+
+@compile_kernel
+def view_words(address_and_length: NDArray[np.int64]) -> NDArray[np.uint32]:
+    """Return the uint32 array at an address. The caller keeps the memory alive."""
+    pointer = _cast_to_pointer(address_and_length[0])
+    return numba.carray(pointer, address_and_length[1])  # type: ignore[attr-defined]
 
 
 @compile_kernel

@@ -1,5 +1,6 @@
 """Kernels that read arrays at random indices, with many loads in flight."""
 
+from collections.abc import Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -10,6 +11,8 @@ from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 Scalar = TypeVar("Scalar", bound=np.generic)
 
 _FLOATS_PER_CACHE_LINE = 16
+_MAX_COLUMN_COUNT = 5
+_NO_WORDS = np.empty(0, np.uint32)
 
 
 def gather_values(values: NDArray[Scalar], indices: NDArray[np.uint32]) -> NDArray[Scalar]:
@@ -37,6 +40,36 @@ def _gather_words(
         elif width > 2:
             for column in range(width):
                 target[index, column] = words[source, column]
+
+
+def gather_columns(
+    columns: Sequence[tuple[NDArray[Any], NDArray[Any]]], rows: NDArray[np.uint32]
+) -> list[NDArray[Any]]:
+    """Return `concatenate(column)[rows]` for each of at most five pairs of contiguous vectors."""
+    results = [np.empty(len(rows), stored.dtype) for stored, _ in columns]
+    triples = [
+        (stored.view(np.uint32), added.view(np.uint32), result.view(np.uint32))
+        for (stored, added), result in zip(columns, results, strict=True)
+    ]
+    # A fixed tuple length keeps this to one compiled kernel and one call.
+    triples += [(_NO_WORDS,) * 3] * (_MAX_COLUMN_COUNT - len(triples))
+    run_in_parallel(_gather_columns, len(rows), rows, tuple(triples), chunk_size=1 << 17)
+    return results
+
+
+@compile_kernel
+def _gather_columns(start: int, stop: int, rows: NDArray[np.uint32], triples: Any) -> None:
+    for stored, added, result in triples:
+        width = np.uint64(len(result) // len(rows))
+        for index in range(start, stop if width else start):
+            prefetch(stored, rows[min(index + 2 * PREFETCH_DISTANCE, stop - 1)] * width)
+            source, target = rows[index] * width, np.uint64(index) * width
+            last = width - np.uint64(1)
+            if source < len(stored):
+                result[target], result[target + last] = stored[source], stored[source + last]
+            else:
+                source -= np.uint64(len(stored))
+                result[target], result[target + last] = added[source], added[source + last]
 
 
 @compile_kernel

@@ -1,11 +1,21 @@
 """Reading of changed part files into the next snapshot."""
 
+from collections import deque
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import repeat
 from pathlib import Path
+from typing import TypeVar
 
 import polars as pl
 from msgspec.structs import replace
 
+from fedspectra.graph.batches import (
+    Batch,
+    convert_account_batch,
+    convert_label_batch,
+    convert_transfer_batch,
+)
 from fedspectra.graph.builder import (
     MAX_NODE_COUNT,
     MAX_TRANSFER_COUNT,
@@ -20,10 +30,20 @@ from fedspectra.graph.changes import (
     TableChange,
     record_part,
 )
+from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.tables import BankSource, iter_account_parts, iter_transfers, read_labels
+from fedspectra.graph.tables import (
+    BankSource,
+    Part,
+    iter_account_parts,
+    iter_transfers,
+    read_labels,
+)
 from fedspectra.graph.tables.parts import check_unchanged
 
+B = TypeVar("B", bound=Batch)
+
+_READER_COUNT = 4
 _ACCOUNT_OVERHEAD_BYTES = 20
 """An account's node, node key and two index offsets."""
 _TRANSFER_OVERHEAD_BYTES = 16
@@ -47,6 +67,10 @@ def apply_change(
         features = accounts.feature_names if accounts and accounts.nodes.length else source.features
         return iter_account_parts([path], replace(source, features=features))
 
+    def read_label_part(path: Path) -> Iterator[pl.DataFrame]:
+        yield read_labels(path, source)
+
+    builder.node_table.reserve(account_count)
     if not change.accounts.kept:
         builder.accounts = None
     if not change.labels.kept:
@@ -58,18 +82,21 @@ def apply_change(
         _read_table(
             change.accounts,
             read_accounts,
+            convert_account_batch,
             builder.add_accounts,
             ProgressLog("Reading accounts", account_count),
         ),
         _read_table(
             change.labels,
-            lambda path: iter([read_labels(path, source)]),
-            lambda batch, _: builder.add_labels(batch),
+            read_label_part,
+            convert_label_batch,
+            builder.add_labels,
             ProgressLog("Reading labels", estimate_row_count(change.labels.added)),
         ),
         _read_table(
             change.transfers,
             lambda path: iter_transfers(path, source),
+            convert_transfer_batch,
             builder.add_transfers,
             ProgressLog("Reading transfers", transfer_count),
         ),
@@ -78,19 +105,35 @@ def apply_change(
 
 def _read_table(
     change: TableChange,
-    read_batches: Callable[[Path], Iterator[pl.DataFrame]],
-    add_batch: Callable[[pl.DataFrame, str], None],
+    read_frames: Callable[[Path], Iterator[pl.DataFrame]],
+    convert_frame: Callable[[pl.DataFrame, str], B],
+    add_batch: Callable[[B], None],
     progress: ProgressLog,
 ) -> tuple[IngestedPart, ...]:
+    """Add the batches in order, while other threads decode the following ones."""
     parts = list(change.kept)
-    for part in change.added:
-        row_count = 0
-        for batch in read_batches(part.path):
-            add_batch(batch, str(part.path))
-            row_count += len(batch)
-            progress.add_items(len(batch))
-        check_unchanged(part)
-        parts.append(record_part(part, row_count))
+    waiting = deque(change.added)
+    reading: deque[tuple[Part, Iterator[B], Future[B | None]]] = deque()
+    with ThreadPoolExecutor(_READER_COUNT, "reader") as pool:
+
+        def start_readers(reader_count: int) -> None:
+            while waiting and len(reading) < reader_count:
+                part = waiting.popleft()
+                batches = map(convert_frame, read_frames(part.path), repeat(str(part.path)))
+                reading.append((part, batches, pool.submit(next, batches, None)))
+
+        start_readers(1)  # The first batch determines how the other parts are read.
+        while reading:
+            part, batches, future = reading.popleft()
+            row_count = 0
+            while (batch := future.result()) is not None:
+                future = pool.submit(next, batches, None)
+                add_batch(batch)
+                start_readers(min(_READER_COUNT, get_thread_count()))
+                row_count += batch.row_count
+                progress.add_items(batch.row_count)
+            check_unchanged(part)
+            parts.append(record_part(part, row_count))
     return tuple(parts)
 
 

@@ -25,7 +25,7 @@ class NodeTable:
         self._keys = keys
         self._slots = np.empty(0, np.uint32)
         self.node_count = len(keys)
-        self._reserve(len(keys))
+        self.reserve(len(keys))
 
     @property
     def keys(self) -> NDArray[np.uint64]:
@@ -43,20 +43,22 @@ class NodeTable:
         nodes = self.find_nodes(keys)
         missing = np.flatnonzero(nodes == MISSING)
         if len(missing):
+            self.reserve(self.node_count + len(missing))
             with self._lock:
-                self._reserve(self.node_count + len(missing))
                 nodes[missing] = self._insert_keys(keys[missing])
         return nodes
 
-    def _reserve(self, capacity: int) -> None:
-        if capacity * _SLOTS_PER_KEY < len(self._slots):
+    def reserve(self, node_count: int) -> None:
+        """Grow the table, if necessary, so that it holds `node_count` nodes."""
+        if node_count * _SLOTS_PER_KEY < len(self._slots):
             return
-        keys = self.keys
-        slot_count = 1 << (capacity * _SLOTS_PER_KEY).bit_length()
-        self._slots = np.full(slot_count, MISSING, np.uint32)
-        self._keys = np.empty(slot_count // _SLOTS_PER_KEY + 1, np.uint64)
-        self.node_count = 0
-        self._insert_keys(keys)
+        with self._lock:
+            keys = self.keys
+            slot_count = 1 << (node_count * _SLOTS_PER_KEY).bit_length()
+            self._slots = np.full(slot_count, MISSING, np.uint32)
+            self._keys = np.empty(slot_count // _SLOTS_PER_KEY + 1, np.uint64)
+            self.node_count = 0
+            self._insert_keys(keys)
 
     def _insert_keys(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
         nodes = np.empty(len(keys), np.uint32)

@@ -1,12 +1,13 @@
 """A repair overlay applied to a snapshot."""
 
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.adjacency import Adjacency, Removal, Segment
+from fedspectra.graph.adjacency import Adjacency, Segment
+from fedspectra.graph.gather import gather_values
+from fedspectra.graph.node_table import NodeTable
 from fedspectra.graph.row_index import build_row_index
 from fedspectra.graph.snapshot import ENDPOINT_COLUMNS, Snapshot
 from fedspectra.graph.transfers import Direction, Overlay
@@ -14,14 +15,32 @@ from fedspectra.protocol.errors import InputError
 
 
 class AppliedOverlay:
-    """An overlay in canonical form: distinct ascending removed rows, and every column added."""
+    """An overlay in canonical form: distinct ascending removed rows, and every column added.
+
+    It may share the arrays of the `Overlay`, which must not be modified afterwards.
+    """
 
     def __init__(self, snapshot: Snapshot, overlay: Overlay) -> None:
         self._snapshot = snapshot
         row_count = snapshot.layout.transfers.row_count
         _check_range("removed_rows", overlay.removed_rows, row_count)
-        rows = np.sort(overlay.removed_rows).astype(np.uint32, copy=False)
-        self.removed_rows = np.concatenate((rows[:1], rows[1:][rows[1:] != rows[:-1]]))
+        rows = np.require(overlay.removed_rows, np.uint32, ["C", "W"])
+        if not np.all(rows[1:] > rows[:-1]):
+            rows = np.sort(rows)
+            rows = np.concatenate((rows[:1], rows[1:][rows[1:] != rows[:-1]]))
+        self.removed_rows = rows
+        keys = () if overlay.added_node_keys is None else overlay.added_node_keys
+        self.added_nodes = NodeTable(np.require(keys, np.uint64, ["C", "W"]))
+        self.node_keys = snapshot.node_keys
+        if len(keys):
+            if (
+                self.added_nodes.node_count < len(keys)
+                or snapshot.find_nodes(self.added_nodes.keys).max() >= 0
+            ):
+                raise InputError(
+                    "overlay: added_node_keys must be distinct and new to the snapshot."
+                )
+            self.node_keys = np.concatenate((snapshot.node_keys, self.added_nodes.keys))
         self.added_count = 0 if overlay.added is None else len(overlay.added.src)
         self.added_columns: dict[str, NDArray[Any]] = {}
         for name, column in snapshot.columns.items():
@@ -29,24 +48,26 @@ class AppliedOverlay:
             if values is None:
                 values = np.full(self.added_count, np.nan if column.dtype.kind == "f" else 0)
             if name in ENDPOINT_COLUMNS.values():
-                _check_range(f"added.{name}", values, len(snapshot.node_keys))
-            self.added_columns[name] = np.array(values, column.dtype)
+                _check_range(f"added.{name}", values, len(self.node_keys))
+            self.added_columns[name] = np.require(values, column.dtype, ["C", "W"])
 
     def compute_version(self) -> str:
         header = np.array([len(self.removed_rows), self.added_count])
-        arrays = (header, self.removed_rows, *self.added_columns.values())
+        arrays = (header, self.removed_rows, self.added_nodes.keys, *self.added_columns.values())
         return self._snapshot.layout.compute_version(values.data for values in arrays)
 
     def build_adjacency(self, direction: Direction) -> Adjacency:
-        adjacency = self._snapshot.get_adjacency(direction)
-        node_count = len(self._snapshot.node_keys)
+        adjacency = self._snapshot.build_adjacency(direction)
+        node_count = len(self.node_keys)
+        name = ENDPOINT_COLUMNS[direction]
+        column = self._snapshot.columns[name]
         if self.added_count:
-            index = build_row_index(self.added_columns[ENDPOINT_COLUMNS[direction]], node_count)
-            segment = Segment(len(adjacency.endpoints), index)
-            adjacency = replace(adjacency, segments=(*adjacency.segments, segment))
+            index = build_row_index(self.added_columns[name], node_count)
+            adjacency = Adjacency([*adjacency.segments, Segment(len(column), index)])
         if len(self.removed_rows):
-            index = build_row_index(adjacency.endpoints[self.removed_rows], node_count)
-            adjacency = replace(adjacency, removal=Removal(self.removed_rows, index))
+            endpoints = gather_values(column, self.removed_rows)
+            index = build_row_index(endpoints, node_count)
+            adjacency = adjacency.hide_rows(self.removed_rows, endpoints, index)
         return adjacency
 
 

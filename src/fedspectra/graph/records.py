@@ -53,7 +53,8 @@ def read_record(path: Path) -> SnapshotRecord:
 
 
 def write_overlay(path: Path, overlay: AppliedOverlay) -> None:
-    write_atomically(path, save({"removed_rows": overlay.removed_rows, **overlay.added_columns}))
+    arrays = {"removed_rows": overlay.removed_rows, "added_node_keys": overlay.added_nodes.keys}
+    write_atomically(path, save(arrays | overlay.added_columns))
 
 
 def read_overlay(path: Path) -> Overlay:
@@ -61,7 +62,6 @@ def read_overlay(path: Path) -> Overlay:
         arrays = load_file(path)
     except SafetensorError as error:
         raise create_damage_error(path, f"is not an overlay ({error})") from error
-    removed_rows = arrays.pop("removed_rows")
-    return Overlay(
-        removed_rows, Transfers(np.arange(len(arrays["src"]), dtype=np.uint32), **arrays)
-    )
+    removed_rows, added_node_keys = arrays.pop("removed_rows"), arrays.pop("added_node_keys")
+    added = Transfers(np.arange(len(arrays["src"]), dtype=np.uint32), **arrays)
+    return Overlay(removed_rows, added, added_node_keys)

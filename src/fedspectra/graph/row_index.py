@@ -26,28 +26,10 @@ class RowIndex:
     offsets: NDArray[np.uint32]
     rows: NDArray[np.uint32]
 
-    def find_ranges(
-        self, nodes: NDArray[np.uint32]
-    ) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
-        """Return the start and the stop in `rows` of each node's rows."""
-        if self.nodes is None:
-            return self.offsets.take(nodes, mode="clip"), self.offsets.take(nodes + 1, mode="clip")
-        positions = self.nodes.searchsorted(nodes)
-        is_present = self.nodes.take(positions, mode="clip") == nodes
-        return self.offsets[positions], self.offsets[positions + is_present]
-
     def add_counts(self, counts: NDArray[np.uint32], operation: np.ufunc = np.add) -> None:
         """Apply `operation` in place to each `counts[node]` and the node's number of rows."""
         selector = slice(len(self.offsets) - 1) if self.nodes is None else self.nodes
         counts[selector] = operation(counts[selector], np.diff(self.offsets))
-
-    def skip_rows_below(
-        self, starts: NDArray[np.uint32], stops: NDArray[np.uint32], limits: NDArray[np.int64]
-    ) -> NDArray[np.uint32]:
-        """Return, for each range, the first position whose row is at least the range's limit."""
-        positions = np.empty_like(starts)
-        run_in_parallel(_search_ranges, len(starts), self.rows, starts, stops, limits, positions)
-        return positions
 
 
 def build_row_index(endpoints: NDArray[np.uint32], node_count: int) -> RowIndex:
@@ -107,25 +89,3 @@ def _sort_rows(
             for index in range(np.int64(count)):
                 prefetch(rows, positions[index + PREFETCH_DISTANCE])
                 rows[positions[index]] = selected[index]
-
-
-@compile_kernel
-def _search_ranges(
-    start: int,
-    stop: int,
-    rows: NDArray[np.uint32],
-    starts: NDArray[np.uint32],
-    stops: NDArray[np.uint32],
-    limits: NDArray[np.int64],
-    positions: NDArray[np.uint32],
-) -> None:
-    for index in range(start, stop):
-        prefetch(rows, starts[min(index + PREFETCH_DISTANCE, stop - 1)])
-        low, high = np.int64(starts[index]), np.int64(stops[index])
-        while low < high:
-            middle = (low + high) >> 1
-            if rows[middle] < limits[index]:
-                low = middle + 1
-            else:
-                high = middle
-        positions[index] = low

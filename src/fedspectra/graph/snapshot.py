@@ -70,7 +70,7 @@ class Snapshot:
         frames = [pl.read_ipc(batch.tobytes()) for batch in batches]
         return pl.concat(frames, how="vertical_relaxed").to_series()
 
-    def get_adjacency(self, direction: Direction) -> Adjacency:
+    def build_adjacency(self, direction: Direction) -> Adjacency:
         transfers = self.layout.transfers
         segments = tuple(
             Segment(
@@ -78,7 +78,7 @@ class Snapshot:
             )
             for segment in transfers.segments
         )
-        return Adjacency(self.columns[ENDPOINT_COLUMNS[direction]], segments)
+        return Adjacency(segments)
 
     def count_degrees(self, direction: Direction) -> NDArray[np.uint32]:
         transfers = self.layout.transfers

@@ -3,9 +3,12 @@
 import mmap
 import os
 import secrets
+import sys
 from abc import ABC, abstractmethod
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +23,10 @@ Arrays = Mapping[ArrayReference, NDArray[Any]]
 
 # A mapping holds a file descriptor, which hundreds of small graphs in one process cannot afford.
 _MIN_MAPPED_BYTES = 1 << 20
+_MIN_BACKGROUND_BYTES = 1 << 20
+_MAX_PENDING_BYTES = 1 << 27
+_MIN_EARLY_SYNC_BYTES = 1 << 25
+_WRITER_COUNT = 12
 
 
 class ArrayStorage(ABC):
@@ -67,21 +74,30 @@ class MemoryStorage(ArrayStorage):
 
 
 class FileStorage(ArrayStorage):
-    """One file of raw values per array."""
+    """One file of raw values per array.
+
+    Copying into the page cache is the slowest step of an ingest, so large writes run in other
+    threads. The caller must not modify values after appending them.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._original_sizes: dict[Path, int] = {}
+        self._pool = ThreadPoolExecutor(_WRITER_COUNT, "writer")
+        self._writes: deque[tuple[Path, Future[None], int]] = deque()
+        self._syncs: dict[Path, Future[None]] = {}
 
     def sync_writes(self) -> None:
         """Make everything that was written through this object durable."""
-        for path in self._original_sizes:
-            with path.open("rb") as file:
-                os.fsync(file.fileno())
+        for future in (*(write for _, write, _ in self._writes), *self._syncs.values()):
+            future.result()
+        list(self._pool.map(_sync_file, self._original_sizes))
+        self._pool.shutdown()
         sync_directory(self.directory)
 
     def discard_writes(self) -> None:
         """Free the space of everything that was written through this object."""
+        self._pool.shutdown(cancel_futures=True)
         for path, size in self._original_sizes.items():
             if size:
                 os.truncate(path, size)
@@ -92,13 +108,26 @@ class FileStorage(ArrayStorage):
         path = self.directory / array.name
         offset = array.length * values.itemsize
         self._original_sizes.setdefault(path, offset)
-        with path.open("r+b" if offset else "wb") as file:
-            # Any bytes past the offset are left from an ingest that was killed.
-            file.seek(offset)
-            file.write(values.data)
+        if values.nbytes < _MIN_BACKGROUND_BYTES:
+            _write_bytes(path, offset, values.data)
+            return
+        while sum(size for _, _, size in self._writes) > _MAX_PENDING_BYTES:
+            self._writes.popleft()[1].result()
+        write = self._pool.submit(_write_bytes, path, offset, values.data)
+        self._writes.append((path, write, values.nbytes))
+        # Keep the disk busy from the start, so that the final fsync has little left to do.
+        if offset >= _MIN_EARLY_SYNC_BYTES and (
+            path not in self._syncs or self._syncs[path].done()
+        ):
+            if path in self._syncs:
+                self._syncs[path].result()
+            self._syncs[path] = self._pool.submit(_sync_file, path)
 
     def _read_values(self, array: ArrayReference) -> NDArray[Any]:
         path = self.directory / array.name
+        for written_path, write, _ in self._writes:
+            if written_path == path:
+                write.result()
         byte_count = array.length * np.dtype(array.dtype).itemsize
         if not path.is_file() or path.stat().st_size < byte_count:
             raise create_damage_error(path, f"is missing or shorter than {byte_count} bytes")
@@ -108,7 +137,22 @@ class FileStorage(ArrayStorage):
         # array. A read-only one would make Numba compile each kernel a second time.
         with path.open("rb") as file:
             mapping = mmap.mmap(file.fileno(), byte_count, access=mmap.ACCESS_COPY)
+        if sys.platform == "linux":
+            with suppress(OSError):  # The kernel may be built without huge pages.
+                mapping.madvise(mmap.MADV_HUGEPAGE)
         return np.frombuffer(mapping, array.dtype)
+
+
+def _write_bytes(path: Path, offset: int, content: memoryview) -> None:
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        # Any bytes past the offset are left from an ingest that was killed.
+        file.seek(offset)
+        file.write(content)
+
+
+def _sync_file(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
 
 
 def create_damage_error(path: Path, problem: str) -> StorageError:

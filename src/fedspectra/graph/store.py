@@ -57,6 +57,8 @@ class GraphStore:
         sync_directory(directory)
         self._latest: Graph | None = None
         self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
+        # After a compaction, two objects can have the same version.
+        self._pinned_graphs: weakref.WeakSet[Graph] = weakref.WeakSet()
 
     def ingest(self, source: BankSource) -> Graph | None:
         """Publish the next snapshot, or return None if the files of `source` are unchanged.
@@ -86,17 +88,21 @@ class GraphStore:
     def open_version(self, version: str) -> Graph:
         """Return the snapshot or the repaired graph whose id is `version`."""
         with self._lock_file("delete.lock", fcntl.LOCK_SH):
+            if graph := self._open_graphs.get(version):
+                return graph
             overlay_path = _list_versions(self._overlays).get(version)
             snapshot_id = overlay_path.stem.partition("-")[0] if overlay_path else version
             record_path = _list_versions(self._snapshots).get(snapshot_id)
             if record_path is None:
                 raise StorageError(f"{self.directory}: graph version {version} is not stored.")
-            graph = self._open_graphs.get(snapshot_id) or self._open(read_record(record_path))
+            graph = self._open_graphs.get(snapshot_id) or self._open_record(
+                read_record(record_path)
+            )
             if overlay_path:
                 graph = graph.with_overlay(read_overlay(overlay_path))
                 if graph.version != version:
                     raise create_damage_error(overlay_path, "does not match its digest")
-            return self._open_graphs.setdefault(version, graph)
+            return self._track_graph(graph)
 
     def publish_overlay(self, snapshot: Graph, overlay: Overlay) -> Graph:
         """Store and return the version that applies `overlay` to the snapshot."""
@@ -105,8 +111,7 @@ class GraphStore:
         with self._lock_file("delete.lock", fcntl.LOCK_SH), self._translate_errors():
             name = f"{graph.snapshot_id}-{graph.version}.safetensors"
             write_overlay(self._overlays / name, graph.overlay)
-            self._open_graphs[graph.version] = graph
-        return graph
+            return self._track_graph(graph)
 
     def compact(self) -> None:
         """Merge the latest snapshot's segments and drop its expired rows, if that is due.
@@ -122,7 +127,9 @@ class GraphStore:
                 check_free_space(self.directory, size, "compaction")
                 layout = record.layout
                 transfers = compact_transfers(storage, layout.transfers, layout.node_keys.length)
-            self._publish(replace(record, layout=replace(layout, transfers=transfers)), node_table)
+            self._publish_record(
+                replace(record, layout=replace(layout, transfers=transfers)), node_table
+            )
 
     def collect_garbage(self, keep: Collection[str] = ()) -> None:
         """Delete every version except `keep`, the latest snapshot, and those still in use.
@@ -131,7 +138,7 @@ class GraphStore:
         """
         with self._write_exclusively(), self._lock_file("delete.lock", fcntl.LOCK_EX):
             overlays, records = _list_versions(self._overlays), _list_versions(self._snapshots)
-            pinned = {*keep, *self._open_graphs.keys(), *list(records)[-1:]}
+            pinned = {*keep, *list(records)[-1:], *(graph.version for graph in self._pinned_graphs)}
             kept_paths = {path for version, path in overlays.items() if version in pinned}
             pinned |= {path.stem.partition("-")[0] for path in kept_paths}
             kept_paths |= {path for version, path in records.items() if version in pinned}
@@ -161,11 +168,13 @@ class GraphStore:
             number = record.layout.snapshot + 1 if record else 1
             layout = builder.finish_snapshot(number, kept_row_count)
         node_count = initial_node_count if base else layout.node_keys.length
-        return self._publish(SnapshotRecord(layout, ingested, node_count), builder.node_table)
+        return self._publish_record(
+            SnapshotRecord(layout, ingested, node_count), builder.node_table
+        )
 
-    def _publish(self, record: SnapshotRecord, node_table: NodeTable | None) -> Graph:
+    def _publish_record(self, record: SnapshotRecord, node_table: NodeTable | None) -> Graph:
         write_record(self._snapshots, record)
-        self._latest = self._open(record, node_table)
+        self._latest = self._open_record(record, node_table)
         return self._latest
 
     def _read_latest_record(self) -> SnapshotRecord | None:
@@ -175,12 +184,16 @@ class GraphStore:
     def _open_latest(self, record: SnapshotRecord) -> Graph:
         graph = self._latest
         if graph is None or graph.storage.layout != record.layout:
-            self._latest = graph = self._open(record)
+            self._latest = graph = self._open_record(record)
         return graph
 
-    def _open(self, record: SnapshotRecord, node_table: NodeTable | None = None) -> Graph:
-        graph = Graph(Snapshot(record.layout, FileStorage(self._arrays), node_table))
+    def _open_record(self, record: SnapshotRecord, node_table: NodeTable | None = None) -> Graph:
+        snapshot = Snapshot(record.layout, FileStorage(self._arrays), node_table)
+        return self._track_graph(Graph(snapshot))
+
+    def _track_graph(self, graph: Graph) -> Graph:
         self._open_graphs[graph.version] = graph
+        self._pinned_graphs.add(graph)
         return graph
 
     def _delete_unreferenced_arrays(self) -> None:

@@ -24,7 +24,7 @@ class Transfers:
     timestamp: NDArray[np.float64] | None = None
     """Unix seconds, or the file's own unit for a numeric column. NaN for an empty cell."""
     transfer_key: NDArray[np.uint64] | None = None
-    """An integer `transfer_id` itself, or a 64-bit hash of a text one."""
+    """An integer `transfer_id` itself, or a 64-bit hash of a text one. 0 for an empty cell."""
 
     def __len__(self) -> int:
         return len(self.row)
@@ -47,7 +47,9 @@ class Neighborhoods:
 
 @dataclass(frozen=True)
 class Overlay:
-    """A repair: the snapshot's rows to hide, and rows to add between its nodes."""
+    """A repair: the snapshot's rows to hide, and rows to add."""
 
     removed_rows: NDArray[np.uint32]
     added: Transfers | None = None
+    added_node_keys: NDArray[np.uint64] | None = None
+    """New external nodes, numbered after the snapshot's nodes, that `added` may refer to."""

@@ -1,5 +1,6 @@
 """An immutable graph version: a snapshot and an optional repair overlay."""
 
+import threading
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Any
@@ -8,11 +9,12 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.adjacency import Adjacency, Sampling
+from fedspectra.graph.adjacency import Adjacency
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import average_neighbors, gather_values
+from fedspectra.graph.gather import average_neighbors, gather_columns
 from fedspectra.graph.overlay import AppliedOverlay
-from fedspectra.graph.snapshot import Snapshot
+from fedspectra.graph.selection import NO_FANOUT
+from fedspectra.graph.snapshot import ENDPOINT_COLUMNS, Snapshot
 from fedspectra.graph.transfers import (
     ALL_COLUMNS,
     Column,
@@ -40,13 +42,12 @@ class Graph:
         """The physical layout, for use inside the `graph` package only."""
         self.overlay = overlay
         self.snapshot_id = layout.compute_version()
-        self.version = self.snapshot_id if overlay is None else overlay.compute_version()
         self.snapshot = layout.snapshot
         """The snapshot's sequence number, from 1."""
         self.new_row_start = layout.new_row_start
         """The first row that this snapshot appended. 0 for a full window."""
         self.columns = tuple(name for name in ALL_COLUMNS if name in storage.columns)
-        self.node_keys = storage.node_keys
+        self.node_keys = storage.node_keys if overlay is None else overlay.node_keys
         self.account_nodes = storage.account_nodes
         self.feature_names = layout.accounts.feature_names
         self.features = storage.features
@@ -59,11 +60,16 @@ class Graph:
         if overlay is not None:
             self.transfer_count += overlay.added_count - len(overlay.removed_rows)
         self._adjacencies: dict[Direction, Adjacency] = {}
+        self._adjacency_lock = threading.Lock()
 
-    @property
+    @cached_property
+    def version(self) -> str:
+        return self.snapshot_id if self.overlay is None else self.overlay.compute_version()
+
+    @cached_property
     def account_rows(self) -> NDArray[np.int32]:
         """Each node's account row, or -1 for an external node."""
-        return self.storage.account_rows
+        return self._extend_to_added_nodes(self.storage.account_rows, -1)
 
     @property
     def labels(self) -> NDArray[np.int16]:
@@ -84,7 +90,12 @@ class Graph:
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1 if there is none."""
-        return self.storage.find_nodes(np.require(keys, np.uint64, ["C", "W"]))
+        keys = np.require(keys, np.uint64, ["C", "W"])
+        nodes = self.storage.find_nodes(keys)
+        if self.overlay is not None and self.overlay.added_nodes.node_count:
+            added = self.overlay.added_nodes.find_nodes(keys).view(np.int32)
+            nodes[added >= 0] = added[added >= 0] + len(self.storage.node_keys)
+        return nodes
 
     def with_overlay(self, overlay: Overlay) -> "Graph":
         """Return this graph's snapshot with `overlay` in place of any current overlay."""
@@ -120,13 +131,13 @@ class Graph:
         added_count = self.overlay.added_count if self.overlay else 0
         rows = _check_indices("rows", rows, self.snapshot_row_count + added_count)
         names = self._select_column_names(columns)
-        return Transfers(rows, **{name: self._read_column(name, rows) for name in names})
+        return Transfers(rows, **self._read_columns(names, rows))
 
     def gather_transfers(
         self, nodes: NDArray[Any], direction: Direction, columns: Sequence[Column] = ALL_COLUMNS
     ) -> Neighborhoods:
         """Return all transfers of each of `nodes`, in row order."""
-        return self._select_transfers(nodes, direction, None, columns)
+        return self._select_transfers(nodes, direction, NO_FANOUT, 0, columns)
 
     def sample_transfers(
         self,
@@ -141,8 +152,9 @@ class Graph:
         A node's sample depends only on `seed`, its key and its transfers. The cost per node is
         independent of its degree and quadratic in `fanout`.
         """
-        sampling = Sampling(fanout, seed, self.node_keys)
-        return self._select_transfers(nodes, direction, sampling, columns)
+        if fanout < 0:
+            raise ValueError(f"fanout is {fanout}, but must not be negative")
+        return self._select_transfers(nodes, direction, fanout, seed, columns)
 
     def aggregate_neighbors(
         self, values: NDArray[np.float32], direction: Direction, nodes: NDArray[Any] | None = None
@@ -158,13 +170,13 @@ class Graph:
         if nodes is None:
             nodes = np.arange(self.node_count, dtype=np.uint32)
         nodes = _check_indices("nodes", nodes, self.node_count)
-        adjacency = self._get_adjacency(direction)
         means = np.empty((len(nodes), values.shape[1]), np.float32)
 
         def aggregate_chunk(start: int, stop: int) -> None:
-            offsets, rows = adjacency.select_rows(nodes[start:stop])
-            neighbors = self._read_column("dst" if direction == "outgoing" else "src", rows)
-            average_neighbors(offsets, neighbors, values, means[start:stop])
+            gathered = self.gather_transfers(nodes[start:stop], direction, columns=())
+            transfers = gathered.transfers
+            neighbors = transfers.dst if direction == "outgoing" else transfers.src
+            average_neighbors(gathered.offsets, neighbors, values, means[start:stop])
 
         run_in_parallel(aggregate_chunk, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
         return means
@@ -173,55 +185,59 @@ class Graph:
         self,
         nodes: NDArray[Any],
         direction: Direction,
-        sampling: Sampling | None,
+        fanout: int,
+        seed: int,
         columns: Sequence[Column],
     ) -> Neighborhoods:
-        nodes = _check_indices("nodes", nodes, self.node_count)
-        offsets, rows = self._get_adjacency(direction).select_rows(nodes, sampling)
-        own_name = "src" if direction == "outgoing" else "dst"
-        values = {
-            name: self._read_column(name, rows)
-            for name in self._select_column_names(columns)
-            if name != own_name
-        }
-        values[own_name] = np.repeat(nodes, np.diff(offsets))
+        # The kernel checks uint32 nodes itself, which saves two GIL handovers.
+        if getattr(nodes, "dtype", None) != np.uint32:
+            nodes = _check_indices("nodes", nodes, self.node_count)
+        nodes = np.require(nodes, np.uint32, ["C", "W"])
+        adjacency = self._get_adjacency(direction)
+        offsets, rows, owners = adjacency.select_rows(nodes, fanout, seed, self.node_keys)
+        own_name = ENDPOINT_COLUMNS[direction]
+        names = [name for name in self._select_column_names(columns) if name != own_name]
+        values = {own_name: owners, **self._read_columns(names, rows)}
         return Neighborhoods(offsets, Transfers(rows, **values))
 
     def _select_column_names(self, columns: Sequence[Column]) -> list[str]:
         return ["src", "dst", *(name for name in self.columns if name in columns)]
 
-    def _read_column(self, name: str, rows: NDArray[np.uint32]) -> NDArray[Any]:
-        column = self.storage.columns[name]
-        if self.overlay is None or self.overlay.added_count == 0:
-            return gather_values(column, rows)
-        is_added = rows >= len(column)
-        values = np.empty(len(rows), column.dtype)
-        values[~is_added] = gather_values(column, rows[~is_added])
-        values[is_added] = self.overlay.added_columns[name][rows[is_added] - len(column)]
-        return values
+    def _read_columns(self, names: list[str], rows: NDArray[np.uint32]) -> dict[str, NDArray[Any]]:
+        stored = self.storage.columns
+        pairs = [
+            (stored[name], self.overlay.added_columns[name] if self.overlay else stored[name][:0])
+            for name in names
+        ]
+        return dict(zip(names, gather_columns(pairs, rows), strict=True))
 
     def _get_adjacency(self, direction: Direction) -> Adjacency:
         if direction not in self._adjacencies:
-            self._adjacencies[direction] = (
-                self.storage.get_adjacency(direction)
-                if self.overlay is None
-                else self.overlay.build_adjacency(direction)
-            )
+            with self._adjacency_lock:
+                if direction not in self._adjacencies:
+                    source = self.overlay or self.storage
+                    self._adjacencies[direction] = source.build_adjacency(direction)
         return self._adjacencies[direction]
 
     def _count_degrees(self, direction: Direction) -> NDArray[np.uint32]:
-        degrees = self.storage.count_degrees(direction)
+        degrees = self._extend_to_added_nodes(self.storage.count_degrees(direction), 0)
         if self.overlay is not None:
             adjacency = self._get_adjacency(direction)
             if self.overlay.added_count:
                 adjacency.segments[-1].index.add_counts(degrees)
             if adjacency.removal is not None:
-                adjacency.removal.index.add_counts(degrees, np.subtract)
+                adjacency.removal.add_counts(degrees, np.subtract)
         return degrees
+
+    def _extend_to_added_nodes(self, values: NDArray[Any], fill_value: int) -> NDArray[Any]:
+        added_count = self.node_count - len(values)
+        return (
+            np.pad(values, (0, added_count), constant_values=fill_value) if added_count else values
+        )
 
 
 def _check_indices(name: str, indices: NDArray[Any], limit: int) -> NDArray[np.uint32]:
-    """Return `indices` in the kernels' type. The kernels do not check bounds themselves."""
+    """Return `indices` in the kernels' type, which do not check bounds themselves."""
     indices = np.asarray(indices)
     if len(indices) and not 0 <= indices.min() <= indices.max() < limit:
         raise IndexError(f"{name} ranges from {indices.min()} to {indices.max()}, not [0, {limit})")

@@ -1,0 +1,184 @@
+"""The kernel that gathers or samples the rows of a batch of nodes.
+
+It is one call per batch whatever the number of segments. Every kernel call hands the GIL over
+twice, and with 8 threads that cost more than the work itself (journal/graph-kernels.md).
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import (
+    PREFETCH_DISTANCE,
+    compile_kernel,
+    mix_bits,
+    prefetch,
+    view_words,
+)
+
+Words = NDArray[np.uint32]
+NO_FANOUT = 2**32
+
+
+class SegmentTable(NamedTuple):
+    """Row indexes by address, because a tuple's length would be part of the kernel's type."""
+
+    arrays: NDArray[np.int64]
+    """[segment, (nodes, offsets, rows), (address, length)]. `nodes` is empty in a dense index."""
+    first_rows: NDArray[np.int64]
+
+
+@compile_kernel
+def select_rows(
+    nodes: Words,
+    segments: SegmentTable,
+    removal: SegmentTable,
+    fanout: int,
+    seed: np.uint64,
+    node_keys: NDArray[np.uint64],
+) -> tuple[NDArray[np.int64], Words, Words]:
+    """Return offsets, at most `fanout` ascending rows per node, and the node of each row.
+
+    `removal` has no segment or one. In place of a removed row it holds the number of the node's
+    kept rows before that row.
+    """
+    for node in nodes:
+        if node >= len(node_keys):
+            raise IndexError("nodes has an index outside [0, node_count)")
+    ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
+    degrees = np.empty(len(nodes), np.int64)
+    offsets = np.empty(len(nodes) + 1, np.int64)
+    offsets[0] = 0
+    for index in range(len(nodes)):
+        degree = 0
+        for segment in range(len(ranges)):
+            degree += ranges[segment, index, 1] - ranges[segment, index, 0]
+        if len(removed_ranges):
+            degree -= removed_ranges[0, index, 1] - removed_ranges[0, index, 0]
+        degrees[index] = degree
+        offsets[index + 1] = offsets[index] + min(degree, fanout)
+
+    # An entry holds a position among the node's kept rows, then among all its rows, then the row.
+    entries = np.empty(offsets[-1], np.uint32)
+    owners = np.empty(offsets[-1], np.uint32)
+    for index in range(len(nodes)):
+        first, stop = offsets[index], offsets[index + 1]
+        for entry in range(first, stop):
+            entries[entry] = entry - first
+            owners[entry] = nodes[index]
+        if stop - first < degrees[index]:
+            state = node_keys[nodes[index]] ^ mix_bits(seed)
+            _sample_positions(degrees[index], state, entries[first:stop])
+    if len(removed_ranges):
+        _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, 2]), entries)
+    _resolve_positions(offsets, ranges, segments, entries)
+    return offsets, entries, owners
+
+
+@compile_kernel
+def count_earlier_rows(nodes: Words, rows: Words, segments: SegmentTable) -> Words:
+    """Return, for each `i`, how many rows of `nodes[i]` precede `rows[i]`."""
+    ranges = find_ranges(nodes, segments)
+    counts = np.zeros(len(nodes), np.uint32)
+    for segment in range(len(ranges)):
+        segment_rows = view_words(segments.arrays[segment, 2])
+        for index in range(len(nodes)):
+            start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
+            limit = rows[index] - segments.first_rows[segment]
+            counts[index] += _search_sorted(segment_rows, start, stop, limit) - start
+    return counts
+
+
+@compile_kernel
+def find_ranges(nodes: Words, segments: SegmentTable) -> NDArray[np.int64]:
+    """Return [segment, node, (start, stop)]: where each node's unexpired rows are."""
+    ranges = np.empty((len(segments.first_rows), len(nodes), 2), np.int64)
+    for segment in range(len(ranges)):
+        indexed_nodes = view_words(segments.arrays[segment, 0])
+        offsets = view_words(segments.arrays[segment, 1])
+        rows = view_words(segments.arrays[segment, 2])
+        count, expired_count = np.int64(len(offsets) - 1), -segments.first_rows[segment]
+        position = np.int64(0)
+        for index in range(len(nodes)):
+            node = np.int64(nodes[index])
+            if len(indexed_nodes) == 0:
+                prefetch(offsets, nodes[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
+                position, is_present = min(node, count), node < count
+            else:
+                # In a scan of ascending nodes the position moves by at most one.
+                position += position < count and indexed_nodes[position] < node
+                if (position < count and indexed_nodes[position] < node) or (
+                    position > 0 and indexed_nodes[position - 1] >= node
+                ):
+                    position = _search_sorted(indexed_nodes, np.int64(0), count, node)
+                is_present = position < count and indexed_nodes[position] == node
+            start, stop = np.int64(offsets[position]), np.int64(offsets[position + is_present])
+            if expired_count > 0:
+                start = _search_sorted(rows, start, stop, expired_count)
+            ranges[segment, index, 0], ranges[segment, index, 1] = start, stop
+    return ranges
+
+
+@compile_kernel
+def _search_sorted(values: Words, low: np.int64, high: np.int64, limit: np.int64) -> np.int64:
+    """Return the first position in `low:high` whose value is at least `limit`, or `high`."""
+    if low < high and values[low] >= limit:
+        return low
+    while low < high:
+        middle = (low + high) >> 1
+        if values[middle] < limit:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@compile_kernel
+def _sample_positions(degree: int, state: np.uint64, positions: Words) -> None:
+    """Fill `positions` with an ascending uniform sample of `range(degree)` (Floyd's algorithm)."""
+    for count in range(len(positions)):
+        limit = degree - len(positions) + count
+        state = mix_bits(state)
+        candidate = np.uint32(((state >> np.uint64(32)) * np.uint64(limit + 1)) >> np.uint64(32))
+        match_count = 0
+        for index in range(count):
+            match_count += positions[index] == candidate
+        carried = np.uint32(limit) if match_count else candidate
+        # Insertion without a branch, which would be mispredicted once per sampled row.
+        for index in range(count):
+            position = positions[index]
+            positions[index], carried = min(position, carried), max(position, carried)
+        positions[count] = carried
+
+
+@compile_kernel
+def _skip_removed(
+    offsets: NDArray[np.int64], ranges: NDArray[np.int64], kept_counts: Words, entries: Words
+) -> None:
+    for index in range(len(ranges)):
+        start, stop = ranges[index, 0], ranges[index, 1]
+        cursor = start
+        for entry in range(offsets[index], offsets[index + 1]):
+            cursor = _search_sorted(kept_counts, cursor, stop, np.int64(entries[entry]) + 1)
+            entries[entry] += cursor - start
+
+
+@compile_kernel
+def _resolve_positions(
+    offsets: NDArray[np.int64], ranges: NDArray[np.int64], segments: SegmentTable, entries: Words
+) -> None:
+    node_count = len(offsets) - 1
+    cursors = offsets.copy()
+    skipped_counts = np.zeros(node_count, np.int64)
+    for segment in range(len(ranges)):
+        rows, first_row = view_words(segments.arrays[segment, 2]), segments.first_rows[segment]
+        for index in range(node_count):
+            prefetch(rows, ranges[segment, min(index + PREFETCH_DISTANCE, node_count - 1), 0])
+            base = ranges[segment, index, 0] - skipped_counts[index]
+            limit = ranges[segment, index, 1] - base
+            entry = cursors[index]
+            while entry < offsets[index + 1] and entries[entry] < limit:
+                entries[entry] = rows[base + entries[entry]] + first_row
+                entry += 1
+            cursors[index], skipped_counts[index] = entry, limit
