@@ -1,0 +1,33 @@
+"""Checks a history against the five promises.
+
+The checker imports nothing of fedspectra. It follows docs/protocol.md and docs/detection.md, and
+draws no conclusion from a request that has no definite reply.
+"""
+
+from tests.faults.checker.audit import check_traffic, check_weights
+from tests.faults.checker.quorum import check_quorum
+from tests.faults.checker.record import Record, Violation
+from tests.faults.checker.updates import check_models, check_receipts, check_uniqueness
+from tests.faults.checker.versions import (
+    check_durability,
+    check_identical_bytes,
+    check_order,
+    check_outages,
+)
+
+PROMISES = {
+    "durable_versions": (check_durability, check_order, check_outages),
+    "identical_bytes": (check_identical_bytes,),
+    "exactly_once": (check_uniqueness, check_receipts, check_models),
+    "quorum": (check_quorum,),
+    "auditable_and_private": (check_weights, check_traffic),
+}
+
+
+def check_history(record: Record) -> list[Violation]:
+    return [
+        Violation(promise, message)
+        for promise, checks in PROMISES.items()
+        for check in checks
+        for message in check(record)
+    ]

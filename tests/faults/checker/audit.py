@@ -1,0 +1,54 @@
+"""Promise 5: weights follow from the published scores, and clients send nothing else."""
+
+import math
+import re
+from collections.abc import Iterator
+
+import numpy as np
+
+from tests.faults.checker.record import Record, flatten_tensors
+from tests.faults.checker.weights import WeightModel
+
+TOLERANCE = 1e-9
+MAXIMUM_SCORE_COUNT = 128
+UPDATE_FIELDS = {"client_id", "base_version", "graph_version", "report", "validation"}
+REPORT_FIELDS = {"graph_version", "snapshot", "snapshot_id", "scores", "repaired_scores"}
+REQUEST_WITHOUT_DATA = re.compile(
+    r"/(readyz|healthz|v1/status|v1/versions/(\d+|latest|next)/[a-z]+(\?round=\d+)?)"
+)
+
+
+def check_weights(record: Record) -> Iterator[str]:
+    model = WeightModel()
+    for manifest in record.iter_manifests():
+        for entry, expected in zip(manifest["contributors"], model.weigh(manifest), strict=True):
+            if entry["update_digest"] in record.submissions:
+                delta = flatten_tensors(record.read_payload(entry["update_digest"]).tensors)
+                expected["update_norm"] = math.sqrt(np.square(delta).sum())
+            for name, value in expected.items():
+                if not math.isclose(entry[name], value, rel_tol=TOLERANCE, abs_tol=1e-15):
+                    yield f"{name} of {entry['update_id']} is {entry[name]}, expected {value}"
+
+
+def check_traffic(record: Record) -> Iterator[str]:
+    """An accepted update is the model's tensors and a few scalars. Other requests are empty."""
+    shapes = {name: each.shape for name, each in record.read_tensors(record.genesis.model).items()}
+    accepted = set()
+    for exchange in record.exchanges:
+        if exchange.path == "/v1/updates":
+            accepted.update([exchange.request] * (exchange.status == 200))
+        elif exchange.request or not REQUEST_WITHOUT_DATA.fullmatch(exchange.path):
+            yield f"{exchange.client} sent an unexpected request to {exchange.path}"
+    for digest in accepted:
+        tensors, metadata = record.read_payload(digest)
+        report = metadata["report"]
+        signatures = [report["scores"], report.get("repaired_scores") or {}, metadata["validation"]]
+        is_expected = (
+            {name: tensor.shape for name, tensor in tensors.items()} == shapes
+            and metadata.keys() == UPDATE_FIELDS
+            and report.keys() <= REPORT_FIELDS
+            and all(len(signature) <= MAXIMUM_SCORE_COUNT for signature in signatures)
+            and all(isinstance(v, int | float | None) for s in signatures for v in s.values())
+        )
+        if not is_expected:
+            yield f"an update with unexpected content was accepted: {metadata}"

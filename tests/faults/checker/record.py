@@ -1,0 +1,117 @@
+"""A history, parsed into what the clients were told."""
+
+import functools
+import re
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+
+from tests.faults import history
+from tests.faults.history import Exchange
+
+_VERSION_PATH = re.compile(r"/v1/versions/(\w+)/(header|manifest|model|bundle)")
+
+
+class Violation(NamedTuple):
+    promise: str
+    message: str
+
+
+class Sighting(NamedTuple):
+    """A reply that says which digests the parts of `version` have."""
+
+    version: int
+    digests: dict[str, str]
+    exchange: Exchange
+
+
+class Payload(NamedTuple):
+    """The body of an update."""
+
+    tensors: dict[str, np.ndarray]
+    metadata: dict
+
+
+def flatten_tensors(tensors: dict[str, np.ndarray]) -> np.ndarray:
+    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)]).astype(np.float64)
+
+
+class Record:
+    def __init__(self, directory: Path) -> None:
+        self.events: dict[type, list] = defaultdict(list)
+        for event in history.read_events(directory):
+            self.events[type(event)].append(event)
+        self._contents = {each.digest: each.compressed for each in self.events.pop(history.Content)}
+        (self.genesis,) = self.events[history.Genesis]
+        (self.final_read,) = self.events[history.FinalRead]
+        self.exchanges: list[Exchange] = sorted(self.events[Exchange], key=lambda each: each.end)
+        self.submissions: dict[str, history.Submission] = {}
+        """The first submission of each body."""
+        for submission in sorted(self.events[history.Submission], key=lambda each: each.time):
+            self.submissions.setdefault(submission.body, submission)
+        self.sightings = list(filter(None, map(self._parse_sighting, self.exchanges)))
+        self.first_seen_at: dict[int, float] = {}
+        self.digests: dict[tuple[int, str], str] = {}
+        """The first content that was served for each version and part."""
+        for version, digests, exchange in self.sightings:
+            self.first_seen_at.setdefault(version, exchange.end)
+            for part, digest in digests.items():
+                if digest in self._contents:
+                    self.digests.setdefault((version, part), digest)
+
+    def read_content(self, digest: str) -> bytes:
+        return zlib.decompress(self._contents[digest])
+
+    def read_json(self, digest: str) -> dict:
+        return msgspec.json.decode(self.read_content(digest))
+
+    def read_tensors(self, digest: str) -> dict[str, np.ndarray]:
+        return safetensors.numpy.load(self.read_content(digest))
+
+    def read_payload(self, digest: str) -> Payload:
+        """Split a body into its safetensors file and the JSON after it."""
+        body = self.read_content(digest)
+        data_start = 8 + int.from_bytes(body[:8], "little")
+        header = msgspec.json.decode(body[8:data_start])
+        data_end = data_start + max(tensor["data_offsets"][1] for tensor in header.values())
+        return Payload(
+            safetensors.numpy.load(body[:data_end]), msgspec.json.decode(body[data_end:])
+        )
+
+    @functools.cached_property
+    def last_version(self) -> int:
+        """The end of the unbroken sequence of versions whose manifest and model were read."""
+        version = 0
+        while all((version, part) in self.digests for part in ("manifest", "model")):
+            version += 1
+        return version - 1
+
+    def iter_manifests(self) -> Iterator[dict]:
+        """Yield the manifests of the trained versions. They are too large to keep."""
+        for version in range(1, self.last_version + 1):
+            yield self.read_json(self.digests[version, "manifest"])
+
+    def _parse_sighting(self, exchange: Exchange) -> Sighting | None:
+        if exchange.status != 200 or not (match := _VERSION_PATH.match(exchange.path)):
+            return None
+        requested, part = match.groups()
+        if part in ("manifest", "model"):
+            return Sighting(int(requested), {part: exchange.reply}, exchange)
+        content = self.read_content(exchange.reply)
+        if part == "bundle":
+            content = msgspec.json.decode(content)["signed_header"]["header"].encode()
+        header = msgspec.json.decode(content)
+        digests = {
+            "header": history.compute_digest(content),
+            "manifest": header["manifest_digest"],
+            "model": exchange.model or header["model_digest"],
+        }
+        return Sighting(
+            int(requested) if requested.isdigit() else header["version"], digests, exchange
+        )

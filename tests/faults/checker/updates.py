@@ -1,0 +1,86 @@
+"""Promise 3: each accepted update counts in exactly one round, and in that round's model."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+
+from tests.faults.checker.record import Record, flatten_tensors
+
+FINAL_REJECTIONS = ("invalid", "too_large", "stale", "conflict")
+"""Any other refusal, like a timeout, says nothing about the other attempts with the same bytes."""
+FLOAT32_EPSILON = 2.0**-23
+
+
+def check_uniqueness(record: Record) -> Iterator[str]:
+    rounds: dict[tuple[str, int], int] = {}
+    for manifest in record.iter_manifests():
+        version, limit = manifest["version"], manifest["policy"]["rounds"]["staleness_limit"]
+        for client, count in Counter(e["client_id"] for e in manifest["contributors"]).items():
+            if count > 1:
+                yield f"version {version} has {count} updates of {client}"
+        for entry in manifest["contributors"]:
+            key = entry["client_id"], entry["base_version"]
+            if rounds.setdefault(key, version) != version:
+                yield f"update {key} counts in versions {rounds[key]} and {version}"
+            if not 0 <= version - 1 - entry["base_version"] <= limit:
+                yield f"update {key} counts in version {version}; staleness_limit is {limit}"
+            submission = record.submissions.get(entry["update_digest"])
+            if submission is None or submission.client != entry["client_id"]:
+                yield f"version {version} counts update {key}, whose bytes the client never sent"
+
+
+def check_receipts(record: Record) -> Iterator[str]:
+    """Each receipt, rejection and reported weight agrees with the manifests."""
+    counted = {
+        entry["update_digest"]: (manifest["round"], entry["weight"])
+        for manifest in record.iter_manifests()
+        for entry in manifest["contributors"]
+    }
+    receipts: dict[str, dict] = {}
+    for exchange in record.exchanges:
+        if exchange.model and (entry := record.read_json(exchange.reply)["entry"]):
+            _, weight = counted.get(entry["update_digest"], (None, None))
+            if (entry["client_id"], entry["weight"]) != (exchange.client, weight):
+                yield f"{exchange.client} was sent an entry of {entry['update_id']} in no manifest"
+        if exchange.path != "/v1/updates":
+            continue
+        reply = record.read_json(exchange.reply)
+        counted_round, _ = counted.get(exchange.request, (None, None))
+        if exchange.status != 200:
+            if reply["code"] in FINAL_REJECTIONS and counted_round is not None:
+                yield f"round {counted_round} counts an update that was refused with {reply}"
+            continue
+        if (reply["client_id"], reply["update_digest"]) != (exchange.client, exchange.request):
+            yield f"{exchange.client} sent {exchange.request} and received {reply}"
+        if (first := receipts.setdefault(reply["update_id"], reply)) != reply:
+            yield f"update {reply['update_id']} has two receipts: {first} and {reply}"
+        is_in_open_round = reply["round"] == record.last_version + 1 and counted_round is None
+        if counted_round != reply["round"] and not is_in_open_round:
+            yield f"the receipt {reply} was issued, but the update counts in round {counted_round}"
+
+
+def check_models(record: Record) -> Iterator[str]:
+    """Each model is its parent plus the weighted sum of the payloads that the clients sent."""
+    parent = flatten_tensors(record.read_tensors(record.genesis.model))
+    momentum, momentum_error = np.zeros_like(parent), np.zeros_like(parent)
+    for manifest in record.iter_manifests():
+        training = manifest["policy"]["training"]
+        momentum *= training["server_momentum"]
+        for entry in manifest["contributors"]:
+            if entry["update_digest"] in record.submissions:
+                delta = flatten_tensors(record.read_payload(entry["update_digest"]).tensors)
+                momentum += entry["weight"] * entry["clip_factor"] * delta
+        expected = parent + training["server_learning_rate"] * momentum
+        model = flatten_tensors(record.read_tensors(record.digests[manifest["version"], "model"]))
+        # The model and the momentum are stored as float32, which is the only permitted error.
+        momentum_error = training["server_momentum"] * momentum_error
+        momentum_error += FLOAT32_EPSILON * np.abs(momentum)
+        tolerance = FLOAT32_EPSILON * np.abs(expected) + 1e-15
+        tolerance += training["server_learning_rate"] * momentum_error
+        if not (np.abs(model - expected) <= tolerance).all():
+            yield (
+                f"the model of version {manifest['version']} differs from its recomputation by "
+                f"{np.abs(model - expected).max():g}"
+            )
+        parent = model

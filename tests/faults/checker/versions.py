@@ -1,0 +1,82 @@
+"""Promises 1 and 2: versions are durable, never regress, and have the same bytes for everyone."""
+
+import bisect
+import itertools
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+
+from tests.faults.checker.record import Record
+from tests.faults.history import Outage, Training
+
+
+def check_durability(record: Record) -> Iterator[str]:
+    """Every replica finally serves the hash chain up to the highest version that anyone saw."""
+    final = record.final_read
+    seen = (each.version for each in record.sightings if each.exchange.end < final.time)
+    served = {
+        (exchange.replica, exchange.path)
+        for _, _, exchange in record.sightings
+        if exchange.start >= final.time
+    }
+    for version, part in itertools.product(range(max(seen, default=0) + 1), ("manifest", "model")):
+        for replica in final.replicas:
+            if (replica, f"/v1/versions/{version}/{part}") not in served:
+                yield f"{replica} does not serve the {part} of version {version}"
+    if record.digests.get((0, "model")) != record.genesis.model:
+        yield "version 0 is not the initial model"
+    for version, manifest in enumerate(record.iter_manifests(), start=1):
+        expected = {
+            "version": version,
+            "round": version,
+            "parent_digest": record.digests[version - 1, "manifest"],
+            "model_digest": record.digests[version, "model"],
+        }
+        for name, value in expected.items():
+            if manifest[name] != value:
+                yield f"version {version}: {name} is {manifest[name]}, expected {value}"
+
+
+def check_order(record: Record) -> Iterator[str]:
+    """No request that starts after a version was seen is answered as if it did not exist."""
+    end_times = [sighting.exchange.end for sighting in record.sightings]
+    highest_versions = [-1, *itertools.accumulate((each.version for each in record.sightings), max)]
+
+    def get_known_version(time: float) -> int:
+        return highest_versions[bisect.bisect_left(end_times, time)]
+
+    for version, _, exchange in record.sightings:
+        if "/latest/" in exchange.path and version < (known := get_known_version(exchange.start)):
+            yield f"{exchange.replica} gave {version} as the latest version after {known} was seen"
+    for exchange in record.exchanges:
+        match = exchange.status == 404 and re.match(r"/v1/versions/(\d+)/", exchange.path)
+        if match and int(match[1]) <= get_known_version(exchange.start):
+            yield f"{exchange.replica} denied version {match[1]} after it was seen"
+        if exchange.status == 409 and record.read_json(exchange.reply)["code"] == "unknown_version":
+            yield f"{exchange.replica} did not know the version that {exchange.client} had seen"
+    bases: dict[str, int] = {}
+    for training in sorted(record.events[Training], key=lambda each: each.time):
+        if training.base_version < (previous := bases.get(training.client, 0)):
+            yield f"{training.client} trained on version {training.base_version} after {previous}"
+        bases[training.client] = training.base_version
+
+
+def check_outages(record: Record) -> Iterator[str]:
+    """Without a majority, no new update gets a receipt and no version is called the latest."""
+    for outage, exchange in itertools.product(record.events[Outage], record.exchanges):
+        if exchange.status == 200 and outage.start < exchange.start and exchange.end < outage.end:
+            submission = record.submissions.get(exchange.request)
+            if "/latest/" in exchange.path or (submission and submission.time > outage.start):
+                yield f"{exchange.replica} answered {exchange.path} without a majority"
+
+
+def check_identical_bytes(record: Record) -> Iterator[str]:
+    variants = defaultdict(set)
+    for version, digests, _ in record.sightings:
+        for part, digest in digests.items():
+            variants[version, part].add(digest)
+    for training in record.events[Training]:
+        variants[training.base_version, "model"].add(training.parameters)
+    for (version, part), digests in variants.items():
+        if len(digests) > 1:
+            yield f"the {part} of version {version} was served as each of {sorted(digests)}"

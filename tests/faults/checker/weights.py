@@ -1,0 +1,29 @@
+"""The weights of docs/detection.md, one bank at a time."""
+
+import math
+import statistics
+
+
+class WeightModel:
+    """Replays the manifests in order, from version 1."""
+
+    def __init__(self) -> None:
+        self._norms: dict[str, float] = {}
+
+    def weigh(self, manifest: dict) -> list[dict[str, float]]:
+        """Return the expected fields of each contributor."""
+        settings, entries = manifest["policy"]["weighting"], manifest["contributors"]
+        for client in manifest["revoked_clients"]:
+            self._norms.pop(client, None)
+        norms = {entry["client_id"]: entry["update_norm"] for entry in entries}
+        positive = [n for n in (norms if manifest["version"] == 1 else self._norms).values() if n]
+        bound = settings["clip_multiple"] * statistics.median(positive) if positive else math.inf
+        self._norms |= norms
+        results, masses = [], []
+        for entry in entries:
+            discount = 1 / math.sqrt(max(manifest["version"] - entry["base_version"], 1))
+            clip_factor = bound / entry["update_norm"] if entry["update_norm"] > bound else 1
+            results.append({"staleness_discount": discount, "clip_factor": clip_factor})
+            masses.append(entry["account_count"] * entry["trust"] * discount)
+        total = math.fsum(masses)
+        return [each | {"weight": mass / total} for each, mass in zip(results, masses, strict=True)]

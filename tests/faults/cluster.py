@@ -1,0 +1,204 @@
+"""A consortium of real processes on this machine, with its load, network and history."""
+
+import asyncio
+import contextlib
+import functools
+import shlex
+import time
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.protocol.kit import ReplicaAddress
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.policy import Policy, RoundPolicy
+from fedspectra.protocol.tensors import Tensors, encode_tensors
+from tests.faults.checker import check_history
+from tests.faults.checker.record import Record, Violation
+from tests.faults.history import Genesis, HistoryWriter, Outage
+from tests.faults.load import LoadProcess, Workload
+from tests.faults.network import Network, find_socket_owner
+from tests.faults.observer import Observer, wait_until
+from tests.faults.processes import ControlledProcess
+from tests.faults.replica import Replica
+from tests.faults.workload import create_parameters
+
+
+def create_account_counts(client_count: int) -> dict[str, int]:
+    """Return banks whose sizes span a factor of 40."""
+    return {
+        f"bank-{index:04d}": int(1_000_000 * 40 ** ((index * 0.618) % 1) ** 2)
+        for index in range(client_count)
+    }
+
+
+def create_policy(**round_settings) -> Policy:
+    """Return a policy with back-to-back rounds, and momentum so that a version has state."""
+    return Policy(
+        model=ModelSpec(feature_names=("feature",)),
+        training=TrainingSpec(server_learning_rate=0.9, server_momentum=0.5),
+        rounds=RoundPolicy(**{"round_interval": 0.0, **round_settings}),
+    )
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterSettings:
+    replica_count: int = 3
+    account_counts: Mapping[str, int] = field(default_factory=lambda: create_account_counts(10))
+    policy: Policy = field(default_factory=lambda: create_policy(round_deadline=0.3))
+    """The short deadline makes seals race with updates."""
+    parameters: Tensors = field(default_factory=lambda: create_parameters(64))
+    uses_proxies: bool = False
+    """Whether replicas reach each other through `Cluster.network`, which partitions need."""
+    seeded_bug: str | None = None
+
+
+def write_consortium(
+    directory: Path, settings: ClusterSettings, addresses: Sequence[ReplicaAddress]
+) -> None:
+    """Write the kits, and start the history with the inputs of version 0."""
+    create_consortium(
+        directory / "kits", settings.policy, settings.parameters, addresses, settings.account_counts
+    )
+    with contextlib.closing(HistoryWriter(directory / "history")) as history:
+        model = history.write_content(encode_tensors(settings.parameters))
+        history.write_event(Genesis(model, dict(settings.account_counts)))
+
+
+class Cluster:
+    def __init__(self, directory: Path, settings: ClusterSettings) -> None:
+        self.directory = directory
+        self.settings = settings
+        self.addresses = allocate_local_addresses(settings.replica_count)
+        write_consortium(directory, settings, self.addresses)
+        self.network = Network()
+        self.history = HistoryWriter(directory / "history")
+        self.observer = Observer(directory / "kits" / "operator", self.history)
+        self.replicas: list[Replica] = []
+        self.loads: list[ControlledProcess] = []
+        self.resources = contextlib.AsyncExitStack()
+
+    async def start(self) -> None:
+        for address in self.addresses:
+            etcd_binary = find_etcd_binary(None, allow_install=True)
+            proxy_ports = {}
+            if self.settings.uses_proxies:
+                etcd_binary = await self._proxy_etcd(address, etcd_binary)
+                for peer in set(self.addresses) - {address}:
+                    proxy_ports[peer.name] = await self.network.add_proxy(
+                        peer.name, peer.port, lambda _, source=address.name: source
+                    )
+            bug = self.settings.seeded_bug
+            self.replicas.append(
+                Replica(self.directory, address.name, etcd_binary, proxy_ports, bug)
+            )
+        await self.recover()
+
+    async def start_load(self, workload: Workload, process_count: int = 2) -> None:
+        """Start every bank, and wait for the first commit."""
+        clients = list(self.settings.account_counts)
+        for index in range(process_count):
+            self.loads.append(LoadProcess(self.directory, clients[index::process_count], workload))
+            await self.loads[-1].start()
+        await self.wait_for_commits(1)
+
+    async def recover(self) -> None:
+        """Heal the network, start every killed process, and wait until all replicas are ready."""
+        self.network.heal()
+        for process in (*self.replicas, *self.loads):
+            if not process.is_running and not process.has_failed:
+                await process.kill()
+                await process.start()
+        for replica in self.replicas:
+            await self.wait_until_ready(replica)
+
+    async def wait_until(self, description: str, condition):
+        """Like `observer.wait_until`, but fail at once if a process exits by itself."""
+
+        def evaluate_condition():
+            for process in (*self.replicas, *self.loads):
+                assert not process.has_failed, process.log_path.read_text()[-3000:]
+            return condition()
+
+        return await wait_until(description, evaluate_condition)
+
+    async def wait_until_ready(self, replica: Replica) -> None:
+        await self.wait_until(
+            f"{replica.name} is ready", lambda: self.observer.try_request(replica.name, "/readyz")
+        )
+
+    async def wait_for_commits(self, count: int = 2) -> None:
+        """Wait for `count` versions after one that is the latest during this call."""
+        self.observer.latest_version = -1
+        await self.wait_until("a replica answers", lambda: self.observer.latest_version >= 0)
+        version = self.observer.latest_version + count
+        await self.wait_until(
+            f"version {version} commits", lambda: self.observer.latest_version >= version
+        )
+
+    async def wait_for_contributions(self) -> None:
+        """Wait until every enrolled bank has an update in a later version than the latest."""
+        name = self.replicas[0].name
+        version = await self.observer.read_latest_version(name)
+
+        async def have_all_contributed() -> bool:
+            clients = (await self.observer.read_json(name, "/v1/status"))["clients"]
+            return all(each["revoked"] or (each["last_version"] or 0) > version for each in clients)
+
+        await self.wait_until("every bank contributes", have_all_contributed)
+
+    @contextlib.contextmanager
+    def expect_outage(self) -> Iterator[None]:
+        """Record that nothing may be accepted or confirmed as the latest during the block."""
+        start = time.monotonic()
+        yield
+        self.history.write_event(Outage(start, time.monotonic()))
+
+    async def check(self) -> list[Violation]:
+        """Stop the load, read every version from every running replica, and check the history."""
+        for load in self.loads:
+            assert not load.has_failed, load.log_path.read_text()[-3000:]
+            await load.kill()
+        await self.observer.read_all_versions([r.name for r in self.replicas if r.is_running])
+        await self.stop()
+        self.record = await asyncio.to_thread(Record, self.directory / "history")
+        return await asyncio.to_thread(check_history, self.record)
+
+    async def stop(self) -> None:
+        await self.resources.aclose()
+        for process in (*self.loads, *self.replicas):
+            await process.kill()
+        await self.network.close()
+
+    async def _proxy_etcd(self, address: ReplicaAddress, etcd_binary: Path) -> Path:
+        """Put a proxy on the advertised peer port; return an etcd that listens behind it."""
+        hidden_port = allocate_local_addresses(1)[0].port
+        find_source = functools.partial(self._find_etcd_source, address.peer_port)
+        await self.network.add_proxy(address.name, hidden_port, find_source, address.peer_port)
+        script = self.directory / f"etcd-{address.name}"
+        flag = f"--listen-peer-urls=https://{address.host}:{hidden_port}"
+        script.write_text(f'#!/bin/sh\nexec {shlex.quote(str(etcd_binary))} "$@" {flag}\n')
+        script.chmod(0o700)
+        return script
+
+    def _find_etcd_source(self, target_port: int, source_port: int) -> str | None:
+        members = {r.name: child for r in self.replicas for child in r.list_processes()[1:]}
+        return find_socket_owner(source_port, target_port, members)
+
+
+@contextlib.asynccontextmanager
+async def run_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterator[Cluster]:
+    """Yield a ready cluster without load. No process outlives the block."""
+    cluster = Cluster(directory, settings)
+    observation = asyncio.create_task(cluster.observer.run())
+    cluster.resources.callback(cluster.observer.close)
+    cluster.resources.push_async_callback(asyncio.wait, [observation])
+    cluster.resources.callback(observation.cancel)
+    try:
+        await cluster.start()
+        yield cluster
+    finally:
+        await cluster.stop()
+        cluster.history.close()

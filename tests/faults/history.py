@@ -1,0 +1,148 @@
+"""The record of what clients send and receive. It imports nothing of fedspectra.
+
+A history is a directory with one file per process. Each event is written before the process acts
+on it, so SIGKILL loses at most a reply, and a request without a reply has an unknown outcome.
+Times come from `time.monotonic`, so all recording processes run on one machine.
+"""
+
+import hashlib
+import os
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from uuid import uuid4
+
+import msgspec
+
+_LENGTH_BYTES = 4
+
+
+class Event(msgspec.Struct, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Content(Event):
+    """Bytes that other events name by their SHA-256 digest."""
+
+    digest: str
+    compressed: bytes
+
+
+class Genesis(Event):
+    """The inputs with which the consortium was created."""
+
+    model: str
+    account_counts: dict[str, int]
+
+
+class Training(Event):
+    """A client was handed a version and produced an update from it."""
+
+    client: str
+    time: float
+    base_version: int
+    parameters: str
+
+
+class Submission(Event):
+    """A client is about to send an update, for the first time or again."""
+
+    client: str
+    time: float
+    body: str
+
+
+class Exchange(Event):
+    """One request to one replica, and its reply."""
+
+    client: str
+    replica: str
+    start: float
+    end: float
+    path: str
+    request: str | None
+    status: int
+    reply: str
+    model: str | None
+    """The model that precedes `reply` in a bank's download."""
+
+
+class EnrolmentChange(Event):
+    """An operator's change, which took effect between `start` and `end`. 0 accounts: revoked."""
+
+    client: str
+    account_count: int
+    start: float
+    end: float
+
+
+class Fault(Event):
+    name: str
+    start: float
+    end: float
+
+
+class Outage(Event):
+    """From `start` to `end`, no majority of replicas with up-to-date disks could communicate."""
+
+    start: float
+    end: float
+
+
+class FinalRead(Event):
+    """Every fault has ended. From `time` on, each of `replicas` must serve every version."""
+
+    time: float
+    replicas: list[str]
+
+
+AnyEvent = (
+    Content
+    | Genesis
+    | Training
+    | Submission
+    | Exchange
+    | EnrolmentChange
+    | Fault
+    | Outage
+    | FinalRead
+)
+
+
+def compute_digest(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+class HistoryWriter:
+    """Appends events to a new file of the history."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._descriptor = os.open(directory / f"{uuid4().hex}.events", os.O_WRONLY | os.O_CREAT)
+        self._digests: set[str] = set()
+
+    def write_event(self, event: Event) -> None:
+        encoded = msgspec.msgpack.encode(event)
+        os.write(self._descriptor, len(encoded).to_bytes(_LENGTH_BYTES) + encoded)
+
+    def write_content(self, content: bytes) -> str:
+        """Store `content` once and return its digest."""
+        digest = compute_digest(content)
+        if digest not in self._digests:
+            self._digests.add(digest)
+            self.write_event(Content(digest, zlib.compress(content, 1)))
+        return digest
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def read_events(directory: Path) -> Iterator[Event]:
+    """Yield the events of all processes. An event that SIGKILL cut short is left out."""
+    decoder = msgspec.msgpack.Decoder(AnyEvent)
+    for path in sorted(directory.glob("*.events")):
+        with path.open("rb") as file:
+            while len(prefix := file.read(_LENGTH_BYTES)) == _LENGTH_BYTES:
+                length = int.from_bytes(prefix)
+                if len(encoded := file.read(length)) == length:
+                    yield decoder.decode(encoded)

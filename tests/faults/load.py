@@ -1,0 +1,99 @@
+"""A process of banks that run the real protocol client on synthetic updates."""
+
+import asyncio
+import logging
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import uvloop
+
+from fedspectra.client.participant import Participant
+from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.protocol.wire import RejectedError
+from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
+from tests.faults.failpoints import CLIENT_STEPS, Failpoints
+from tests.faults.history import HistoryWriter, Training
+from tests.faults.processes import ControlledProcess, serve_commands
+from tests.faults.workload import create_update
+
+
+class Workload(msgspec.Struct, frozen=True, kw_only=True):
+    """How long the banks train. Durations are in seconds."""
+
+    training_time: float = 0.1
+    jitter: float = 0.5
+    """A training takes `training_time` times a uniform factor of `1 - jitter` to `1 + jitter`."""
+    delay_probability: float = 0.02
+    """Chance that a training takes up to `maximum_delay` longer, and so races a seal."""
+    maximum_delay: float = 1.0
+    stragglers: tuple[str, ...] = ()
+    """Banks whose every training takes 10 times as long."""
+
+
+class LoadProcess(ControlledProcess):
+    """The parent's handle on a process of `clients`."""
+
+    def __init__(self, directory: Path, clients: list[str], workload: Workload) -> None:
+        self.clients = clients
+        arguments = [str(directory), msgspec.json.encode(workload).decode(), *clients]
+        super().__init__(__name__, arguments, directory / f"load-{clients[0]}.log")
+
+
+def record_training(history: HistoryWriter, client: str, version: ModelVersion) -> None:
+    parameters = history.write_content(encode_tensors(version.parameters))
+    history.write_event(Training(client, time.monotonic(), version.version, parameters))
+
+
+class Load:
+    def __init__(self, directory: Path, workload: Workload) -> None:
+        self._directory = directory
+        self._workload = workload
+        self._history = HistoryWriter(directory / "history")
+        failpoints = Failpoints(CLIENT_STEPS)
+        serve_commands(
+            {
+                "arm": failpoints.arm,
+                "impair": ClientNetwork(self._history).impair,
+                "set_workload": self._set_workload,
+            }
+        )
+
+    async def run_clients(self, clients: list[str]) -> None:
+        await asyncio.gather(*map(self._run_client, clients))
+        await asyncio.Event().wait()
+
+    def _set_workload(self, **fields) -> None:
+        self._workload = msgspec.structs.replace(self._workload, **fields)
+
+    async def _run_client(self, client: str) -> None:
+        CURRENT_CLIENT.set(client)
+        random = np.random.default_rng()
+
+        async def produce_update(version: ModelVersion) -> Update:
+            record_training(self._history, client, version)
+            workload = self._workload
+            duration = workload.training_time * (1 + workload.jitter * random.uniform(-1, 1))
+            if client in workload.stragglers:
+                duration *= 10
+            if random.random() < workload.delay_probability:
+                duration += random.uniform(0, workload.maximum_delay)
+            await asyncio.sleep(duration)
+            return create_update(client, version.version, version.parameters, random)
+
+        kit_directory = self._directory / "kits" / "banks" / client
+        try:
+            await Participant(kit_directory, self._directory / "state" / client).run(produce_update)
+        except RejectedError as error:
+            if error.code != "forbidden":
+                raise
+            logging.warning("%s stops: %s", client, error)
+
+
+if __name__ == "__main__":
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
+    load = Load(Path(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Workload))
+    uvloop.run(load.run_clients(sys.argv[3:]))

@@ -1,0 +1,144 @@
+"""Loopback proxies that partition the replicas from each other, without privileges.
+
+A blocked direction stops being read. The sender sees no reset, and what it sent is delivered
+when the partition heals, as with TCP retransmission on a real network.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import psutil
+
+HOST = "127.0.0.1"
+
+Link = tuple[str, str]
+"""The names of a sender and a receiver."""
+
+
+class _Endpoint(asyncio.Protocol):
+    """One side of a proxied connection. It forwards what it reads to `peer`."""
+
+    def __init__(self, network: "Network") -> None:
+        self.network = network
+        self.link: Link | None = None
+        self.peer: _Endpoint | None = None
+        self.connected = asyncio.get_running_loop().create_future()
+        self._pending: list[bytes] = []
+        self._is_lost = False
+
+    def connection_made(self, transport: asyncio.Transport) -> None:
+        self.transport = transport
+        self.network.endpoints.add(self)
+        self.connected.set_result(None)
+
+    def data_received(self, data: bytes) -> None:
+        self._pending.append(data)
+        self.forward_pending()
+
+    def connection_lost(self, exception: Exception | None) -> None:
+        self._is_lost = True
+        self.forward_pending()
+
+    def forward_pending(self) -> None:
+        if self.peer is None or self.link in self.network.blocked_links:
+            self.transport.pause_reading()
+            return
+        if not self.peer.transport.is_closing():
+            self.peer.transport.write(b"".join(self._pending))
+        self._pending.clear()
+        if self._is_lost:
+            self.peer.transport.close()
+            self.network.endpoints.discard(self)
+        else:
+            self.transport.resume_reading()
+
+
+class Network:
+    """The proxies between the replicas of one cluster."""
+
+    def __init__(self) -> None:
+        self.blocked_links: set[Link] = set()
+        self.endpoints: set[_Endpoint] = set()
+        self._servers: list[asyncio.Server] = []
+        self._tasks: set[asyncio.Task] = set()
+
+    async def add_proxy(
+        self, target: str, target_port: int, find_source: Callable[[int], str | None], port: int = 0
+    ) -> int:
+        """Forward `port` to `target_port` and return it. `find_source` names a source port."""
+
+        def accept_connection() -> _Endpoint:
+            endpoint = _Endpoint(self)
+            task = asyncio.create_task(self._connect(endpoint, target, target_port, find_source))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+            return endpoint
+
+        server = await asyncio.get_running_loop().create_server(accept_connection, HOST, port)
+        self._servers.append(server)
+        return server.sockets[0].getsockname()[1]
+
+    def block_links(self, links: Iterable[Link]) -> None:
+        self.blocked_links.update(links)
+
+    def heal(self) -> None:
+        self.blocked_links.clear()
+        for endpoint in list(self.endpoints):
+            endpoint.forward_pending()
+
+    def reset_connections(self) -> None:
+        for endpoint in list(self.endpoints):
+            endpoint.transport.abort()
+
+    async def close(self) -> None:
+        for server in self._servers:
+            server.close()
+        await asyncio.sleep(0)
+        await asyncio.gather(*self._tasks)
+        self.reset_connections()
+        await asyncio.sleep(0)
+
+    async def _connect(
+        self, inbound: _Endpoint, target: str, port: int, find_source: Callable[[int], str | None]
+    ) -> None:
+        await inbound.connected
+        source = outbound = None
+        with contextlib.suppress(OSError):
+            source_port = inbound.transport.get_extra_info("peername", (HOST, 0))[1]
+            loop = asyncio.get_running_loop()
+            _, outbound = await loop.create_connection(lambda: _Endpoint(self), HOST, port)
+            source = await asyncio.to_thread(find_source, source_port)
+        endpoints = [inbound, outbound] if outbound else [inbound]
+        if source is None:
+            for endpoint in endpoints:
+                endpoint.transport.abort()
+                self.endpoints.discard(endpoint)
+            return
+        inbound.link, inbound.peer = (source, target), outbound
+        outbound.link, outbound.peer = (target, source), inbound
+        for endpoint in endpoints:
+            endpoint.forward_pending()
+
+
+def find_socket_owner(
+    source_port: int, target_port: int, processes: dict[str, psutil.Process]
+) -> str | None:
+    """Return the name of the process that holds a loopback connection.
+
+    All etcd members dial the same advertised port, so only the socket identifies the sender.
+    `psutil.net_connections` parses every socket of the machine, which is too slow under load.
+    """
+    table = Path("/proc/net/tcp").read_text()
+    start = table.find(f"0100007F:{source_port:04X} 0100007F:{target_port:04X}")
+    if start < 0:
+        return None
+    expected = f"socket:[{table[start : start + 150].split()[8]}]"
+    for name, process in processes.items():
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if str(descriptor.readlink()) == expected:
+                        return name
+    return None

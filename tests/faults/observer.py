@@ -1,0 +1,115 @@
+"""Recorded requests to one chosen replica, without the failover and checks of the real client."""
+
+import asyncio
+import contextlib
+import json
+import random
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.connection import ConnectionPool, Response
+from fedspectra.protocol.kit import read_kit
+from tests.faults.history import FinalRead, HistoryWriter
+from tests.faults.recorder import format_replica, send_recorded_request
+
+TIMEOUT = 120.0
+"""Bounds a hang. It is no speed target, so it is far above any recovery on a loaded machine."""
+POLL_INTERVAL = 0.05
+OBSERVATION_INTERVAL = 0.2
+FINAL_READ_CONCURRENCY = 8
+
+
+async def wait_until(description: str, condition: Callable[[], Awaitable | object]):
+    """Return the first true result of `condition`, which may be a coroutine function."""
+    deadline = time.monotonic() + TIMEOUT
+    while True:
+        result = condition()
+        if result := (await result if isinstance(result, Awaitable) else result):
+            return result
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {TIMEOUT:g} s until {description}")
+        await asyncio.sleep(POLL_INTERVAL)
+
+
+class DirectClient:
+    """Acts with the identity of one kit."""
+
+    def __init__(self, kit_directory: Path, history: HistoryWriter) -> None:
+        kit = read_kit(kit_directory)
+        context = create_client_context(kit_directory)
+        self.name = kit.name
+        self.history = history
+        self.pools = {
+            address.name: ConnectionPool(address.host, address.port, context)
+            for address in kit.replicas
+        }
+
+    async def try_request(self, replica: str, path: str, body: bytes = b"") -> Response | None:
+        """Return the reply, or None if the outcome is unknown."""
+        with contextlib.suppress(OSError):
+            method = "POST" if body else "GET"
+            response = await send_recorded_request(
+                self.history, self.name, self.pools[replica], method, path, [body]
+            )
+            if response.status < 500 and response.status != 429:
+                return response
+        return None
+
+    async def request(self, replica: str, path: str, body: bytes = b"") -> Response:
+        """Repeat the request until `replica` gives a definite reply."""
+        description = f"{replica} answers {path}"
+        return await wait_until(description, lambda: self.try_request(replica, path, body))
+
+    def close(self) -> None:
+        for pool in self.pools.values():
+            pool.close()
+
+
+class Observer(DirectClient):
+    """An operator who reads the latest version and random older ones from every replica."""
+
+    latest_version = 0
+
+    async def read_json(self, replica: str, path: str) -> dict:
+        return json.loads((await self.request(replica, path)).body)
+
+    async def read_latest_version(self, replica: str) -> int:
+        return (await self.read_json(replica, "/v1/versions/latest/header"))["version"]
+
+    async def run(self) -> None:
+        await asyncio.gather(*map(self._observe_replica, self.pools))
+
+    async def read_all_versions(self, replicas: list[str]) -> None:
+        """Read every version from each of `replicas`, after the load and the faults have ended."""
+        addresses = [
+            format_replica(self.pools[name].host, self.pools[name].port) for name in replicas
+        ]
+        self.history.write_event(FinalRead(time.monotonic(), addresses))
+        latest_version = max([await self.read_latest_version(name) for name in replicas])
+
+        async def read_versions(replica: str, first_version: int) -> None:
+            for version in range(first_version, latest_version + 1, FINAL_READ_CONCURRENCY):
+                for part in ("manifest", "model"):
+                    await self.request(replica, f"/v1/versions/{version}/{part}")
+
+        await asyncio.gather(
+            *(
+                read_versions(replica, first_version)
+                for replica in replicas
+                for first_version in range(FINAL_READ_CONCURRENCY)
+            )
+        )
+
+    async def _observe_replica(self, replica: str) -> None:
+        while True:
+            if response := await self.try_request(replica, "/v1/versions/latest/header"):
+                self.latest_version = max(self.latest_version, json.loads(response.body)["version"])
+                # The version after the latest must not be served before it has committed.
+                version = random.choice(
+                    [self.latest_version + 1, random.randint(0, self.latest_version)]
+                )
+                part = random.choice(["manifest", "model"])
+                await self.try_request(replica, f"/v1/versions/{version}/{part}")
+            await asyncio.sleep(OBSERVATION_INTERVAL)

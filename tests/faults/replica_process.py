@@ -1,0 +1,89 @@
+"""Runs the real replica with failpoints, a skewable clock and an unreliable link to its etcd."""
+
+import asyncio
+import contextlib
+import dataclasses
+import json
+import logging
+import random
+import sys
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from fedspectra.coordinator.config import load_replica_config
+from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdUnavailableError
+from fedspectra.coordinator.replica import run_replica
+from tests.faults.failpoints import ACCEPT_STEPS, COMMIT_STEPS, Failpoints, replace_function
+from tests.faults.processes import serve_commands
+from tests.faults.seeded_bugs import SEEDED_BUGS
+
+MAXIMUM_TRANSACTION_DELAY = 1.0
+
+
+class SkewedClock:
+    """Replaces the wall clock of this process."""
+
+    def __init__(self) -> None:
+        self._offset = 0.0
+        replace_function("time:time", lambda read_time: lambda: read_time() + self._offset)
+
+    def set_offset(self, offset: float) -> None:
+        self._offset = offset
+
+
+class UnreliableTransactions:
+    """Fails transactions that were applied, or that are applied later, or both."""
+
+    def __init__(self) -> None:
+        self._probability = 0.0
+        self._tasks: set[asyncio.Task] = set()
+        replace_function("fedspectra.coordinator.etcd.gateway:EtcdGateway.transact", self._wrap)
+
+    def set_probability(self, probability: float) -> None:
+        self._probability = probability
+
+    def _wrap(self, transact):
+        async def apply_later(*arguments, **options):
+            await asyncio.sleep(random.random() ** 3 * MAXIMUM_TRANSACTION_DELAY)
+            with contextlib.suppress(EtcdError):
+                await transact(*arguments, **options)
+
+        async def transact_unreliably(*arguments, **options):
+            if random.random() >= self._probability:
+                return await transact(*arguments, **options)
+            schedule = random.choice([["now"], ["later"], ["now", "later"]])
+            if "now" in schedule:
+                await transact(*arguments, **options)
+            if "later" in schedule:
+                self._tasks.add(task := asyncio.create_task(apply_later(*arguments, **options)))
+                task.add_done_callback(self._tasks.discard)
+            raise EtcdUnavailableError("injected timeout")
+
+        return transact_unreliably
+
+
+def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str) -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    proxy_ports, seeded_bug = json.loads(options)
+    config = load_replica_config(Path(kit_directory), Path(data_directory), Path(etcd_binary))
+    replicas = tuple(
+        msgspec.structs.replace(address, port=proxy_ports.get(address.name, address.port))
+        for address in config.replicas
+    )
+    if seeded_bug:
+        replace_function(*SEEDED_BUGS[seeded_bug])
+    failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS)
+    serve_commands(
+        {
+            "arm": failpoints.arm,
+            "skew_clock": SkewedClock().set_offset,
+            "impair_transactions": UnreliableTransactions().set_probability,
+        }
+    )
+    uvloop.run(run_replica(dataclasses.replace(config, replicas=replicas)))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

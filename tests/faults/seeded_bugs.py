@@ -1,0 +1,62 @@
+"""Deliberate coordinator bugs, each of which the checker must catch."""
+
+import dataclasses
+
+import msgspec
+
+
+def start_without_admission(can_start):
+    return lambda *arguments: True
+
+
+def skip_blob_verification(read_blob):
+    def read_unverified_blob(disk, digest):
+        path = disk._blob_directory / digest
+        return path.read_bytes() if path.exists() else None
+
+    return read_unverified_blob
+
+
+def forget_high_water_mark(decide_admission):
+    return lambda state, latest, *arguments: decide_admission(state, None, *arguments)
+
+
+def merge_half_of_the_updates(split_into_blocks):
+    return lambda contributors: split_into_blocks(contributors[: len(contributors) // 2])
+
+
+def round_quorum_share(has_quorum):
+    return lambda state, percent: (
+        round(100 * state.reported_account_count / state.enrolled_account_count) >= percent
+    )
+
+
+def skip_graph_version_check(check_graph_version):
+    return lambda metadata: None
+
+
+def publish_equal_weights(weigh_round):
+    def weigh_equally(contributions, *arguments):
+        weights = weigh_round(contributions, *arguments)
+        contributors = tuple(
+            msgspec.structs.replace(contributor, weight=1 / len(contributions))
+            for contributor in weights.contributors
+        )
+        return dataclasses.replace(weights, contributors=contributors)
+
+    return weigh_equally
+
+
+SEEDED_BUGS = {
+    create_bug.__name__: ("fedspectra." + target, create_bug)
+    for target, create_bug in [
+        ("coordinator.etcd.member:can_start", start_without_admission),
+        ("coordinator.storage.disk:DiskStore.read_blob", skip_blob_verification),
+        ("coordinator.rounds.admission:decide_admission", forget_high_water_mark),
+        ("coordinator.aggregation:split_into_blocks", merge_half_of_the_updates),
+        ("coordinator.rounds.sealing:has_quorum", round_quorum_share),
+        ("coordinator.validation:check_graph_version", skip_graph_version_check),
+        ("weighting:weigh_round", publish_equal_weights),
+    ]
+}
+"""Name to the arguments of `replace_function`."""
