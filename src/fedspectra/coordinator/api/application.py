@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from fedspectra.coordinator import metrics
 from fedspectra.coordinator.api import monitoring, peers, updates, versions
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
@@ -16,6 +17,7 @@ from fedspectra.coordinator.api.context import (
 )
 from fedspectra.coordinator.api.limits import RequestAllowance
 from fedspectra.coordinator.api.progress import ProgressReporter
+from fedspectra.coordinator.dashboard import routes as dashboard
 from fedspectra.coordinator.node import Node
 from fedspectra.pki.identity import Identity, get_peer_identity
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
@@ -23,6 +25,8 @@ from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, MAX_CONTROL_BYTE
 from fedspectra.protocol.wire import ErrorReply, RejectedError, RejectionCode
 
 ROUTE_TABLES = (
+    dashboard.ROUTES,
+    metrics.ROUTES,
     monitoring.ROUTES,
     peers.ROUTES,
     updates.ROUTES,
@@ -30,7 +34,7 @@ ROUTE_TABLES = (
 )
 
 _PATHS_BEFORE_CATCH_UP = ("/etcd/", "/peer/", "/healthz", "/readyz")
-_PATHS_WITHOUT_MAJORITY = (*_PATHS_BEFORE_CATCH_UP, "/v1/status", "/metrics")
+_PATHS_WITHOUT_MAJORITY = (*_PATHS_BEFORE_CATCH_UP, "/v1/status", "/metrics", "/dashboard/")
 _RATE_LIMIT_DELAY = 0.5
 
 _STATUSES: dict[RejectionCode, int] = {
@@ -52,6 +56,8 @@ def create_application(node: Node) -> web.Application:
     gate = _RequestGate(node)
     application = web.Application(middlewares=[gate.handle], client_max_size=MAX_CONTROL_BYTES)
     application[NODE_KEY] = node
+    dashboard.configure_application(application)
+    metrics.configure_application(application)
     updates.configure_application(application)
     versions.configure_application(application)
     for routes in (*ROUTE_TABLES, node.member.routes):

@@ -1,0 +1,1 @@
+"""The operator's dashboard. A simulation's report.html shows the same views."""
