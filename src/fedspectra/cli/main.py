@@ -8,7 +8,7 @@ import sys
 
 import typer
 
-from fedspectra.cli import datasets
+from fedspectra.cli import dashboard, datasets, evaluation
 from fedspectra.protocol.errors import FedspectraError
 
 app = typer.Typer(
@@ -19,6 +19,9 @@ app = typer.Typer(
 )
 app.command("generate")(datasets.generate_dataset)
 app.command("partition")(datasets.partition_graph)
+app.command("evaluate")(evaluation.evaluate_simulation)
+app.command("verify")(evaluation.verify_versions)
+app.command("dashboard")(dashboard.open_dashboard)
 
 
 def main() -> None:

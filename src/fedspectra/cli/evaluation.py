@@ -1,0 +1,75 @@
+"""The commands that check a run: `evaluate` and `verify`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from fedspectra.simulation.evaluation import Evaluation
+
+_RESULT_STYLES = {"caught": "green", "missed": "red", "false flag": "yellow"}
+
+
+def evaluate_simulation(
+    dataset: Annotated[Path, typer.Argument(help="Dataset with ground truth.")],
+    directory: Annotated[Path, typer.Argument(help="The --output of `simulate`.")],
+    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+) -> None:
+    """Score a run against the ground truth."""
+    import msgspec
+
+    from fedspectra.simulation.evaluation import evaluate_run
+
+    evaluation = evaluate_run(dataset, directory)
+    if as_json:
+        print(msgspec.json.encode(evaluation).decode())
+    else:
+        print_evaluation(evaluation)
+
+
+def print_evaluation(evaluation: "Evaluation") -> None:
+    """Print the flagged banks beside the corrupted ones, then the summary figures."""
+    from rich import box
+    from rich.console import Console
+    from rich.table import Table
+    from rich.text import Text
+
+    from fedspectra.simulation.evaluation_text import (
+        OUTCOME_HEADINGS,
+        format_figures,
+        format_outcome,
+    )
+
+    console = Console(markup=False, highlight=False)
+    if evaluation.outcomes:
+        table = Table(*OUTCOME_HEADINGS, box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True)
+        for outcome in evaluation.outcomes:
+            *cells, result = format_outcome(outcome)
+            table.add_row(*cells, Text(result, _RESULT_STYLES[result]))
+        console.print(table)
+    else:
+        console.print("No bank was corrupted, and none was flagged.")
+    figures = Table.grid(padding=(0, 2))
+    for name, value, detail in format_figures(evaluation):
+        figures.add_row(name, Text(value, "bold"), Text(detail, "dim"))
+    console.print(figures)
+
+
+def verify_versions(
+    target: Annotated[
+        str, typer.Argument(metavar="DIR_OR_URL", help="A run directory, or a replica's URL.")
+    ],
+    from_version: Annotated[
+        int, typer.Option(min=0, help="Trust this version, and check only the later ones.")
+    ] = 0,
+) -> None:
+    """Check the hash chain, model digests, quorum and weights of every version."""
+    from fedspectra.simulation.run_verification import verify_run
+
+    verifier = verify_run(Path(target), from_version)
+    print(
+        f"Verified {verifier.version_count:,} versions and {verifier.weight_count:,} weights: "
+        "hash chain, model digests, quorum, exactly-once, flags and weights."
+    )
+    print(f"Head manifest digest: {verifier.head_digest}")

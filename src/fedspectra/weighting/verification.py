@@ -1,0 +1,160 @@
+"""Checks that a sequence of versions is the one that the published scores imply."""
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.errors import FedspectraError, VerificationError
+from fedspectra.protocol.manifest import MANIFEST_FORMAT_VERSION, Contribution, Manifest
+from fedspectra.protocol.tensors import decode_tensors
+from fedspectra.protocol.wire import decode_message, format_update_id
+from fedspectra.weighting.state import create_initial_state
+from fedspectra.weighting.weights import weigh_round
+
+RELATIVE_TOLERANCE = 1e-9
+"""Allowed difference of a recomputed number, since `exp` may round differently on another CPU."""
+_STATE_TOLERANCE = 1e-6
+"""The same for the detector state, which is stored as float32."""
+
+
+def decode_manifest(version: int, content: bytes) -> Manifest:
+    """Return the manifest of `version`, or raise `VerificationError`."""
+    try:
+        manifest = decode_message(content, Manifest)
+    except FedspectraError as error:
+        raise VerificationError(f"version {version}: {error}") from error
+    if (manifest.version, manifest.format_version) != (version, MANIFEST_FORMAT_VERSION):
+        raise VerificationError(
+            f"version {version}: the manifest has version {manifest.version} and format_version "
+            f"{manifest.format_version}, expected {version} and {MANIFEST_FORMAT_VERSION}"
+        )
+    return manifest
+
+
+class ChainVerifier:
+    """Verifies versions in increasing order.
+
+    If the first version is not version 0, its weights are taken on trust, and the rest are
+    recomputed from it.
+    """
+
+    def __init__(self) -> None:
+        self.version_count = 0
+        self.weight_count = 0
+        self.head_digest: Digest | None = None
+        """Digest of the last verified manifest, which commits to all earlier ones."""
+        self._parent: Manifest | None = None
+        self._parent_state = create_initial_state()
+        self._base_versions: dict[ClientId, int] = {}
+
+    def verify_version(
+        self, manifest: Manifest, digest: Digest, model: bytes, state: bytes
+    ) -> None:
+        """Raise `VerificationError` unless `manifest`, whose file has `digest`, is the next one."""
+        try:
+            problem = next(self._find_problems(manifest, model, state), None)
+        except (FedspectraError, ArithmeticError, ValueError) as error:
+            problem = f"the weights cannot be recomputed: {error}"
+        if problem:
+            raise VerificationError(f"version {manifest.version}: {problem}")
+        self._parent, self._parent_state, self.head_digest = manifest, state, digest
+        self._base_versions |= {each.client_id: each.base_version for each in manifest.contributors}
+        self.version_count += 1
+        self.weight_count += len(manifest.contributors)
+
+    def _find_problems(self, manifest: Manifest, model: bytes, state: bytes) -> Iterator[str]:
+        for name, content in (("model_digest", model), ("detector_state_digest", state)):
+            if (digest := compute_digest(content)) != getattr(manifest, name):
+                yield f"{name} is {getattr(manifest, name)}, but the file's digest is {digest}"
+        parent = self._parent
+        if parent is None and manifest.version > 0:
+            return
+        if manifest.parent_digest != self.head_digest:
+            yield (
+                f"parent_digest is {manifest.parent_digest}, but the manifest of version "
+                f"{parent.version if parent else None} has the digest {self.head_digest}; "
+                "one of the two was changed"
+            )
+        if parent and manifest.origin != "restore" and manifest.version != parent.version + 1:
+            yield f"it follows version {parent.version}, but only a restore may skip versions"
+        if parent and manifest.origin == "training":
+            yield from _check_quorum(manifest)
+            yield from self._check_exactly_once(manifest, parent)
+            yield from _check_weights(manifest, state, parent, self._parent_state)
+        elif manifest.contributors or state != self._parent_state:
+            yield f"origin {manifest.origin} allows no contributors and no new detector state"
+
+    def _check_exactly_once(self, manifest: Manifest, parent: Manifest) -> Iterator[str]:
+        if manifest.round <= parent.round:
+            yield f"round {manifest.round} does not follow the parent's round {parent.round}"
+        client_ids = set()
+        for each in manifest.contributors:
+            if each.client_id in client_ids:
+                yield f"{each.client_id} contributes twice"
+            client_ids.add(each.client_id)
+            if each.update_id != (expected := format_update_id(each.client_id, each.base_version)):
+                yield f"{each.client_id} has update_id {each.update_id!r}, expected {expected!r}"
+            if each.base_version <= self._base_versions.get(each.client_id, -1):
+                yield f"update {each.update_id}, or a later one, already counted in a past round"
+            if each.base_version > parent.version:
+                yield f"update {each.update_id} has a base_version after the parent version"
+
+
+def _check_quorum(manifest: Manifest) -> Iterator[str]:
+    reported = sum(each.account_count for each in manifest.contributors)
+    enrolled, percent = manifest.enrolled_account_count, manifest.policy.rounds.quorum_percent
+    if not 0 < percent * enrolled <= 100 * reported <= 100 * enrolled:
+        yield (
+            f"the contributors hold {reported} of {enrolled} enrolled accounts; "
+            f"the quorum needs {percent}% to 100%"
+        )
+
+
+def _check_weights(
+    manifest: Manifest, state: bytes, parent: Manifest, parent_state: bytes
+) -> Iterator[str]:
+    contributions = [
+        Contribution(**{name: getattr(each, name) for name in Contribution.__struct_fields__})
+        for each in manifest.contributors
+    ]
+    recomputed = weigh_round(
+        contributions,
+        parent_state,
+        manifest.policy,
+        parent.version,
+        manifest.accepted_baselines,
+        manifest.revoked_clients,
+    )
+    for published, expected in zip(manifest.contributors, recomputed.contributors, strict=True):
+        if published == expected:
+            continue
+        expected_fields = msgspec.to_builtins(expected)
+        for name, value in msgspec.to_builtins(published).items():
+            if not _is_close(value, expected_fields[name]):
+                yield (
+                    f"{published.client_id} has {name} {value}, "
+                    f"but the published scores give {expected_fields[name]}"
+                )
+    if state != recomputed.state and not _are_states_close(state, recomputed.state):
+        yield "the detector state differs from the one that the published scores give"
+
+
+def _is_close(first: Any, second: Any) -> bool:
+    if isinstance(first, float) and isinstance(second, float):
+        return math.isclose(first, second, rel_tol=RELATIVE_TOLERANCE)
+    if isinstance(first, dict) and isinstance(second, dict) and first.keys() == second.keys():
+        return all(_is_close(first[key], second[key]) for key in first)
+    return bool(first == second)
+
+
+def _are_states_close(first: bytes, second: bytes) -> bool:
+    arrays, others = decode_tensors(first), decode_tensors(second)
+    return arrays.keys() == others.keys() and all(
+        array.shape == others[name].shape
+        and np.allclose(array, others[name], rtol=_STATE_TOLERANCE, atol=0, equal_nan=True)
+        for name, array in arrays.items()
+    )

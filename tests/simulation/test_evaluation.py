@@ -1,0 +1,66 @@
+import polars as pl
+import pytest
+from sklearn.metrics import average_precision_score
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.simulation.dataset import read_snapshot_truth
+from fedspectra.simulation.evaluation import evaluate_run
+
+
+def rewrite_table(path, transform):
+    transform(pl.read_parquet(path)).write_parquet(path)
+
+
+@pytest.fixture
+def corrupted_bank(example_dataset):
+    return read_snapshot_truth(example_dataset).drop_nulls("fault_mode")["bank_id"].item()
+
+
+@pytest.mark.parametrize(
+    ("flagged_snapshot", "recall", "false_flag_count"), [("001", 0, 8), ("002", 1, 7)]
+)
+def test_only_a_flag_in_a_corrupted_snapshot_counts_as_caught(
+    example_dataset, example_run, corrupted_bank, flagged_snapshot, recall, false_flag_count
+):
+    rewrite_table(
+        example_run / "decisions.parquet",
+        lambda table: table.with_columns(flagged=pl.col("snapshot") == flagged_snapshot),
+    )
+    evaluation = evaluate_run(example_dataset, example_run)
+    assert evaluation.corrupted_banks == [corrupted_bank]
+    assert len(evaluation.flagged_banks) == 8
+    assert evaluation.recall == evaluation.snapshot_recall == recall
+    assert evaluation.false_flag_rate == pytest.approx(false_flag_count / 15)
+
+
+def test_corrupted_bank_that_never_reports_is_a_miss(example_dataset, example_run, corrupted_bank):
+    rewrite_table(
+        example_run / "decisions.parquet",
+        lambda table: table.filter(pl.col("bank_id") != corrupted_bank),
+    )
+    evaluation = evaluate_run(example_dataset, example_run)
+    assert (evaluation.recall, evaluation.unreported_snapshot_count) == (0, 2)
+
+
+def test_auprc_uses_only_withheld_labels(example_dataset, example_run):
+    labels = pl.read_parquet(example_dataset / "ground_truth" / "labels").filter("withheld")
+    scored = labels.join(pl.read_parquet(example_run / "predictions"), on="account_id")
+    evaluation = evaluate_run(example_dataset, example_run)
+    assert evaluation.auprc == pytest.approx(
+        average_precision_score(scored["label"], scored["score"])
+    )
+    assert 2 * evaluation.positive_share < evaluation.features_only_auprc < 0.3
+
+
+def test_account_without_a_score_is_an_error(example_dataset, example_run):
+    rewrite_table(example_run / "predictions" / "bank-003.parquet", lambda table: table[1:])
+    with pytest.raises(InputError, match=r"bank-003\.parquet: no finite score for account"):
+        evaluate_run(example_dataset, example_run)
+
+
+def test_run_of_another_dataset_is_an_error(example_dataset, example_run):
+    rewrite_table(
+        example_run / "decisions.parquet", lambda table: table.with_columns(bank_id=pl.lit("other"))
+    )
+    with pytest.raises(InputError, match="snapshot 001 of other"):
+        evaluate_run(example_dataset, example_run)

@@ -1,0 +1,122 @@
+"""The forgeries rewrite the head too, so only the recomputation can reveal them."""
+
+import math
+
+import msgspec
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.protocol.errors import InputError, VerificationError
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.run_verification import verify_run
+from tests.simulation.runs import write_manifest
+
+HEAD = 4
+
+
+def forge_head(directory, transform):
+    layout = RunLayout(directory)
+    layout.decisions_path.unlink()
+    manifest = msgspec.json.decode(layout.get_manifest_path(HEAD).read_bytes(), type=Manifest)
+    write_manifest(layout, transform(manifest))
+
+
+def change_first_entry(manifest, **changes):
+    first, *others = manifest.contributors
+    return replace(manifest, contributors=(replace(first, **changes), *others))
+
+
+def test_untouched_run_verifies(example_run):
+    verifier = verify_run(example_run)
+    assert (verifier.version_count, verifier.weight_count) == (HEAD + 1, 8 * HEAD)
+    assert verify_run(example_run, first_version=2).head_digest == verifier.head_digest
+
+
+def test_every_changed_or_missing_file_is_detected(example_run):
+    patterns = ("initial/*", "manifests/*", "models/*", "states/*")
+    paths = [path for pattern in patterns for path in example_run.glob(pattern)]
+    assert len(paths) > 2 * HEAD + 2
+    for path in paths:
+        content = path.read_bytes()
+        for changed in (content + b" ", content[:-9], None):
+            path.write_bytes(changed) if changed else path.unlink()
+            with pytest.raises(
+                VerificationError, match=f"version {path.stem if len(path.stem) == 1 else ''}"
+            ):
+                verify_run(example_run)
+        path.write_bytes(content)
+
+
+def test_deleted_last_version_is_detected(example_run):
+    for name in (f"manifests/{HEAD}.json", f"models/{HEAD}.safetensors", "decisions.parquet"):
+        (example_run / name).unlink()
+    with pytest.raises(VerificationError, match=f"version {HEAD}: .* is missing"):
+        verify_run(example_run)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"weight": 0.5}, "bank-000 has weight 0.5"),
+        ({"trust": 0.123}, "bank-000 has trust 0.123"),
+        ({"clip_factor": 0.5}, "bank-000 has clip_factor"),
+        ({"account_count": 900}, "has weight"),
+        ({"update_id": "x"}, "bank-000 has update_id 'x'"),
+        ({"base_version": 2, "update_id": "bank-000:2"}, "already counted"),
+        ({"base_version": 9, "update_id": "bank-000:9"}, "after the parent"),
+        ({"client_id": "bank-001", "update_id": "bank-001:3"}, "bank-001 contributes twice"),
+    ],
+)
+def test_forged_entry_is_named(example_run, changes, message):
+    forge_head(example_run, lambda manifest: change_first_entry(manifest, **changes))
+    with pytest.raises(VerificationError, match=f"version {HEAD}: .*{message}"):
+        verify_run(example_run)
+
+
+def test_hidden_flag_is_detected(example_run):
+    def clear_flags(manifest):
+        entries = tuple(replace(each, flagged=False) for each in manifest.contributors)
+        return replace(manifest, contributors=entries)
+
+    forge_head(example_run, clear_flags)
+    with pytest.raises(VerificationError, match="has flagged False"):
+        verify_run(example_run)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"enrolled_account_count": 10**6}, "the quorum needs 60%"),
+        ({"contributors": ()}, "hold 0 of"),
+        ({"origin": "rollback"}, "allows no contributors"),
+        ({"round": 3}, "does not follow"),
+    ],
+)
+def test_forged_manifest_is_named(example_run, changes, message):
+    forge_head(example_run, lambda manifest: replace(manifest, **changes))
+    with pytest.raises(VerificationError, match=message):
+        verify_run(example_run)
+
+
+def test_rounding_difference_of_another_cpu_is_accepted(example_run):
+    def round_up(manifest):
+        return change_first_entry(
+            manifest, weight=math.nextafter(manifest.contributors[0].weight, 1)
+        )
+
+    forge_head(example_run, round_up)
+    assert verify_run(example_run).version_count == HEAD + 1
+
+
+def test_changed_decisions_table_is_detected(example_run):
+    path = example_run / "decisions.parquet"
+    pl.read_parquet(path).with_columns(flagged=False).write_parquet(path)
+    with pytest.raises(VerificationError, match=r"decisions\.parquet differs"):
+        verify_run(example_run)
+
+
+def test_empty_directory_does_not_verify(tmp_path):
+    with pytest.raises(InputError, match="no versions found"):
+        verify_run(tmp_path)
