@@ -56,13 +56,15 @@ def generate_bank(mechanism, mode, seed, bank_index, snapshot_count):
         account_id=pl.int_range(account_count),
         label=pl.Series(ledger.features[:, 2] > np.quantile(ledger.features[:, 2], 0.97)).cast(pl.Int16),
     )
-    transfers = _format_transfers(rows, rng)
     row_first_index = first_index[rows[:, :2].astype(np.int64)].max(axis=1)
+    exists = row_first_index <= np.searchsorted(ends, rows[:, 3], "right")
+    rows = rows[exists]
+    transfers = _format_transfers(rows, rng)
     snapshots = []
     for index, end in enumerate(ends):
         is_append = mode == "append" and index > 0
         start = ends[index - 1] if is_append else 0 if mode == "cumulative" else end - 1
-        window = transfers.filter((rows[:, 3] >= start) & (rows[:, 3] < end) & (row_first_index <= index))
+        window = transfers.filter((rows[:, 3] >= start) & (rows[:, 3] < end))
         label = event if index == event_index else "payday" if index == payday_index else None
         label = label or ("holiday" if index == holiday_index else None)
         known = accounts.filter(first_index[:account_count] <= index)
