@@ -4,11 +4,20 @@ Command modules import their implementation inside the command function, so that
 the coordinator start without loading PyTorch.
 """
 
+import functools
 import sys
 
 import typer
 
-from fedspectra.cli import dashboard, datasets, evaluation
+from fedspectra.cli import (
+    consortium,
+    coordinator,
+    dashboard,
+    datasets,
+    evaluation,
+    operator,
+    status,
+)
 from fedspectra.protocol.errors import FedspectraError
 
 app = typer.Typer(
@@ -22,6 +31,20 @@ app.command("partition")(datasets.partition_graph)
 app.command("evaluate")(evaluation.evaluate_simulation)
 app.command("verify")(evaluation.verify_versions)
 app.command("dashboard")(dashboard.open_dashboard)
+app.command("request-certificate")(operator.request_certificate)
+
+_add_operator_command = functools.partial(app.command, rich_help_panel="Operator commands")
+_add_operator_command("init")(consortium.init_consortium)
+_add_operator_command("coordinator")(coordinator.run_coordinator)
+_add_operator_command("status")(status.print_status)
+_add_operator_command("enroll")(operator.enroll_bank)
+_add_operator_command("revoke")(operator.revoke_bank)
+_add_operator_command("renew")(operator.renew_certificates)
+_add_operator_command("accept-baseline")(operator.accept_baseline)
+_add_operator_command("rollback")(operator.roll_back_model)
+_add_operator_command("audit")(operator.print_audit_log)
+_add_operator_command("backup")(operator.back_up_cluster)
+_add_operator_command("restore")(coordinator.restore_cluster)
 
 
 def main() -> None:

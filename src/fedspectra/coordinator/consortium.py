@@ -15,7 +15,14 @@ from fedspectra.pki.keys import compute_key_digest, create_private_key, encode_p
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.kit import KIT_FILE, Enrolment, Kit, ReplicaAddress, validate_name
+from fedspectra.protocol.kit import (
+    KIT_FILE,
+    Enrolment,
+    Kit,
+    ReplicaAddress,
+    encode_kit,
+    validate_name,
+)
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import Tensors, encode_tensors
 
@@ -55,7 +62,7 @@ def create_consortium(
         key = create_private_key()
         certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name, host)
         files = {
-            KIT_FILE: msgspec.json.format(msgspec.json.encode(kit)) + b"\n",
+            KIT_FILE: encode_kit(kit),
             layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
             layout.VERIFICATION_KEY: verification_key,
             layout.CERTIFICATE: encode_certificate(certificate),

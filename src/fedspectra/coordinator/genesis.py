@@ -1,10 +1,11 @@
 """The versions that no round produces: the initial one, a restore and a rollback."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
 from fedspectra.coordinator.config import Genesis
+from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.publication import Publication, VersionContent, create_publication
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.coordinator.storage.chain import VersionChain
@@ -38,7 +39,11 @@ async def initialize_cluster(
 
 
 async def roll_back_model(
-    source_version: int, metadata: MetadataStore, store: ReplicatedStore, chain: VersionChain
+    source_version: int,
+    create_audit_entry: Callable[[int], Put],
+    metadata: MetadataStore,
+    store: ReplicatedStore,
+    chain: VersionChain,
 ) -> int:
     """Publish the model of `source_version` as a new version, and return its number.
 
@@ -67,7 +72,7 @@ async def roll_back_model(
         head = msgspec.structs.replace(
             parent, header=publication.header, header_digest=publication.header_digest
         )
-        await metadata.commit_version(basis, head)
+        await metadata.commit_version(basis, head, [create_audit_entry(content.version)])
         await chain.wait_for_version(metadata.snapshot.state.version)
         if chain.find_header_digest(content.version) == publication.header_digest:
             return content.version

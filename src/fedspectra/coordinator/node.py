@@ -7,10 +7,12 @@ from collections.abc import Awaitable, Callable
 
 from fedspectra.coordinator import genesis
 from fedspectra.coordinator.acceptor import Acceptor
-from fedspectra.coordinator.config import ReplicaConfig, read_genesis
+from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.driver import RoundDriver
 from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
+from fedspectra.coordinator.restore import load_genesis
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.status import describe_round
 from fedspectra.coordinator.storage.chain import VersionChain
@@ -104,9 +106,11 @@ class Node:
         await self.metadata.write_barrier()
         await self.chain.wait_for_version(self.state.version)
 
-    async def rollback(self, source_version: int) -> int:
+    async def rollback(self, source_version: int, create_audit_entry: Callable[[int], Put]) -> int:
         """Publish the model of `source_version` as a new version, and return its number."""
-        return await genesis.roll_back_model(source_version, self.metadata, self.store, self.chain)
+        return await genesis.roll_back_model(
+            source_version, create_audit_entry, self.metadata, self.store, self.chain
+        )
 
     async def read_blob(self, digest: Digest) -> bytes:
         return await self.store.read_blob(digest)
@@ -162,7 +166,7 @@ class Node:
 
     async def _initialize_cluster(self) -> None:
         if not self.metadata.is_initialized:
-            content = read_genesis(self.config.kit_directory)
+            content = await load_genesis(self.config, self.member.gateway)
             await genesis.initialize_cluster(content, self.metadata, self.store)
 
     async def _follow_head(self) -> None:

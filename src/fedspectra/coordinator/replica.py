@@ -1,8 +1,11 @@
 """Running one coordinator replica."""
 
 import asyncio
+import contextlib
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import uvloop
 from aiohttp import web
 
 from fedspectra.coordinator.api.application import create_application
@@ -15,6 +18,19 @@ _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
 _CONNECTION_BACKLOG = 4096
 _SHUTDOWN_TIMEOUT = 0.1
+
+
+def serve_replica(config: ReplicaConfig) -> None:
+    """Run one replica in this process until SIGINT or SIGTERM."""
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(run_replica(config))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    uvloop.run(run_until_signal())
 
 
 async def run_replica(config: ReplicaConfig) -> None:

@@ -8,14 +8,15 @@ from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedspectra.pki import layout
-from fedspectra.pki.identity import Role, create_subject
-from fedspectra.pki.keys import create_private_key, read_private_key
+from fedspectra.pki.identity import Role, create_subject, get_identity
+from fedspectra.pki.keys import compute_key_digest, create_private_key, read_private_key
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=397)
@@ -82,10 +83,32 @@ class Authority:
             .sign(self.key, hashes.SHA256())
         )
 
+    def renew_certificate(self, certificate: x509.Certificate) -> x509.Certificate:
+        """Return `certificate` with a new lifetime; raise ValueError if it has another issuer."""
+        try:
+            certificate.verify_directly_issued_by(self.certificate)
+        except (ValueError, InvalidSignature):
+            raise ValueError("the certificate belongs to another consortium") from None
+        identity = get_identity(certificate)
+        host = None
+        if identity.role == "replica":
+            names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+            host = str(names.value[0].value)
+        return self.issue_certificate(certificate.public_key(), identity.role, identity.name, host)
+
 
 def read_certificate(path: Path) -> x509.Certificate:
     """Return the PEM certificate at `path`."""
-    return x509.load_pem_x509_certificate(path.read_bytes())
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes())
+    except ValueError:
+        raise ValueError("the file is not a PEM certificate") from None
+
+
+def read_authority_digest(kit_directory: Path) -> str:
+    """Return the digest of the authority's key, which identifies the consortium of a kit."""
+    certificate = read_certificate(kit_directory / layout.AUTHORITY_CERTIFICATE)
+    return compute_key_digest(certificate.public_key())
 
 
 def encode_certificate(certificate: x509.Certificate | x509.CertificateSigningRequest) -> bytes:
@@ -93,10 +116,27 @@ def encode_certificate(certificate: x509.Certificate | x509.CertificateSigningRe
     return certificate.public_bytes(serialization.Encoding.PEM)
 
 
-def create_request(key: ec.EllipticCurvePrivateKey, name: str) -> x509.CertificateSigningRequest:
-    """Return the signing request of the bank `name`."""
-    builder = x509.CertificateSigningRequestBuilder().subject_name(create_subject("bank", name))
-    return builder.sign(key, hashes.SHA256())
+def create_request(key: ec.EllipticCurvePrivateKey) -> x509.CertificateSigningRequest:
+    """Return a signing request for `key`. The operator chooses the certificate's subject."""
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "bank")])
+    return x509.CertificateSigningRequestBuilder().subject_name(subject).sign(key, hashes.SHA256())
+
+
+def read_requested_key(path: Path) -> CertificatePublicKeyTypes:
+    """Return the key of the signing request at `path`; raise ValueError if it is unacceptable."""
+    try:
+        request = x509.load_pem_x509_csr(path.read_bytes())
+    except ValueError:
+        raise ValueError("the file is not a PEM certificate request") from None
+    key = request.public_key()
+    is_accepted_type = (
+        isinstance(key, ec.EllipticCurvePublicKey) and key.curve.name in ("secp256r1", "secp384r1")
+    ) or (isinstance(key, rsa.RSAPublicKey) and key.key_size >= 2048)
+    if not is_accepted_type:
+        raise ValueError("the key is not P-256, P-384 or RSA with at least 2048 bits")
+    if not request.is_signature_valid:
+        raise ValueError("the request's signature is invalid")
+    return key
 
 
 def _create_builder(

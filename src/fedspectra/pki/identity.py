@@ -34,7 +34,7 @@ def create_subject(role: Role, name: str) -> x509.Name:
     )
 
 
-def get_identity(certificate: x509.Certificate | x509.CertificateSigningRequest) -> Identity:
+def get_identity(certificate: x509.Certificate) -> Identity:
     """Return the identity in `certificate`; raise ValueError if its subject has none."""
     subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     if NameOID.COMMON_NAME not in subject or NameOID.USER_ID not in subject:

@@ -53,6 +53,8 @@ class Enrolment(Message, frozen=True):
     revoked: bool = False
     baseline_acceptance_count: int = 0
     """Increased each time an operator accepts the bank's current signature as its baseline."""
+    change_count: int = 0
+    """Increased by each change, so that a delayed request cannot undo a later one."""
 
 
 def format_url(host: str, port: int) -> str:
@@ -67,6 +69,11 @@ def validate_name(name: str) -> None:
             f"name {name!r} is invalid. Use 1 to 64 ASCII letters, digits, '.', '_' or '-', "
             "starting with a letter or digit."
         )
+
+
+def encode_kit(kit: Kit) -> bytes:
+    """Return the content of `kit.json`."""
+    return msgspec.json.format(msgspec.json.encode(kit)) + b"\n"
 
 
 def read_kit_file(path: Path, record_type: type[Record]) -> Record:

@@ -8,7 +8,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fedspectra.coordinator import metrics
-from fedspectra.coordinator.api import monitoring, peers, updates, versions
+from fedspectra.coordinator.api import monitoring, operator, peers, updates, versions
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
     NODE_KEY,
@@ -28,6 +28,7 @@ ROUTE_TABLES = (
     dashboard.ROUTES,
     metrics.ROUTES,
     monitoring.ROUTES,
+    operator.ROUTES,
     peers.ROUTES,
     updates.ROUTES,
     versions.ROUTES,

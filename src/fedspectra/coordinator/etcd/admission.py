@@ -1,75 +1,84 @@
-"""When a stopped member may start without a live quorum to vouch for it. Pure functions.
+"""Whether a stopped member may start, and how: on its data, as a learner, or in a new cluster."""
 
-A member cannot tell that its disk was rolled back. If it then forms a quorum with members that
-missed a write it had acknowledged, raft erases that write. So a member starts only if every quorum
-it could complete contains a log as recent as that of some member outside the quorum: a committed
-write that the quorum lacks would have to be on every member outside it.
-"""
+import asyncio
+import logging
+from collections.abc import Mapping
 
-from collections.abc import Mapping, Sequence
-from itertools import combinations
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.membership import ClusterMember
+from fedspectra.coordinator.etcd.peers import PeerClient
+from fedspectra.coordinator.etcd.process import create_cluster_flags
+from fedspectra.coordinator.etcd.quorums import (
+    NO_LOG,
+    MemberStatus,
+    can_bootstrap,
+    can_start,
+    find_sponsor,
+)
+from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
 
-from fedspectra.coordinator.etcd.wal import LogPosition
-from fedspectra.protocol.base import Message
-
-NO_LOG = LogPosition(0, 0)
-# etcd writes the initial membership in term 1; the first leader's entries have a higher term.
-BOOTSTRAP_TERM = 1
-
-
-class MemberStatus(Message, frozen=True, kw_only=True):
-    """What a replica tells the other replicas about its member."""
-
-    epoch: int = 0
-    """Increased by each operator recovery. The data of a lower epoch is obsolete."""
-    is_voting: bool = False
-    """Whether etcd is running, other than as a learner."""
-    has_leader: bool = False
-    position: LogPosition = NO_LOG
-    """NO_LOG if the data is absent or unusable. Not read while the member has a leader."""
+logger = logging.getLogger(__name__)
 
 
-def can_bootstrap(statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]) -> bool:
-    """Return whether every replica answered and none has ever followed a leader."""
-    return len(statuses) == len(replica_names) and all(
-        status.epoch == 0 and not status.has_leader and status.position.term <= BOOTSTRAP_TERM
-        for status in statuses.values()
-    )
+class Admission:
+    """Keeps etcd stopped until its vote cannot erase a committed write."""
 
+    def __init__(self, config: ReplicaConfig, storage: MemberStorage, peers: PeerClient) -> None:
+        self._config = config
+        self._storage = storage
+        self._peers = peers
 
-def can_start(
-    name: str, statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]
-) -> bool:
-    """Return whether the member `name` may start on its data and vote.
+    async def request_start(self, own_status: MemberStatus) -> list[str]:
+        """Prepare the data and return etcd's flags, or raise EtcdError with a reason to wait."""
+        config = self._config
+        names = [replica.name for replica in config.replicas]
+        log = await asyncio.to_thread(self._storage.read_log)
+        statuses = {**await self._peers.fetch_statuses(), config.name: own_status}
+        epoch = max(status.epoch for status in statuses.values())
+        has_current_log = log is not None and own_status.epoch == epoch
+        if (sponsor := find_sponsor(statuses)) is not None:
+            is_usable = has_current_log and own_status.position != NO_LOG
+            member_id = log.member_id if log and is_usable else None
+            return await self._start_with_sponsor(sponsor, epoch, member_id)
+        if log is None and can_bootstrap(statuses, names):
+            logger.info("creating the etcd cluster")
+            self._storage.discard_data()
+            self._storage.write_state(MemberState())
+            return create_cluster_flags({r.name: r.peer_url for r in config.replicas}, "new")
+        # A replica of an earlier epoch is not a member of this cluster, so it counts as empty.
+        statuses = {
+            name: status if status.epoch == epoch else MemberStatus()
+            for name, status in statuses.items()
+        }
+        if has_current_log and (
+            self._is_only_member(statuses) or can_start(config.name, statuses, names)
+        ):
+            return []
+        if silent_names := ", ".join(name for name in names if name not in statuses):
+            raise EtcdUnavailableError(f"no quorum, and no answer from {silent_names}")
+        raise EtcdUnavailableError("waiting for the replicas with the latest data to form a quorum")
 
-    `statuses` has the replicas that answered, `name` included. A replica that did not answer may
-    be voting, with any log.
-    """
-    majority = len(replica_names) // 2 + 1
-    required_answer_count = min(majority + 1, len(replica_names))
-    if len(statuses) < required_answer_count:
-        return False
-    if any(status.has_leader for status in statuses.values()):
-        return False
-    # A stopped member of lower rank checks the quorums that contain it when it decides to start.
-    rank = (statuses[name].position, name)
-    candidates = [
-        other
-        for other in replica_names
-        if other != name
-        and (
-            other not in statuses
-            or statuses[other].is_voting
-            or (statuses[other].position, other) > rank
-        )
-    ]
-    return all(
-        _has_committed_writes({name, *others}, statuses)
-        for others in combinations(candidates, majority - 1)
-    )
+    def _is_only_member(self, statuses: Mapping[str, MemberStatus]) -> bool:
+        others = (status for name, status in statuses.items() if name != self._config.name)
+        return self._storage.read_state().is_founder and all(s.position == NO_LOG for s in others)
 
-
-def _has_committed_writes(quorum: set[str], statuses: Mapping[str, MemberStatus]) -> bool:
-    inside = [status.position for name, status in statuses.items() if name in quorum]
-    outside = [status.position for name, status in statuses.items() if name not in quorum]
-    return not outside or max(inside) >= min(outside)
+    async def _start_with_sponsor(
+        self, sponsor: str, epoch: int, member_id: int | None
+    ) -> list[str]:
+        # Listing commits a write without our vote, so the others hold all that we acknowledged.
+        members = await self._peers.call(sponsor, "members", list[ClusterMember])
+        voter_ids = [member.member_id for member in members if not member.is_learner]
+        if member_id in voter_ids:
+            return []
+        if member_id is not None and len(voter_ids) < self._config.majority:
+            raise EtcdUnavailableError(
+                f"{sponsor} has lost the members that joined it after a restore. "
+                "Stop it and delete its data directory."
+            )
+        logger.warning("etcd data is absent, outdated or damaged; rejoining through %s", sponsor)
+        await asyncio.to_thread(self._storage.discard_data)
+        self._storage.write_state(MemberState(epoch=epoch, is_joining=True))
+        members = await self._peers.call(sponsor, "add-learner", list[ClusterMember])
+        names = {replica.peer_url: replica.name for replica in self._config.replicas}
+        return create_cluster_flags({names[m.peer_url]: m.peer_url for m in members}, "existing")

@@ -11,13 +11,13 @@ from aiohttp import web
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd import membership
-from fedspectra.coordinator.etcd.admission import MemberStatus
 from fedspectra.coordinator.etcd.gateway import (
     REQUEST_TIMEOUT,
     EtcdError,
     EtcdGateway,
     EtcdUnavailableError,
 )
+from fedspectra.coordinator.etcd.quorums import MemberStatus
 from fedspectra.pki.identity import get_peer_identity
 from fedspectra.protocol.kit import ReplicaAddress
 
@@ -108,3 +108,7 @@ class PeerClient:
             for task in pending:
                 task.cancel()
         return dict(replies)
+
+    async def fetch_statuses(self) -> dict[str, MemberStatus]:
+        """Return the status of each replica that answers."""
+        return await self.call_all("status", MemberStatus, lambda _: False)

@@ -26,6 +26,26 @@ ELECTION_TIMEOUT_MS = 600
 
 _PR_SET_PDEATHSIG = 1
 _OUTPUT_TAIL_BYTES = 16_384
+_RESOURCE_ERRORS = (
+    "address already in use",
+    "disk quota exceeded",
+    "file too large",
+    "no space left on device",
+    "permission denied",
+    "read-only file system",
+    "too many open files",
+)
+
+
+class EtcdExitedError(EtcdUnavailableError):
+    """The etcd process ended by itself."""
+
+    def __init__(self, output: str) -> None:
+        lines = output.splitlines() or ["no output"]
+        summary = next((line for line in lines if line.startswith("panic:")), lines[-1])
+        super().__init__("etcd exited: " + summary.partition(',"stacktrace"')[0][:400])
+        self.lacks_resource = any(text in output for text in _RESOURCE_ERRORS)
+        """Whether the machine is at fault, in which case new data would not help."""
 
 
 def create_cluster_flags(peer_urls: Mapping[str, str], state: str) -> list[str]:
@@ -46,7 +66,7 @@ def create_session(storage: MemberStorage) -> aiohttp.ClientSession:
 async def run_etcd(
     config: ReplicaConfig, storage: MemberStorage, flags: Sequence[str]
 ) -> AsyncIterator[None]:
-    """Run etcd during the block. If etcd exits, the block ends with EtcdUnavailableError."""
+    """Run etcd during the block. If etcd exits, the block ends with EtcdExitedError."""
     process = _start_process(config, storage, flags)
     try:
         async with asyncio.timeout(None) as interrupt:
@@ -56,7 +76,7 @@ async def run_etcd(
     except TimeoutError:
         if not interrupt.expired():
             raise
-        raise EtcdUnavailableError(f"etcd exited: {output.get_summary()}") from None
+        raise EtcdExitedError(output.content.decode(errors="replace")) from None
     finally:
         # etcd is crash-safe, and its graceful shutdown can block for seconds on a lost peer.
         with process:
@@ -70,21 +90,16 @@ class _OutputTail:
         assert process.stderr is not None
         self._descriptor = process.stderr.fileno()
         self._interrupt = interrupt
-        self._content = b""
+        self.content = b""
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._descriptor, self._read_output)
 
     def close(self) -> None:
         self._loop.remove_reader(self._descriptor)
 
-    def get_summary(self) -> str:
-        """Return the line that starts a Go panic, otherwise the last line."""
-        lines = self._content.decode(errors="replace").splitlines() or ["no output"]
-        return next((line for line in lines if line.startswith("panic:")), lines[-1])[:400]
-
     def _read_output(self) -> None:
         chunk = os.read(self._descriptor, _OUTPUT_TAIL_BYTES)
-        self._content = (self._content + chunk)[-_OUTPUT_TAIL_BYTES:]
+        self.content = (self.content + chunk)[-_OUTPUT_TAIL_BYTES:]
         if not chunk:
             self.close()
             self._interrupt.reschedule(0)

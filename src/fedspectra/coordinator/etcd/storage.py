@@ -29,6 +29,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     epoch: int = 0
     is_joining: bool = False
     """Whether the data is an unfinished copy, which a restart discards."""
+    is_founder: bool = False
+    """Whether a restore created the data, and no other replica has joined yet."""
 
 
 class MemberStorage:
@@ -46,8 +48,40 @@ class MemberStorage:
         """A path to the client socket that is below the limit of 108 bytes for any directory."""
         return f"/proc/self/fd/{self.descriptor}/{SOCKET_NAME}"
 
-    def read_state(self) -> MemberState | None:
-        """Return the recorded state, or None if it is absent or fails its checksum."""
+    def read_state(self) -> MemberState:
+        """Return the recorded state, or the default if it is absent or fails its checksum."""
+        return self._read_recorded_state() or MemberState()
+
+    def write_state(self, state: MemberState) -> None:
+        """Record `state` durably."""
+        content = msgspec.json.encode(state)
+        self._state_path.parent.mkdir(exist_ok=True)
+        sync_directory(self.directory)
+        write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
+
+    def read_log(self) -> LogSummary | None:
+        """Return the summary of the raft log, or None if there is no usable one."""
+        state = self._read_recorded_state()
+        if state is None or state.is_joining:
+            return None
+        return read_log_summary(self.data_directory / "member" / "wal")
+
+    def discard_data(self) -> None:
+        """Leave the member without data. Data that was ever complete moves to `discarded/`."""
+        current, discarded = self.data_directory.parent, self.directory / "discarded"
+        if self.read_state().is_joining:
+            shutil.rmtree(current)
+        elif current.exists():
+            shutil.rmtree(discarded, ignore_errors=True)
+            current.rename(discarded)
+
+    def replace_data(self, source: "MemberStorage") -> None:
+        """Move the member in `source`, on the same file system, here."""
+        self.discard_data()
+        source.data_directory.parent.rename(self.data_directory.parent)
+        sync_directory(self.directory)
+
+    def _read_recorded_state(self) -> MemberState | None:
         try:
             checksum, _, content = self._state_path.read_bytes().partition(b"\n")
         except FileNotFoundError:
@@ -60,30 +94,6 @@ class MemberStorage:
             raise ConfigurationError(
                 f"{self._state_path}: {error}. Run the fedspectra release that wrote it."
             ) from error
-
-    def write_state(self, state: MemberState) -> None:
-        """Record `state` durably."""
-        content = msgspec.json.encode(state)
-        self._state_path.parent.mkdir(exist_ok=True)
-        sync_directory(self.directory)
-        write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
-
-    def read_log(self) -> LogSummary | None:
-        """Return the summary of the raft log, or None if there is no usable one."""
-        state = self.read_state()
-        if state is None or state.is_joining:
-            return None
-        return read_log_summary(self.data_directory / "member" / "wal")
-
-    def discard_data(self) -> None:
-        """Leave the member without data. Data that was ever complete moves to `discarded/`."""
-        current, discarded = self.data_directory.parent, self.directory / "discarded"
-        state = self.read_state()
-        if state is not None and state.is_joining:
-            shutil.rmtree(current)
-        elif current.exists():
-            shutil.rmtree(discarded, ignore_errors=True)
-            current.rename(discarded)
 
 
 @contextlib.asynccontextmanager

@@ -125,9 +125,11 @@ class MetadataStore:
         """Close the round. The snapshot then has exactly the records below the seal."""
         await self._transact(basis.compare(_HEAD_KEY, _ENROLMENT_KEY), [_put_json(_HEAD_KEY, head)])
 
-    async def commit_version(self, basis: Snapshot, head: Head) -> None:
+    async def commit_version(
+        self, basis: Snapshot, head: Head, audit_operations: Sequence[Put] = ()
+    ) -> None:
         """Publish `head`, whose blobs became durable on a majority after `basis` was taken."""
-        operations: list[Operation] = [_put_json(_HEAD_KEY, head)]
+        operations: list[Operation] = [_put_json(_HEAD_KEY, head), *audit_operations]
         if head.header.round != basis.state.head.header.round:
             operations.append(Delete(_RECORD_PREFIX, prefix=True))
         await self._transact(basis.compare(_HEAD_KEY, _INCARNATION_KEY), operations)

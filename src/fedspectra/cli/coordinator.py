@@ -1,0 +1,56 @@
+"""The commands that run on a replica's machine."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
+
+ReplicaKitArgument = Annotated[Path, typer.Argument(help="The replica's start-up kit.")]
+DataDirectoryOption = Annotated[
+    Path | None, typer.Option(help="The replica's data.", show_default="KIT_DIRECTORY/data")
+]
+EtcdBinaryOption = Annotated[
+    Path | None, typer.Option(help="The etcd executable.", show_default="etcd on PATH")
+]
+
+
+def run_coordinator(
+    kit_directory: ReplicaKitArgument,
+    data_directory: DataDirectoryOption = None,
+    etcd_binary: EtcdBinaryOption = None,
+    log_format: LogFormatOption = LogFormat.TEXT,
+) -> None:
+    """Run one coordinator replica and its etcd member."""
+    from fedspectra.coordinator.config import load_replica_config
+    from fedspectra.coordinator.replica import serve_replica
+
+    configure_logging(log_format)
+    serve_replica(load_replica_config(kit_directory, data_directory, etcd_binary))
+
+
+def restore_cluster(
+    kit_directory: ReplicaKitArgument,
+    version_floor: Annotated[
+        int, typer.Option(min=0, help="At least the highest version that any bank has seen.")
+    ],
+    backup: Annotated[
+        Path | None,
+        typer.Option(help="Directory of `fedspectra backup`.", show_default="the replica's data"),
+    ] = None,
+    data_directory: DataDirectoryOption = None,
+    etcd_binary: EtcdBinaryOption = None,
+) -> None:
+    """Recover after most replicas lost their data. Run it on one replica, with all stopped."""
+    import asyncio
+
+    from fedspectra.coordinator.config import load_replica_config
+    from fedspectra.coordinator.restore import restore_replica
+
+    config = load_replica_config(kit_directory, data_directory, etcd_binary)
+    restored = asyncio.run(restore_replica(config, version_floor, backup))
+    print(
+        f"Restored version {restored.version}. Start {config.name}, then the other replicas; "
+        f"they publish it as version {version_floor + 1}."
+    )

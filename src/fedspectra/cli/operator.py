@@ -1,0 +1,156 @@
+"""The operator's commands, and the bank's certificate request."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import msgspec
+import typer
+
+from fedspectra.protocol.errors import UnavailableError
+
+if TYPE_CHECKING:
+    from fedspectra.client.operator import OperatorClient
+
+Result = TypeVar("Result")
+
+OperatorKitArgument = Annotated[Path, typer.Argument(help="The operator's start-up kit.")]
+BankArgument = Annotated[str, typer.Argument(help="The bank's id.")]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+TimeoutOption = Annotated[
+    float, typer.Option(min=0.1, metavar="SECONDS", help="How long to retry each request.")
+]
+DEFAULT_TIMEOUT = 15.0
+
+
+def call_operator(
+    kit_directory: Path, timeout: float, call: Callable[["OperatorClient"], Awaitable[Result]]
+) -> Result:
+    """Return the result of `call` on a new operator client."""
+    from fedspectra.client.operator import OperatorClient
+
+    async def run_call() -> Result:
+        async with OperatorClient(kit_directory, timeout) as operator:
+            return await call(operator)
+
+    return asyncio.run(run_call())
+
+
+def request_certificate(
+    kit_directory: Annotated[Path, typer.Argument(help="Directory of the bank's start-up kit.")],
+) -> None:
+    """Create a bank's private key and the certificate request to send to the operator."""
+    from fedspectra.client.certificates import write_request
+    from fedspectra.pki import layout
+
+    key_digest = write_request(kit_directory)
+    print(f"Send {kit_directory / layout.REQUEST} to the operator. Key digest: {key_digest}")
+    print(f"Copy the files that the operator returns into {kit_directory}.")
+
+
+def enroll_bank(
+    kit_directory: OperatorKitArgument,
+    bank_id: BankArgument,
+    request: Annotated[Path, typer.Argument(help="The bank's certificate request.")],
+    account_count: Annotated[int, typer.Option(min=1, help="Accounts that the bank holds.")],
+    output: Annotated[Path, typer.Option(help="Directory for the files to return to the bank.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Sign a bank's certificate request and record its account count. Repeat to change it."""
+    from fedspectra.client import certificates
+
+    key_digest = call_operator(
+        kit_directory,
+        timeout,
+        lambda client: certificates.enroll_bank(client, bank_id, request, account_count, output),
+    )
+    print(f"Enrolled {bank_id} with {account_count:,} accounts. Key digest: {key_digest}")
+    print(f"Send the files in {output} to the bank.")
+
+
+def revoke_bank(
+    kit_directory: OperatorKitArgument,
+    bank_id: BankArgument,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Refuse a bank's requests at every replica, and remove it from the quorum."""
+    call_operator(kit_directory, timeout, lambda operator: operator.revoke(bank_id))
+    print(f"Revoked {bank_id}.")
+
+
+def accept_baseline(
+    kit_directory: OperatorKitArgument,
+    bank_id: BankArgument,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Accept a flagged bank's current graph as healthy."""
+    call_operator(kit_directory, timeout, lambda operator: operator.accept_baseline(bank_id))
+    print(f"The current signature of {bank_id} becomes its baseline in the next version.")
+
+
+def renew_certificates(
+    kit_directory: OperatorKitArgument,
+    certificates: Annotated[list[Path], typer.Argument(help="Certificate files to replace.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Extend certificates in place. A running process loads the new file by itself."""
+    from fedspectra.client.certificates import renew_certificate
+
+    # All are renewed before the first request, which an expired certificate would make fail.
+    for path in certificates:
+        certificate = renew_certificate(kit_directory, path)
+        print(f"{path}: valid until {certificate.not_valid_after_utc:%Y-%m-%d}.")
+
+    async def report_renewals(operator: "OperatorClient") -> None:
+        for path in certificates:
+            await operator.report_renewal(path.read_bytes())
+
+    try:
+        call_operator(kit_directory, timeout, report_renewals)
+    except UnavailableError as error:
+        raise UnavailableError(
+            "the certificates are renewed, but the audit log lacks them. Install them, then "
+            f"repeat the command. Cause: {error}"
+        ) from error
+
+
+def roll_back_model(
+    kit_directory: OperatorKitArgument,
+    version: Annotated[int, typer.Argument(min=0, help="The version whose model to publish.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Publish an earlier model as a new version."""
+    new_version = call_operator(kit_directory, timeout, lambda client: client.roll_back(version))
+    print(f"Published the model of version {version} as version {new_version}.")
+
+
+def back_up_cluster(
+    kit_directory: OperatorKitArgument,
+    directory: Annotated[Path, typer.Argument(help="New directory, or an earlier backup.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Copy every version, the enrolments and the audit log from the running cluster."""
+    from fedspectra.client.backup import write_backup
+
+    backup = call_operator(kit_directory, timeout, lambda client: write_backup(client, directory))
+    print(f"{directory} holds everything up to version {backup.version}.")
+
+
+def print_audit_log(
+    kit_directory: OperatorKitArgument,
+    as_json: JsonOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Print every operator change, oldest first."""
+    records = call_operator(kit_directory, timeout, lambda operator: operator.get_audit_log())
+    if as_json:
+        print(msgspec.json.encode(records).decode())
+        return
+    for record in records:
+        time = datetime.fromtimestamp(record.recorded_at, UTC)
+        print(
+            f"{time:%Y-%m-%dT%H:%M:%SZ}  {record.operator}  {record.action}  "
+            f"{record.subject}: {record.detail}"
+        )

@@ -1,0 +1,69 @@
+"""`status`: the latest version, the open round, the replicas and the flagged banks."""
+
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from fedspectra.cli.operator import (
+    DEFAULT_TIMEOUT,
+    JsonOption,
+    OperatorKitArgument,
+    TimeoutOption,
+    call_operator,
+)
+
+if TYPE_CHECKING:
+    from fedspectra.protocol.status import ClusterStatus
+
+MAX_LISTED_BANKS = 10
+
+
+def print_status(
+    kit_directory: OperatorKitArgument,
+    as_json: JsonOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Show the latest version, what the open round waits for, the replicas and flagged banks."""
+    status = call_operator(kit_directory, timeout, lambda operator: operator.get_status())
+    print(msgspec.json.encode(status).decode() if as_json else format_status(status))
+
+
+def format_status(status: "ClusterStatus") -> str:
+    """Return `status` as aligned lines of text."""
+    head, open_round = status.head, status.round
+    committed_at = datetime.fromtimestamp(head.committed_at, UTC)
+    auprc = "" if head.validation.auprc is None else f", AUPRC {head.validation.auprc:.3f}"
+    banks = [client for client in status.clients if not client.revoked]
+    flagged = [f"{bank.client_id} (trust {bank.trust:.2g})" for bank in banks if bank.flagged]
+    rows = [
+        (
+            "Version",
+            f"{head.version}, committed {committed_at:%Y-%m-%d %H:%M:%S} UTC, "
+            f"{head.contributor_count} contributors{auprc}",
+        ),
+        ("Round", f"{open_round.number}: {open_round.reason}"),
+        (
+            "Reported",
+            f"{len(open_round.reported_clients)} of {len(banks)} banks, "
+            f"{open_round.reported_account_count:,} of "
+            f"{open_round.enrolled_account_count:,} accounts",
+        ),
+        ("Missing", _format_banks(open_round.missing_clients)),
+        ("Flagged", _format_banks(flagged)),
+    ]
+    for replica in status.replicas:
+        health = "healthy" if replica.is_healthy else "DOWN"
+        role = ", aggregates" if replica.is_aggregator else ""
+        rows.append(("Replica", f"{replica.name} {replica.url} {health}{role}"))
+    if not status.has_majority:
+        warning = f"{status.replica} cannot reach a majority: nothing commits, and this may be old"
+        rows.insert(0, ("WARNING", warning))
+    return "\n".join(f"{label:<10}{text}" for label, text in rows)
+
+
+def _format_banks(names: Sequence[str]) -> str:
+    omitted_count = len(names) - MAX_LISTED_BANKS
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(names[:MAX_LISTED_BANKS]) + suffix or "none"

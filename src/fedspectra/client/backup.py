@@ -1,0 +1,52 @@
+"""Incremental backup of a running cluster."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.client.operator import OperatorClient
+from fedspectra.pki.authority import read_authority_digest
+from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, BACKUP_FILE, Backup, read_backup
+from fedspectra.protocol.wire import VersionHeader, decode_message
+
+
+async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
+    """Copy every version, the enrolments and the audit log into `directory`.
+
+    Blobs that `directory` already has are verified and kept. The backup file is replaced last, so
+    an interrupted run leaves the previous backup usable.
+    """
+    authority_digest = read_authority_digest(operator.kit_directory)
+    has_backup = (directory / BACKUP_FILE).exists()
+    if has_backup and read_backup(directory).authority_digest != authority_digest:
+        raise InputError(f"{directory} is the backup of another consortium. Pass a new directory.")
+    head = await operator.get_header()
+    backup = Backup(
+        authority_digest=authority_digest,
+        version=decode_message(head, VersionHeader).version,
+        header_digest=compute_digest(head),
+        enrolments=await operator.get_enrolments(),
+        audit_log=await operator.get_audit_log(),
+    )
+    blob_directory = directory / BACKUP_BLOB_DIRECTORY
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    blob_directory.mkdir(exist_ok=True)
+
+    async def copy_blob(digest: Digest) -> bytes:
+        path = blob_directory / digest
+        if not path.exists() or compute_digest(content := path.read_bytes()) != digest:
+            content = await operator.get_blob(digest)
+            await asyncio.to_thread(write_atomically, path, content)
+        return content
+
+    header_digest: Digest | None = backup.header_digest
+    while header_digest is not None:
+        header = decode_message(await copy_blob(header_digest), VersionHeader)
+        await asyncio.gather(*map(copy_blob, header.blob_digests))
+        header_digest = header.parent_header_digest
+    write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
+    return backup

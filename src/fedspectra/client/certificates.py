@@ -1,0 +1,94 @@
+"""A bank's certificate request, the operator's answer to it, and renewal."""
+
+from pathlib import Path
+
+from cryptography import x509
+
+from fedspectra.client.operator import OperatorClient
+from fedspectra.pki import layout
+from fedspectra.pki.authority import (
+    Authority,
+    create_request,
+    encode_certificate,
+    read_certificate,
+    read_requested_key,
+)
+from fedspectra.pki.keys import (
+    compute_key_digest,
+    create_private_key,
+    encode_private_key,
+    read_private_key,
+)
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.kit import KIT_FILE, Kit, encode_kit, read_kit
+
+
+def write_request(kit_directory: Path) -> Digest:
+    """Write a signing request, and a private key if the kit has none; return the key's digest."""
+    kit_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    key_path = kit_directory / layout.PRIVATE_KEY
+    if not key_path.exists():
+        write_atomically(key_path, encode_private_key(create_private_key()))
+    key = read_private_key(key_path)
+    write_atomically(kit_directory / layout.REQUEST, encode_certificate(create_request(key)))
+    return compute_key_digest(key.public_key())
+
+
+async def enroll_bank(
+    operator: OperatorClient,
+    client_id: ClientId,
+    request_path: Path,
+    account_count: int,
+    output_directory: Path,
+) -> Digest:
+    """Enrol the key of a signing request, and write the public files of the bank's kit.
+
+    Return the key's digest.
+    """
+    try:
+        public_key = read_requested_key(request_path)
+    except ValueError as error:
+        raise InputError(
+            f"{request_path}: {error}. The bank creates one with `fedspectra request-certificate`."
+        ) from error
+    kit = Kit(role="bank", name=client_id, replicas=operator.kit.replicas)
+    if (output_directory / KIT_FILE).exists() and (other := read_kit(output_directory)) != kit:
+        raise InputError(
+            f"{output_directory} holds the kit of {other.role} {other.name!r}. "
+            "Pass another --output."
+        )
+    authority = Authority.load(operator.kit_directory)
+    key_digest = compute_key_digest(public_key)
+    await operator.enroll(client_id, account_count, key_digest)
+    files = {
+        KIT_FILE: encode_kit(kit),
+        layout.CERTIFICATE: encode_certificate(
+            authority.issue_certificate(public_key, "bank", client_id)
+        ),
+        layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
+        layout.VERIFICATION_KEY: (operator.kit_directory / layout.VERIFICATION_KEY).read_bytes(),
+    }
+    output_directory.mkdir(parents=True, exist_ok=True)
+    for name, content in files.items():
+        _write_public_file(output_directory / name, content)
+    return key_digest
+
+
+def renew_certificate(operator_kit_directory: Path, path: Path) -> x509.Certificate:
+    """Replace the certificate at `path` by one for the same key with a new lifetime."""
+    read_kit(operator_kit_directory, "operator")
+    authority = Authority.load(operator_kit_directory)
+    try:
+        certificate = authority.renew_certificate(read_certificate(path))
+    except ValueError as error:
+        raise InputError(f"{path}: {error}. Pass the {layout.CERTIFICATE} of a kit.") from error
+    _write_public_file(path, encode_certificate(certificate))
+    return certificate
+
+
+def _write_public_file(path: Path, content: bytes) -> None:
+    """Write a file that a service can read even if it runs as another user."""
+    write_atomically(path, content)
+    path.chmod(0o644)

@@ -1,0 +1,148 @@
+"""The operator's client of the coordinator."""
+
+import secrets
+from pathlib import Path
+from typing import Self, TypeVar
+
+import msgspec
+
+from fedspectra.client.transport import Transport
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.errors import InputError, VerificationError
+from fedspectra.protocol.kit import Enrolment, read_kit, validate_name
+from fedspectra.protocol.operator import (
+    AuditRecord,
+    EnrolmentChange,
+    RenewalReport,
+    RollbackRequest,
+)
+from fedspectra.protocol.status import ClusterStatus
+from fedspectra.protocol.wire import VersionHeader, decode_message
+
+Reply = TypeVar("Reply")
+
+
+class OperatorClient:
+    """Reads the cluster's state and changes its enrolment, with failover between the replicas.
+
+    A request raises UnavailableError after `timeout` seconds; with None it retries until cancelled.
+
+        async with OperatorClient(Path("consortium/operator")) as operator:
+            header = await operator.wait_for_version(1)
+    """
+
+    def __init__(self, kit_directory: Path, timeout: float | None = None) -> None:
+        self.kit = read_kit(kit_directory, "operator")
+        self.kit_directory = kit_directory
+        self._transport = Transport(kit_directory)
+        self._timeout = timeout
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._transport.close()
+
+    async def get_status(self) -> ClusterStatus:
+        """Return the cluster as one replica sees it."""
+        return await self._call("GET", "/v1/status", ClusterStatus)
+
+    async def wait_for_version(self, version: int) -> VersionHeader:
+        """Return the header of a committed version that is at least `version`."""
+        path = f"/v1/versions/next/header?after={version - 1}"
+        while (response := await self._transport.request("GET", path)).status == 204:
+            pass
+        return decode_message(response.body, VersionHeader)
+
+    async def get_header(self, version: int | None = None) -> bytes:
+        """Return the header of `version`, or of the latest version."""
+        return await self._read(f"/v1/versions/{'latest' if version is None else version}/header")
+
+    async def get_manifest(self, version: int) -> bytes:
+        """Return the manifest of `version`."""
+        return await self._read(f"/v1/versions/{version}/manifest")
+
+    async def get_model(self, version: int) -> bytes:
+        """Return the model of `version` as a safetensors file."""
+        return await self._read(f"/v1/versions/{version}/model")
+
+    async def get_blob(self, digest: Digest) -> bytes:
+        """Return the blob with `digest`, after checking its content."""
+        content = await self._read(f"/v1/blobs/{digest}")
+        if compute_digest(content) != digest:
+            raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
+        return content
+
+    async def get_enrolments(self) -> dict[ClientId, Enrolment]:
+        """Return the enrolment of every bank, revoked ones included."""
+        return await self._call("GET", "/v1/enrolments", dict[ClientId, Enrolment])
+
+    async def get_audit_log(self) -> tuple[AuditRecord, ...]:
+        """Return every operator change, in commit order."""
+        return await self._call("GET", "/v1/audit", tuple[AuditRecord, ...])
+
+    async def enroll(self, client_id: ClientId, account_count: int, key_digest: Digest) -> None:
+        """Enrol a bank, enrol a revoked bank again, or change a bank's account count."""
+        validate_name(client_id)
+        current = (await self.get_enrolments()).get(client_id, Enrolment(0, key_digest))
+        if current.key_digest != key_digest and not current.revoked:
+            raise InputError(
+                f"bank {client_id!r} is enrolled with another key. Choose another id, or revoke "
+                "the bank first to replace its key."
+            )
+        await self._change_enrolment(
+            client_id, current, account_count=account_count, key_digest=key_digest, revoked=False
+        )
+
+    async def revoke(self, client_id: ClientId) -> None:
+        """Refuse the bank's further requests, and remove its accounts from the quorum."""
+        await self._change_enrolment(client_id, await self._get_enrolment(client_id), revoked=True)
+
+    async def accept_baseline(self, client_id: ClientId) -> None:
+        """Make the bank's current signature its trusted baseline."""
+        current = await self._get_enrolment(client_id)
+        if current.revoked:
+            raise InputError(f"bank {client_id!r} is revoked and has no baseline. Enrol it first.")
+        acceptance_count = current.baseline_acceptance_count + 1
+        await self._change_enrolment(client_id, current, baseline_acceptance_count=acceptance_count)
+
+    async def roll_back(self, source_version: int) -> int:
+        """Publish the model of `source_version` as a new version, and return its number."""
+        request = RollbackRequest(operation_id=secrets.token_hex(16), source_version=source_version)
+        return await self._call("POST", "/v1/rollbacks", int, request)
+
+    async def report_renewal(self, certificate: bytes) -> None:
+        """Record the renewed PEM `certificate` in the audit log."""
+        report = RenewalReport(operation_id=secrets.token_hex(16), certificate=certificate.decode())
+        await self._call("POST", "/v1/renewals", AuditRecord, report)
+
+    async def _get_enrolment(self, client_id: ClientId) -> Enrolment:
+        enrolments = await self.get_enrolments()
+        if client_id not in enrolments:
+            raise InputError(
+                f"bank {client_id!r} is not enrolled. `fedspectra status --json` lists the banks."
+            )
+        return enrolments[client_id]
+
+    async def _change_enrolment(
+        self, client_id: ClientId, current: Enrolment, **fields: object
+    ) -> None:
+        if msgspec.structs.replace(current, **fields) == current and current.account_count:
+            return
+        change = EnrolmentChange(
+            operation_id=secrets.token_hex(16),
+            enrolment=msgspec.structs.replace(
+                current, **fields, change_count=current.change_count + 1
+            ),
+        )
+        await self._call("PUT", f"/v1/enrolments/{client_id}", Enrolment, change)
+
+    async def _read(self, path: str) -> bytes:
+        return (await self._transport.request("GET", path, timeout=self._timeout)).body
+
+    async def _call(
+        self, method: str, path: str, reply_type: type[Reply], request: object = None
+    ) -> Reply:
+        body = b"" if request is None else msgspec.json.encode(request)
+        response = await self._transport.request(method, path, body, self._timeout)
+        return decode_message(response.body, reply_type)

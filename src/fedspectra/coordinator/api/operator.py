@@ -1,0 +1,121 @@
+"""The operator's endpoints. Each change is idempotent, and is audited in its own transaction."""
+
+import logging
+import time
+
+from aiohttp import web
+from cryptography import x509
+
+from fedspectra.coordinator import audit
+from fedspectra.coordinator.api.context import (
+    IDENTITY_KEY,
+    NODE_KEY,
+    create_json_response,
+    require_role,
+)
+from fedspectra.coordinator.enrolment import check_change_order, describe_change, validate_enrolment
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.pki.identity import get_identity
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.operator import (
+    AuditAction,
+    AuditRecord,
+    EnrolmentChange,
+    RenewalReport,
+    RollbackRequest,
+)
+from fedspectra.protocol.wire import decode_message
+
+logger = logging.getLogger(__name__)
+
+ROUTES = web.RouteTableDef()
+
+
+@ROUTES.get("/v1/enrolments")
+@require_role("operator")
+async def get_enrolments(request: web.Request) -> web.Response:
+    node = request.app[NODE_KEY]
+    await node.metadata.write_barrier()
+    return create_json_response(node.state.enrolments)
+
+
+@ROUTES.put("/v1/enrolments/{client_id}")
+@require_role("operator")
+async def put_enrolment(request: web.Request) -> web.Response:
+    node, client_id = request.app[NODE_KEY], request.match_info["client_id"]
+    change = decode_message(await request.read(), EnrolmentChange)
+    new = change.enrolment
+    if await audit.find_audit_record(node.member.gateway, change.operation_id):
+        return create_json_response(new)
+
+    def apply_change(current: Enrolment | None) -> Enrolment:
+        if current != new:
+            check_change_order(client_id, current, new)
+            validate_enrolment(client_id, new, node.state.enrolments)
+        return new
+
+    await node.metadata.write_barrier()
+    action, detail = describe_change(node.state.enrolments.get(client_id), new)
+    record = _create_record(request, action, client_id, detail)
+    entry = audit.create_audit_entry(change.operation_id, [record])
+    await node.metadata.change_enrolment(client_id, apply_change, [entry])
+    _log_record(record)
+    return create_json_response(new)
+
+
+@ROUTES.post("/v1/rollbacks")
+@require_role("operator")
+async def post_rollback(request: web.Request) -> web.Response:
+    node = request.app[NODE_KEY]
+    rollback = decode_message(await request.read(), RollbackRequest)
+    if record := await audit.find_audit_record(node.member.gateway, rollback.operation_id):
+        return create_json_response(int(record.subject.removeprefix("version ")))
+
+    def create_record(version: int) -> AuditRecord:
+        detail = f"the model of version {rollback.source_version}"
+        return _create_record(request, "rollback", f"version {version}", detail)
+
+    def create_entry(version: int) -> Put:
+        return audit.create_audit_entry(rollback.operation_id, [create_record(version)])
+
+    version = await node.rollback(rollback.source_version, create_entry)
+    _log_record(create_record(version))
+    return create_json_response(version)
+
+
+@ROUTES.post("/v1/renewals")
+@require_role("operator")
+async def post_renewal(request: web.Request) -> web.Response:
+    report = decode_message(await request.read(), RenewalReport)
+    try:
+        certificate = x509.load_pem_x509_certificate(report.certificate.encode())
+        identity = get_identity(certificate)
+    except ValueError as error:
+        raise InputError(f"the field certificate is not a kit's certificate: {error}") from error
+    detail = f"{identity.role} certificate valid until {certificate.not_valid_after_utc:%Y-%m-%d}"
+    record = _create_record(request, "renew", identity.name, detail)
+    gateway = request.app[NODE_KEY].member.gateway
+    await audit.append_audit_record(gateway, report.operation_id, record)
+    _log_record(record)
+    return create_json_response(record)
+
+
+@ROUTES.get("/v1/audit")
+@require_role("operator")
+async def get_audit_log(request: web.Request) -> web.Response:
+    return create_json_response(await audit.read_audit_log(request.app[NODE_KEY].member.gateway))
+
+
+def _create_record(
+    request: web.Request, action: AuditAction, subject: str, detail: str
+) -> AuditRecord:
+    operator = request[IDENTITY_KEY].name
+    return AuditRecord(
+        recorded_at=time.time(), operator=operator, action=action, subject=subject, detail=detail
+    )
+
+
+def _log_record(record: AuditRecord) -> None:
+    fields = {"action": record.action, "subject": record.subject}
+    logger.info("%s %s: %s", record.action, record.subject, record.detail, extra=fields)

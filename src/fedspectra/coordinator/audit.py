@@ -1,0 +1,43 @@
+"""The audit log: one etcd key per operator change, written in the change's own transaction."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.etcd.operations import Compare, KeyValue, Put
+from fedspectra.protocol.operator import AuditRecord
+
+_AUDIT_PREFIX = "/fedspectra/audit/"
+
+
+def create_audit_entry(operation_id: str, records: Sequence[AuditRecord]) -> Put:
+    """Return the write that adds the records of one operation to the log."""
+    return Put(_AUDIT_PREFIX + operation_id, msgspec.json.encode(records))
+
+
+async def append_audit_record(gateway: EtcdGateway, operation_id: str, record: AuditRecord) -> None:
+    """Add `record` unless the log already has `operation_id`."""
+    entry = create_audit_entry(operation_id, [record])
+    await gateway.transact([Compare(entry.key, "version", "==", 0)], [entry])
+
+
+async def find_audit_record(gateway: EtcdGateway, operation_id: str) -> AuditRecord | None:
+    """Return the record of `operation_id`, or None if that operation has not been applied."""
+    await gateway.write_barrier()
+    records = _decode_records((await gateway.read_range(_AUDIT_PREFIX + operation_id)).items)
+    return records[0] if records else None
+
+
+async def read_audit_log(gateway: EtcdGateway) -> tuple[AuditRecord, ...]:
+    """Return every record, in commit order."""
+    await gateway.write_barrier()
+    return _decode_records((await gateway.read_range(_AUDIT_PREFIX, prefix=True)).items)
+
+
+def _decode_records(items: Sequence[KeyValue]) -> tuple[AuditRecord, ...]:
+    return tuple(
+        record
+        for item in sorted(items, key=lambda item: item.create_revision)
+        for record in msgspec.json.decode(item.value, type=list[AuditRecord])
+    )

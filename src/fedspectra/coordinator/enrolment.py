@@ -1,0 +1,56 @@
+"""The rules for changing a bank's enrolment. Pure functions."""
+
+from collections.abc import Mapping
+
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.kit import Enrolment, validate_name
+from fedspectra.protocol.operator import AuditAction
+from fedspectra.protocol.wire import RejectedError
+
+MAX_BANK_COUNT = 1000
+MAX_ACCOUNT_COUNT = 2**32 - 1
+
+
+def validate_enrolment(
+    client_id: ClientId, enrolment: Enrolment, enrolments: Mapping[ClientId, Enrolment]
+) -> None:
+    """Raise InputError unless `enrolment` may be stored for `client_id` beside `enrolments`."""
+    validate_name(client_id)
+    if not 1 <= enrolment.account_count <= MAX_ACCOUNT_COUNT:
+        raise InputError(
+            f"bank {client_id!r} has account count {enrolment.account_count}; "
+            f"use 1 to {MAX_ACCOUNT_COUNT}."
+        )
+    if enrolment.revoked:
+        return
+    others = {name: e for name, e in enrolments.items() if name != client_id and not e.revoked}
+    if len(others) >= MAX_BANK_COUNT:
+        raise InputError(
+            f"bank {client_id!r} exceeds the limit of {MAX_BANK_COUNT} banks. Revoke one first."
+        )
+    for name, other in others.items():
+        if other.key_digest == enrolment.key_digest:
+            raise InputError(
+                f"the key of {client_id!r} is already enrolled as {name!r}. "
+                "Pass this bank's own certificate request."
+            )
+
+
+def check_change_order(client_id: ClientId, current: Enrolment | None, new: Enrolment) -> None:
+    """Refuse `new` unless it directly follows `current`."""
+    if new.change_count != (current.change_count if current else 0) + 1:
+        raise RejectedError(
+            "conflict",
+            f"the enrolment of {client_id!r} was changed concurrently. Check `fedspectra audit` "
+            "and repeat the command.",
+        )
+
+
+def describe_change(current: Enrolment | None, new: Enrolment) -> tuple[AuditAction, str]:
+    """Return the action and the detail for the audit log."""
+    if new.revoked:
+        return "revoke", f"key {new.key_digest}"
+    if current and new.baseline_acceptance_count > current.baseline_acceptance_count:
+        return "accept-baseline", f"acceptance {new.baseline_acceptance_count}"
+    return "enroll", f"{new.account_count} accounts, key {new.key_digest}"

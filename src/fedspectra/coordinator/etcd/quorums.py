@@ -1,0 +1,80 @@
+"""When a stopped member may start without a live quorum to vouch for it. Pure functions.
+
+A member cannot tell that its disk was rolled back. If it then forms a quorum with members that
+missed a write it had acknowledged, raft erases that write. So a member starts only if every quorum
+it could complete contains a log as recent as that of some member outside the quorum: a committed
+write that the quorum lacks would have to be on every member outside it.
+"""
+
+from collections.abc import Mapping, Sequence
+from itertools import combinations
+
+from fedspectra.coordinator.etcd.wal import LogPosition
+from fedspectra.protocol.base import Message
+
+NO_LOG = LogPosition(0, 0)
+# etcd writes the initial membership in term 1; the first leader's entries have a higher term.
+BOOTSTRAP_TERM = 1
+
+
+class MemberStatus(Message, frozen=True, kw_only=True):
+    """What a replica tells the other replicas about its member."""
+
+    epoch: int = 0
+    """Increased by each restore. The data of a lower epoch is obsolete."""
+    is_voting: bool = False
+    """Whether etcd is running, other than as a learner."""
+    has_leader: bool = False
+    position: LogPosition = NO_LOG
+    """NO_LOG if the data is absent or unusable. Not read while the member has a leader."""
+
+
+def find_sponsor(statuses: Mapping[str, MemberStatus]) -> str | None:
+    """Return the first replica of the latest epoch that has a leader."""
+    epoch = max((status.epoch for status in statuses.values()), default=0)
+    names = (name for name, s in statuses.items() if s.has_leader and s.epoch == epoch)
+    return min(names, default=None)
+
+
+def can_bootstrap(statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]) -> bool:
+    """Return whether every replica answered and none has ever followed a leader."""
+    return len(statuses) == len(replica_names) and all(
+        status.epoch == 0 and not status.has_leader and status.position.term <= BOOTSTRAP_TERM
+        for status in statuses.values()
+    )
+
+
+def can_start(
+    name: str, statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]
+) -> bool:
+    """Return whether the member `name` may start on its data and vote.
+
+    `statuses` has the replicas that answered, `name` included, and none of them has a leader. A
+    replica that did not answer may be voting, with any log.
+    """
+    majority = len(replica_names) // 2 + 1
+    required_answer_count = min(majority + 1, len(replica_names))
+    if len(statuses) < required_answer_count:
+        return False
+    # A stopped member of lower rank checks the quorums that contain it when it decides to start.
+    rank = (statuses[name].position, name)
+    candidates = [
+        other
+        for other in replica_names
+        if other != name
+        and (
+            other not in statuses
+            or statuses[other].is_voting
+            or (statuses[other].position, other) > rank
+        )
+    ]
+    return all(
+        _has_committed_writes({name, *others}, statuses)
+        for others in combinations(candidates, majority - 1)
+    )
+
+
+def _has_committed_writes(quorum: set[str], statuses: Mapping[str, MemberStatus]) -> bool:
+    inside = [status.position for name, status in statuses.items() if name in quorum]
+    outside = [status.position for name, status in statuses.items() if name not in quorum]
+    return not outside or max(inside) >= min(outside)

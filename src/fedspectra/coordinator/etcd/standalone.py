@@ -1,0 +1,36 @@
+"""A temporary one-member etcd cluster, through which a restore reads and writes etcd's data."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdUnavailableError
+from fedspectra.coordinator.etcd.process import create_cluster_flags, create_session, run_etcd
+from fedspectra.coordinator.etcd.storage import MemberStorage
+
+_RETRY_DELAY = 0.05
+
+
+@contextlib.asynccontextmanager
+async def run_standalone_member(
+    config: ReplicaConfig, storage: MemberStorage
+) -> AsyncIterator[EtcdGateway]:
+    """Run etcd on `storage` as the only member. This removes the other members from its data."""
+    flags = create_cluster_flags({config.name: config.address.peer_url}, "new")
+    if storage.data_directory.exists():
+        flags.append("--force-new-cluster")
+    gateway = EtcdGateway()
+    async with create_session(storage) as session, run_etcd(config, storage, flags):
+        gateway.enable(session)
+        while not await _try_write(gateway):
+            await asyncio.sleep(_RETRY_DELAY)
+        yield gateway
+
+
+async def _try_write(gateway: EtcdGateway) -> bool:
+    try:
+        await gateway.write_barrier()
+    except EtcdUnavailableError:
+        return False
+    return True

@@ -1,0 +1,106 @@
+"""Checks of a running member against the other replicas."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+
+from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
+from fedspectra.coordinator.etcd.membership import compute_state_digest, list_members
+from fedspectra.coordinator.etcd.peers import PeerClient
+from fedspectra.coordinator.etcd.quorums import find_sponsor
+from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
+from fedspectra.protocol.errors import StorageError
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL = 30.0
+CATCH_UP_TIMEOUT = 20.0
+_RETRY_DELAY = 0.05
+# Less than etcd's compaction retention: within it, no healthy member has lost the revision.
+_DIGEST_VALIDITY = 30.0
+
+
+class InvalidDataError(StorageError):
+    """The member's data differs from the majority's, or a restore has replaced it."""
+
+
+class MemberVerifier:
+    """Completes a join, and compares the member's state with a majority's."""
+
+    def __init__(
+        self, majority: int, gateway: EtcdGateway, storage: MemberStorage, peers: PeerClient
+    ) -> None:
+        self._majority = majority
+        self._gateway = gateway
+        self._storage = storage
+        self._peers = peers
+
+    async def wait_until_verified(self) -> None:
+        """Return once the member votes, has applied a write barrier and has a majority's state."""
+        deadline = time.monotonic() + CATCH_UP_TIMEOUT
+        while True:
+            try:
+                if self._storage.read_state().is_joining:
+                    await self._finish_join()
+                if await self._is_state_confirmed():
+                    break
+            except EtcdError as error:
+                logger.debug("etcd member is not verified: %s", error)
+            if time.monotonic() > deadline:
+                if await self._find_sponsor() and not await self._has_leader():
+                    raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
+                deadline = time.monotonic() + CATCH_UP_TIMEOUT
+            await asyncio.sleep(_RETRY_DELAY)
+        if (state := self._storage.read_state()).is_founder:
+            self._storage.write_state(MemberState(epoch=state.epoch))
+
+    async def monitor_state(self) -> None:
+        """Repeat the checks until one raises InvalidDataError."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL)
+            await self._find_sponsor()
+            try:
+                await self._is_state_confirmed()
+            except EtcdError as error:
+                logger.debug("skipping a comparison of the etcd state: %s", error)
+
+    async def _find_sponsor(self) -> str | None:
+        statuses = await self._peers.fetch_statuses()
+        for name, status in statuses.items():
+            if status.epoch > self._storage.read_state().epoch:
+                raise InvalidDataError(f"a restore on {name} has replaced this replica's etcd data")
+        return find_sponsor(statuses)
+
+    async def _has_leader(self) -> bool:
+        try:
+            await self._gateway.call("maintenance/status", {})
+        except EtcdError:
+            return False
+        return True
+
+    async def _finish_join(self) -> None:
+        if (await self._gateway.call("maintenance/status", {})).get("isLearner"):
+            if (sponsor := await self._find_sponsor()) is not None:
+                await self._peers.call(sponsor, "promote", type(None))
+            raise EtcdUnavailableError("the member is a learner")
+        self._storage.write_state(MemberState(epoch=self._storage.read_state().epoch))
+
+    async def _is_state_confirmed(self) -> bool:
+        members = await list_members(self._gateway)
+        if sum(not member.is_learner for member in members) < self._majority:
+            return False
+        started_at = time.monotonic()
+        revision = await self._gateway.write_barrier()
+        digest = await compute_state_digest(self._gateway, revision)
+
+        def is_confirmed(digests: dict[str, str]) -> bool:
+            return 1 + list(digests.values()).count(digest) >= self._majority
+
+        digests = await self._peers.call_all("digest", str, is_confirmed, revision)
+        if is_confirmed(digests):
+            return True
+        is_outvoted = max(Counter(digests.values()).values(), default=0) >= self._majority
+        if is_outvoted and time.monotonic() - started_at < _DIGEST_VALIDITY:
+            raise InvalidDataError(f"etcd revision {revision} differs from the other replicas'")
+        return False

@@ -1,0 +1,172 @@
+"""Recovery after a majority of the replicas has lost its data.
+
+A restore runs on one stopped replica. It creates a one-member etcd cluster with a higher epoch,
+which the other replicas join with their own etcd data discarded. Its first version is above the
+operator's version floor, so no version number is used twice.
+"""
+
+import asyncio
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.coordinator.audit import create_audit_entry, read_audit_log
+from fedspectra.coordinator.config import Genesis, ReplicaConfig, read_genesis
+from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.etcd.standalone import run_standalone_member
+from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage, open_member_storage
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.pki.authority import read_authority_digest
+from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
+from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
+from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, AuditRecord, Backup, read_backup
+from fedspectra.protocol.wire import VersionHeader, decode_message
+
+MAX_VERSION_FLOOR = 10**15
+
+_RESTORE_KEY = "/fedspectra/restore"
+_AUDIT_RECORDS_PER_KEY = 1000
+_CONNECT_TIMEOUT = 2.0
+
+
+class _RestoreRecord(Message, frozen=True):
+    header_digest: Digest
+    version_floor: int
+    enrolments: dict[ClientId, Enrolment]
+
+
+async def load_genesis(config: ReplicaConfig, gateway: EtcdGateway) -> Genesis:
+    """Return what an etcd cluster without a version starts from: a restore, otherwise the kit."""
+    genesis = read_genesis(config.kit_directory)
+    items = (await gateway.read_range(_RESTORE_KEY)).items
+    if not items:
+        return genesis
+    record = decode_message(items[0].value, _RestoreRecord)
+    return msgspec.structs.replace(
+        genesis,
+        restored_header_digest=record.header_digest,
+        version_floor=record.version_floor,
+        enrolments=record.enrolments,
+    )
+
+
+async def restore_replica(
+    config: ReplicaConfig, version_floor: int, backup_directory: Path | None
+) -> Backup:
+    """Restore from `backup_directory`, or from the replica's own data; return what was restored.
+
+    The replica's etcd data is replaced in the last step, and is unchanged after an error.
+    """
+    await _check_replicas_are_stopped(config)
+    async with open_member_storage(config.data_directory) as storage:
+        if backup_directory is None:
+            backup = await _read_own_state(config, storage)
+        else:
+            backup = read_backup(backup_directory)
+        if backup.authority_digest != read_authority_digest(config.kit_directory):
+            raise InputError(f"{backup_directory} is the backup of another consortium.")
+        if not backup.version <= version_floor <= MAX_VERSION_FLOOR:
+            raise InputError(
+                f"--version-floor is {version_floor}, but the data has version {backup.version}. "
+                f"Pass the highest version that any bank has seen, {MAX_VERSION_FLOOR} at most."
+            )
+        _collect_blobs(backup, backup_directory, DiskStore(config.data_directory))
+        await _replace_member(config, storage, backup, version_floor)
+    return backup
+
+
+async def _check_replicas_are_stopped(config: ReplicaConfig) -> None:
+    for replica in config.replicas:
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT):
+                _, writer = await asyncio.open_connection(replica.host, replica.port)
+        except OSError:
+            continue
+        writer.transport.abort()
+        raise ConfigurationError(
+            f"replica {replica.name} is listening at {replica.url}. Stop every replica before "
+            "a restore, because a restore makes them discard their etcd data."
+        )
+
+
+async def _read_own_state(config: ReplicaConfig, storage: MemberStorage) -> Backup:
+    if storage.read_log() is None:
+        raise InputError(f"{config.data_directory} has no usable etcd data. Pass --backup.")
+    with tempfile.TemporaryDirectory(dir=storage.directory) as directory:
+        async with open_member_storage(Path(directory)) as copy:
+            shutil.copytree(storage.data_directory, copy.data_directory)
+            async with run_standalone_member(config, copy) as gateway:
+                metadata = MetadataStore(gateway)
+                await metadata.start_incarnation()
+                audit_log = await read_audit_log(gateway)
+    if not metadata.is_initialized:
+        raise InputError(
+            f"{config.data_directory} has no version. After a restore, start the replicas; "
+            "otherwise pass --backup."
+        )
+    state = metadata.snapshot.state
+    return Backup(
+        authority_digest=read_authority_digest(config.kit_directory),
+        version=state.version,
+        header_digest=state.head.header_digest,
+        enrolments=dict(state.enrolments),
+        audit_log=audit_log,
+    )
+
+
+def _collect_blobs(backup: Backup, backup_directory: Path | None, disk: DiskStore) -> None:
+    """Make sure that `disk` has every blob of every version in `backup`."""
+
+    def collect_blob(digest: Digest) -> bytes:
+        if (content := disk.read_blob(digest)) is not None:
+            return content
+        if backup_directory is not None:
+            path = backup_directory / BACKUP_BLOB_DIRECTORY / digest
+            if path.exists() and compute_digest(copy := path.read_bytes()) == digest:
+                disk.write_blob(digest, [copy])
+                return copy
+        raise StorageError(
+            f"blob {digest} is missing or damaged. Copy it from the blobs directory of another "
+            "replica or backup into this replica's, or restore from another source."
+        )
+
+    header_digest: Digest | None = backup.header_digest
+    while header_digest is not None:
+        header = decode_message(collect_blob(header_digest), VersionHeader)
+        for digest in header.blob_digests:
+            collect_blob(digest)
+        header_digest = header.parent_header_digest
+
+
+async def _replace_member(
+    config: ReplicaConfig, storage: MemberStorage, backup: Backup, version_floor: int
+) -> None:
+    restore_record = AuditRecord(
+        recorded_at=time.time(),
+        operator=config.name,
+        action="restore",
+        subject=f"version {version_floor + 1}",
+        detail=f"the state of version {backup.version}",
+    )
+    records = (*backup.audit_log, restore_record)
+    writes = [
+        create_audit_entry(f"restored-{start}", records[start : start + _AUDIT_RECORDS_PER_KEY])
+        for start in range(0, len(records), _AUDIT_RECORDS_PER_KEY)
+    ]
+    record = _RestoreRecord(backup.header_digest, version_floor, backup.enrolments)
+    writes.append(Put(_RESTORE_KEY, msgspec.json.encode(record)))
+    # The time orders restores on replicas whose disks are empty, which know no earlier epoch.
+    epoch = max(storage.read_state().epoch + 1, time.time_ns())
+    with tempfile.TemporaryDirectory(dir=storage.directory) as directory:
+        async with open_member_storage(Path(directory)) as staging:
+            staging.write_state(MemberState(epoch=epoch, is_founder=True))
+            async with run_standalone_member(config, staging) as gateway:
+                for write in writes:
+                    await gateway.transact(success=[write])
+            storage.replace_data(staging)

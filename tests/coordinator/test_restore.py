@@ -1,0 +1,89 @@
+import shutil
+
+import pytest
+
+from fedspectra.client.backup import write_backup
+from fedspectra.client.operator import OperatorClient
+from fedspectra.coordinator.restore import restore_replica
+from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
+from tests.coordinator.cluster import TIMEOUT, run_cluster
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    """A cluster at version 2, with a backup of version 1 in which bank `c` is revoked."""
+    async with run_cluster(tmp_path, {"a": 10, "b": 10, "c": 1}, replica_count=3) as cluster:
+        cluster.configs = [node.config for node in cluster.nodes.values()]
+        async with open_operator(cluster) as operator:
+            await operator.revoke("c")
+            await cluster.run_round(0, "a", "b")
+            await write_backup(operator, tmp_path / "backup")
+            await cluster.run_round(1, "a", "b")
+            cluster.models = [await operator.get_model(version) for version in range(3)]
+        yield cluster
+
+
+def open_operator(cluster):
+    return OperatorClient(cluster.get_kit_directory("operator"), TIMEOUT)
+
+
+async def assert_restored(cluster, version, source_version):
+    async with open_operator(cluster) as operator:
+        assert (await cluster.get_status()).head.version == version
+        assert await operator.get_model(version) == cluster.models[source_version]
+        assert await operator.get_model(0) == cluster.models[0]
+        assert (await operator.get_enrolments())["c"].revoked
+        assert [record.action for record in await operator.get_audit_log()] == ["revoke", "restore"]
+    assert (await cluster.run_round(version, "a", "b")).version == version + 1
+
+
+async def test_backup_restores_empty_replicas_above_the_floor(cluster):
+    await cluster.stop_replicas(0, 1, 2)
+    shutil.rmtree(cluster.directory / "data")
+    await restore_replica(cluster.configs[1], 10, cluster.directory / "backup")
+    await cluster.start_replicas(0, 1, 2)
+    await assert_restored(cluster, version=11, source_version=1)
+
+
+async def test_replicas_with_data_from_before_a_restore_join_it(cluster):
+    await cluster.stop_replicas(0, 1, 2)
+    await restore_replica(cluster.configs[2], 2, cluster.directory / "backup")
+    await cluster.start_replicas(0, 1, 2)
+    await assert_restored(cluster, version=3, source_version=1)
+
+
+async def test_one_surviving_replica_restores_from_its_own_data(cluster):
+    await cluster.get_status()
+    await cluster.stop_replicas(0)
+    await cluster.start_replicas(0)  # A ready replica has every blob.
+    await cluster.stop_replicas(0, 1, 2)
+    shutil.rmtree(cluster.get_data_directory(1))
+    await restore_replica(cluster.configs[0], 5, None)
+    await cluster.start_replicas(0, 1)
+    await assert_restored(cluster, version=6, source_version=2)
+
+
+async def test_refused_restore_leaves_the_cluster_as_it_was(cluster):
+    config, backup_directory = cluster.configs[0], cluster.directory / "backup"
+    await cluster.stop_replicas(0)
+    with pytest.raises(ConfigurationError, match="replica-2 is listening"):
+        await restore_replica(config, 10, backup_directory)
+    await cluster.stop_replicas(1, 2)
+    with pytest.raises(InputError, match="--version-floor is 0, but the data has version"):
+        await restore_replica(config, 0, None)
+    shutil.rmtree(config.data_directory / "blobs")
+    next((backup_directory / "blobs").iterdir()).write_bytes(b"damaged")
+    with pytest.raises(StorageError, match="missing or damaged"):
+        await restore_replica(config, 10, backup_directory)
+    await cluster.start_replicas(0, 1, 2)
+    assert (await cluster.get_status()).head.version == 2
+
+
+async def test_repeated_backup_adds_versions_and_repairs_damage(cluster):
+    directory = cluster.directory / "backup"
+    damaged_path = next((directory / "blobs").iterdir())
+    content = damaged_path.read_bytes()
+    damaged_path.write_bytes(b"damaged")
+    async with open_operator(cluster) as operator:
+        assert (await write_backup(operator, directory)).version == 2
+    assert damaged_path.read_bytes() == content
