@@ -1,0 +1,46 @@
+import random
+
+import pytest
+
+from fedspectra.coordinator.etcd.wal import LogPosition, LogSummary, read_log_summary
+from tests.coordinator.etcd.member_cluster import MemberCluster
+
+MARKER = b"the last entry"
+
+
+async def write_log(directory, large_write_count):
+    """Return a WAL that etcd wrote, and the summary that etcd reported for it."""
+    async with MemberCluster(directory, 1) as cluster:
+        for _ in range(large_write_count):
+            await cluster.write(0, "key", bytes(2**19))
+        await cluster.write(0, "key", MARKER)
+        status = await cluster.members[0].gateway.call("maintenance/status", {})
+    position = LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
+    [wal_directory] = directory.glob("**/member/wal")
+    return wal_directory, LogSummary(int(status["header"]["member_id"]), position)
+
+
+@pytest.mark.parametrize(("large_write_count", "segment_count"), [(0, 1), (130, 2)])
+async def test_summary_equals_what_etcd_reports(tmp_path, large_write_count, segment_count):
+    wal_directory, expected = await write_log(tmp_path, large_write_count)
+    assert len(list(wal_directory.glob("*.wal"))) == segment_count
+    assert read_log_summary(wal_directory) == expected
+
+
+async def test_damage_never_advances_the_position(tmp_path):
+    wal_directory, intact = await write_log(tmp_path, 0)
+    [path] = wal_directory.glob("*.wal")
+    content = path.read_bytes().rstrip(b"\0") + bytes(64)
+    path.write_bytes(content.replace(MARKER, bytes(len(MARKER))))
+    assert read_log_summary(wal_directory).position.log_index == intact.position.log_index - 1
+    generator = random.Random(0)
+    for offset in range(len(content)):
+        damaged = bytearray(content)
+        damaged[offset] ^= 1 << generator.randrange(8)
+        path.write_bytes(damaged)
+        summary = read_log_summary(wal_directory)
+        assert summary is None or summary.position <= intact.position, offset
+
+
+def test_absent_log_has_no_summary(tmp_path):
+    assert read_log_summary(tmp_path / "absent") is None
