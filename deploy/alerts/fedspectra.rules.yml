@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: "No scraped replica has a majority, so no version can commit."
 
+      - alert: FedspectraCertificateExpiring
+        expr: fedspectra_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+
       - alert: FedspectraDiskFilling
         expr: predict_linear(fedspectra_disk_free_bytes[1d], 14 * 86400) < 0
         for: 6h

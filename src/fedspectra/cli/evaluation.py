@@ -60,14 +60,24 @@ def verify_versions(
     target: Annotated[
         str, typer.Argument(metavar="DIR_OR_URL", help="A run directory, or a replica's URL.")
     ],
+    kit: Annotated[Path | None, typer.Option(help="The operator's kit; a URL needs it.")] = None,
     from_version: Annotated[
         int, typer.Option(min=0, help="Trust this version, and check only the later ones.")
     ] = 0,
 ) -> None:
     """Check the hash chain, model digests, quorum and weights of every version."""
-    from fedspectra.simulation.run_verification import verify_run
+    if "://" not in target:
+        from fedspectra.simulation.run_verification import verify_run
 
-    verifier = verify_run(Path(target), from_version)
+        verifier = verify_run(Path(target), from_version)
+    elif kit is None:
+        raise typer.BadParameter("a URL needs --kit, the operator directory that `init` wrote.")
+    else:
+        import asyncio
+
+        from fedspectra.client.verification import verify_replica
+
+        verifier = asyncio.run(verify_replica(target, kit, from_version))
     print(
         f"Verified {verifier.version_count:,} versions and {verifier.weight_count:,} weights: "
         "hash chain, model digests, quorum, exactly-once, flags and weights."

@@ -31,10 +31,12 @@ class OperatorClient:
             header = await operator.wait_for_version(1)
     """
 
-    def __init__(self, kit_directory: Path, timeout: float | None = None) -> None:
+    def __init__(
+        self, kit_directory: Path, timeout: float | None = None, replica_url: str | None = None
+    ) -> None:
         self.kit = read_kit(kit_directory, "operator")
         self.kit_directory = kit_directory
-        self._transport = Transport(kit_directory)
+        self._transport = Transport(kit_directory, replica_url)
         self._timeout = timeout
 
     async def __aenter__(self) -> Self:

@@ -10,7 +10,7 @@ from typing import Self
 
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.connection import ConnectionPool, Response
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.errors import InputError, UnavailableError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_message
@@ -31,12 +31,17 @@ class Transport:
     order of the replicas, which spreads the clients evenly, also after a replica is lost.
     """
 
-    def __init__(self, kit_directory: Path) -> None:
+    def __init__(self, kit_directory: Path, replica_url: str | None = None) -> None:
+        """`replica_url` restricts the requests to one of the kit's replicas."""
         self.kit = read_kit(kit_directory)
+        replicas = [each for each in self.kit.replicas if replica_url in (None, each.url)]
+        if not replicas:
+            urls = ", ".join(each.url for each in self.kit.replicas)
+            raise InputError(
+                f"{replica_url} is not a replica of {kit_directory}. Use one of {urls}."
+            )
         context = create_client_context(kit_directory)
-        self._pools = [
-            ConnectionPool(address.host, address.port, context) for address in self.kit.replicas
-        ]
+        self._pools = [ConnectionPool(address.host, address.port, context) for address in replicas]
         random.Random(self.kit.name).shuffle(self._pools)
         self._pool_index = 0
         self._probe: asyncio.Task[None] | None = None

@@ -12,6 +12,8 @@ from prometheus_client.registry import Collector
 
 from fedspectra.coordinator.api.context import NODE_KEY, require_role
 from fedspectra.coordinator.node import Node
+from fedspectra.pki import layout
+from fedspectra.pki.authority import read_certificate
 from fedspectra.protocol.status import ClusterStatus, RoundPhase
 
 ROUTES = web.RouteTableDef()
@@ -60,7 +62,10 @@ class _ReplicaCollector(Collector):
     def _list_scalars(self, status: ClusterStatus) -> list[tuple[str, str, float | None]]:
         head, current, policy = status.head, status.round, self._node.chain.latest.policy.rounds
         free_bytes = shutil.disk_usage(self._node.config.data_directory).free
+        certificate = read_certificate(self._node.config.kit_directory / layout.CERTIFICATE)
+        expiry = certificate.not_valid_after_utc.timestamp()
         return [
+            ("certificate_expiry_timestamp_seconds", "Of this replica's certificate.", expiry),
             ("has_majority", "1 if this replica can reach a majority.", status.has_majority),
             ("disk_free_bytes", "Free space for this replica's data.", free_bytes),
             ("version", "Number of the latest model version.", head.version),

@@ -1,0 +1,1 @@
+"""Dashboard latency with a long history, and its effect on rounds."""

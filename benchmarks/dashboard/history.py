@@ -1,0 +1,101 @@
+"""A replica's data directory with a long history.
+
+Every version has its own header. The manifests repeat with a period of 97 versions, because a
+year of distinct ones is over 100 GB; a page still reads and verifies each one that it samples.
+"""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fedspectra.coordinator.config import GENESIS_FILE, read_genesis
+from fedspectra.coordinator.publication import VersionContent, create_publication
+from fedspectra.coordinator.rounds.records import Seal
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.signature import compute_signature
+from fedspectra.protocol.base import compute_digest
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.wire import format_update_id
+from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.weighting import create_initial_state, weigh_round
+
+_MANIFEST_COUNT = 97
+
+
+def compute_signatures(client_ids: list[str]) -> dict[str, Signature]:
+    """Return the signatures of 40 generated banks, repeated over `client_ids`."""
+    signatures = []
+    for bank in generate_consortium(
+        GenerationSettings(bank_count=40, snapshot_count=2, append=True)
+    ):
+        first, second = bank.snapshots
+        previous = build_graph(first.accounts, first.transfers)
+        graph = build_graph(second.accounts, second.transfers, previous, second.is_append)
+        signatures.append(compute_signature(graph, previous))
+    return {name: signatures[index % len(signatures)] for index, name in enumerate(client_ids)}
+
+
+def write_history(
+    kit_directory: Path, data_directory: Path, signatures: dict[str, Signature], version_count: int
+) -> int:
+    """Make the replica start as a restore of `version_count` versions; return a manifest's size."""
+    genesis = read_genesis(kit_directory)
+    blob_directory = data_directory / "blobs"
+    blob_directory.mkdir(parents=True)
+    account_counts = {name: each.account_count for name, each in genesis.enrolments.items()}
+    seal = Seal(account_counts=account_counts, accepted_baselines=(), revoked_clients=())
+    rng, state, headers = np.random.default_rng(0), create_initial_state(), []
+    for version in range(min(_MANIFEST_COUNT, version_count)):
+        contributions = [
+            Contribution(
+                client_id=name,
+                update_id=format_update_id(name, version),
+                update_digest=(digest := rng.bytes(32).hex()),
+                base_version=version,
+                graph_version=digest[:32],
+                account_count=account_counts[name],
+                snapshot=version + 1,
+                snapshot_id=digest[:32],
+                scores=scores,
+                repaired_scores=None,
+                update_norm=1.0,
+                validation=ValidationMetrics(
+                    auprc=rng.uniform(0.3, 0.5), loss=rng.uniform(0.1, 0.2)
+                ),
+            )
+            for name, scores in signatures.items()
+        ]
+        weights = weigh_round(contributions, state, genesis.policy, version)
+        state = weights.state
+        content = VersionContent(
+            version=version + 1,
+            round=version + 1,
+            origin="training",
+            policy=genesis.policy,
+            model=genesis.model,
+            detector_state=state,
+            seal=seal,
+            contributors=weights.contributors,
+        )
+        publication = create_publication(content, None)
+        for digest, blob in publication.blobs.items():
+            (blob_directory / digest).write_bytes(blob)
+        headers.append(publication.header)
+
+    parent_digest = None
+    for version in range(version_count + 1):
+        header = msgspec.structs.replace(
+            headers[version % len(headers)],
+            version=version,
+            round=version,
+            parent_header_digest=parent_digest,
+        )
+        blob = msgspec.json.encode(header)
+        parent_digest = compute_digest(blob)
+        (blob_directory / parent_digest).write_bytes(blob)
+    genesis = msgspec.structs.replace(genesis, restored_header_digest=parent_digest)
+    (kit_directory / GENESIS_FILE).write_bytes(msgspec.json.encode(genesis))
+    return (blob_directory / header.manifest_digest).stat().st_size
