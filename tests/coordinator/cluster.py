@@ -11,6 +11,8 @@ from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.node import Node
 from fedspectra.coordinator.replica import serve_node
+from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
@@ -97,6 +99,17 @@ class Cluster:
         if name not in self._transports:
             self._transports[name] = Transport(self.get_kit_directory(name))
         return await self._transports[name].request(method, path, body, timeout, headers)
+
+    async def request_replica(self, index, name, method, path, body=b""):
+        address = self.addresses[index]
+        context = create_client_context(self.get_kit_directory(name))
+        with contextlib.closing(ConnectionPool(address.host, address.port, context)) as pool:
+            return await pool.send_request(method, path, [body], inactivity_timeout=TIMEOUT)
+
+    async def revoke(self, client_id):
+        await next(iter(self.nodes.values())).metadata.change_enrolment(
+            client_id, lambda enrolment: msgspec.structs.replace(enrolment, revoked=True)
+        )
 
     async def submit(self, client_id, base_version, update=None):
         body = encode_update(client_id, base_version, update)

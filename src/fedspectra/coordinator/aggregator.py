@@ -37,8 +37,10 @@ class Aggregator:
         self._loaded_segments: set[str] = set()
         self._load_lock = asyncio.Lock()
 
-    async def load_batches(self, state: RoundState, layout: TensorLayout) -> None:
-        """Fetch the round's missing segments, and decode the metadata of its updates.
+    async def load_batches(
+        self, state: RoundState, layout: TensorLayout
+    ) -> dict[Digest, UpdateMetadata]:
+        """Fetch the round's missing segments, and return the metadata of its updates.
 
         The aggregating replica also calls this while the round is open, so that little is left
         to do after the seal.
@@ -52,20 +54,21 @@ class Aggregator:
             for start in range(0, len(batches), _LOAD_CONCURRENCY):
                 group = batches[start : start + _LOAD_CONCURRENCY]
                 await asyncio.gather(*(self._load_batch(batch, layout) for batch in group))
+            return self._metadata
 
     async def aggregate_round(
         self, state: RoundState, seal: Seal, parent: LatestVersion
     ) -> Publication:
         """Return the version that follows `parent`, from the updates of the sealed `state`."""
         layout, header = parent.layout, parent.header
-        detector_state, optimizer_state, _ = await asyncio.gather(
+        detector_state, optimizer_state, metadata = await asyncio.gather(
             self._store.read_blob(header.detector_state_digest),
             self._read_optimizer_state(header.optimizer_state_digest),
             self.load_batches(state, layout),
         )
         contributions = [
-            self._create_contribution(state.updates[client_id].stored, seal)
-            for client_id in sorted(state.updates)
+            _create_contribution(stored, metadata[stored.digest], seal)
+            for _, stored in (state.updates[client_id] for client_id in sorted(state.updates))
         ]
         weights = await asyncio.to_thread(
             weighting.weigh_round,
@@ -137,19 +140,21 @@ class Aggregator:
             )
         return body
 
-    def _create_contribution(self, stored: StoredUpdate, seal: Seal) -> Contribution:
-        metadata = self._metadata[stored.digest]
-        return Contribution(
-            client_id=stored.client_id,
-            update_id=format_update_id(stored.client_id, stored.base_version),
-            update_digest=stored.digest,
-            base_version=stored.base_version,
-            graph_version=metadata.graph_version,
-            account_count=seal.account_counts[stored.client_id],
-            snapshot=metadata.report.snapshot,
-            snapshot_id=metadata.report.snapshot_id,
-            scores=metadata.report.scores,
-            repaired_scores=metadata.report.repaired_scores,
-            update_norm=stored.norm,
-            validation=metadata.validation,
-        )
+
+def _create_contribution(
+    stored: StoredUpdate, metadata: UpdateMetadata, seal: Seal
+) -> Contribution:
+    return Contribution(
+        client_id=stored.client_id,
+        update_id=format_update_id(stored.client_id, stored.base_version),
+        update_digest=stored.digest,
+        base_version=stored.base_version,
+        graph_version=metadata.graph_version,
+        account_count=seal.account_counts[stored.client_id],
+        snapshot=metadata.report.snapshot,
+        snapshot_id=metadata.report.snapshot_id,
+        scores=metadata.report.scores,
+        repaired_scores=metadata.report.repaired_scores,
+        update_norm=stored.norm,
+        validation=metadata.validation,
+    )

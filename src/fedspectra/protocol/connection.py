@@ -38,6 +38,8 @@ class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.is_open = True
         self._is_waiting = False
+        self._has_received_data = False
+        self._error: OSError | None = None
         self._active_at = 0.0
         self._head = b""
         self._status = 0
@@ -49,10 +51,14 @@ class _Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exception: Exception | None) -> None:
-        self._fail(ConnectionError(f"the connection was closed: {exception or 'end of file'}"))
+        message = f"the connection was closed: {exception or 'end of file'}"
+        if not self._has_received_data:
+            # In TLS 1.3 a server checks the client's certificate after the client has connected.
+            message += " (a replica does this if it does not accept the kit's certificate)"
+        self._fail(ConnectionError(message))
 
     def data_received(self, data: bytes) -> None:
-        self._active_at = time.monotonic()
+        self._active_at, self._has_received_data = time.monotonic(), True
         try:
             body = data if self._status else self._parse_head(self._head + data)
         except (ValueError, IndexError) as error:
@@ -73,6 +79,8 @@ class _Connection(asyncio.Protocol):
 
     async def exchange(self, parts: Sequence[Buffer], timeout: float) -> Response:
         """Send `parts` and return the reply. Any failure, or a cancellation, closes the socket."""
+        if self._error:
+            raise self._error
         loop = asyncio.get_running_loop()
         self._reply = loop.create_future()
         self._is_waiting = True
@@ -122,6 +130,7 @@ class _Connection(asyncio.Protocol):
         )
 
     def _fail(self, error: OSError) -> None:
+        self._error = error
         self.close()
         if self._is_waiting and not self._reply.done():
             self._reply.set_exception(error)
