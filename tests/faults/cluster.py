@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import functools
 import shlex
+import shutil
+import signal
 import time
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -105,14 +107,19 @@ class Cluster:
         await self.wait_for_commits(1)
 
     async def recover(self) -> None:
-        """Heal the network, start every killed process, and wait until all replicas are ready."""
+        """Heal the network, start the processes, and wait until all replicas are ready."""
         self.network.heal()
+        await self.start_processes()
+        for replica in self.replicas:
+            await self.wait_until_ready(replica)
+
+    async def start_processes(self) -> None:
+        """Start every killed process and resume every paused one."""
         for process in (*self.replicas, *self.loads):
+            process.send_signal(signal.SIGCONT)
             if not process.is_running and not process.has_failed:
                 await process.kill()
                 await process.start()
-        for replica in self.replicas:
-            await self.wait_until_ready(replica)
 
     async def wait_until(self, description: str, condition):
         """Like `observer.wait_until`, but fail at once if a process exits by itself."""
@@ -202,3 +209,5 @@ async def run_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterat
     finally:
         await cluster.stop()
         cluster.history.close()
+    # etcd preallocates over 100 MB per member. After a failure the disks stay, for inspection.
+    shutil.rmtree(directory / "data")

@@ -16,6 +16,7 @@ from random import Random
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.failpoints import ACCEPT_STEPS, CLIENT_STEPS, COMMIT_STEPS
+from tests.faults.manual_rounds import change_account_count
 from tests.faults.processes import ControlledProcess
 from tests.faults.replica import Replica
 
@@ -90,7 +91,7 @@ async def crash_at(step: str, moment: str, cluster: Cluster, random: Random) -> 
 
 
 async def pause_at(step: str, moment: str, cluster: Cluster, random: Random) -> None:
-    (await stop_replica_at(cluster, random, step, moment, "pause")).send_signal(signal.SIGCONT)
+    await stop_replica_at(cluster, random, step, moment, "pause")
 
 
 async def destroy_at(step: str, moment: str, cluster: Cluster, random: Random) -> None:
@@ -119,12 +120,9 @@ async def kill_etcd_member(cluster: Cluster, random: Random) -> None:
 
 
 async def pause_minority(cluster: Cluster, random: Random) -> None:
-    minority = split_replicas(cluster, random)[0]
-    for replica in minority:
+    for replica in split_replicas(cluster, random)[0]:
         replica.send_signal(signal.SIGSTOP)
     await cluster.wait_for_commits()
-    for replica in minority:
-        replica.send_signal(signal.SIGCONT)
 
 
 async def partition_minority(direction: str, cluster: Cluster, random: Random) -> None:
@@ -263,6 +261,40 @@ async def crash_clients_at(
     await cluster.wait_for_contributions()
 
 
+async def change_enrolment(cluster: Cluster, random: Random) -> None:
+    """Revoke a bank, kill every replica, and enrol the bank again with another size."""
+    client = random.choice(list(cluster.settings.account_counts))
+    await change_account_count(cluster, client, 0)
+    await kill_all_replicas(cluster, random)
+    await cluster.recover()
+    await cluster.wait_for_commits()
+    await change_account_count(cluster, client, random.randint(1_000_000, 40_000_000))
+
+
+async def overlap_faults(cluster: Cluster, random: Random) -> None:
+    """Inject faults without waiting for recovery in between. Only one replica loses its disk."""
+    victim = random.choice(cluster.replicas)
+    await victim.copy_disk()
+    disk_faults = [victim.roll_back_disk, victim.destroy]
+    for _ in range(16):
+        replica, other = random.sample(cluster.replicas, 2)
+        match random.choice(["kill", "pause", "partition", "heal", "disk", "start", "start"]):
+            case "kill":
+                await replica.kill()
+            case "pause":
+                replica.send_signal(signal.SIGSTOP)
+            case "partition":
+                cluster.network.block_links([(replica.name, other.name)])
+            case "heal":
+                cluster.network.heal()
+            case "disk" if disk_faults:
+                await disk_faults.pop(0)()
+            case "start":
+                await cluster.start_processes()
+        await asyncio.sleep(random.uniform(0, 1))
+    victim.discard_copy()
+
+
 def _name_faults(*faults: Callable | tuple) -> dict[str, Fault]:
     """Return faults by name. A tuple is a function and its first arguments."""
     calls = [fault if isinstance(fault, tuple) else (fault,) for fault in faults]
@@ -317,6 +349,7 @@ FAULT_GROUPS = {
         ),
         *((fill_disks, is_everywhere) for is_everywhere in (False, True)),
     ),
+    "overlap": _name_faults(overlap_faults, change_enrolment),
     "client": _name_faults(
         (crash_clients_at, "save_update", "before", False),
         *((crash_clients_at, step, "after", False) for step in CLIENT_STEPS),

@@ -20,6 +20,9 @@ from tests.faults.history import HistoryWriter, Training
 from tests.faults.processes import ControlledProcess, serve_commands
 from tests.faults.workload import create_update
 
+RESTART_DELAY = 0.5
+"""A revoked bank stops. It is restarted, because it may be enrolled again."""
+
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
     """How long the banks train. Durations are in seconds."""
@@ -64,7 +67,6 @@ class Load:
 
     async def run_clients(self, clients: list[str]) -> None:
         await asyncio.gather(*map(self._run_client, clients))
-        await asyncio.Event().wait()
 
     def _set_workload(self, **fields) -> None:
         self._workload = msgspec.structs.replace(self._workload, **fields)
@@ -85,12 +87,14 @@ class Load:
             return create_update(client, version.version, version.parameters, random)
 
         kit_directory = self._directory / "kits" / "banks" / client
-        try:
-            await Participant(kit_directory, self._directory / "state" / client).run(produce_update)
-        except RejectedError as error:
-            if error.code != "forbidden":
-                raise
-            logging.warning("%s stops: %s", client, error)
+        state_directory = self._directory / "state" / client
+        while True:
+            try:
+                await Participant(kit_directory, state_directory).run(produce_update)
+            except RejectedError as error:
+                if error.code != "forbidden":
+                    raise
+            await asyncio.sleep(RESTART_DELAY)
 
 
 if __name__ == "__main__":

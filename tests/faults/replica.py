@@ -34,7 +34,7 @@ class Replica(ControlledProcess):
     async def destroy(self) -> None:
         """Kill the replica and erase its disk."""
         await self.kill()
-        await asyncio.to_thread(shutil.rmtree, self.data_directory)
+        await asyncio.to_thread(shutil.rmtree, self.data_directory, ignore_errors=True)
 
     async def copy_disk(self) -> None:
         """Take a snapshot of the running replica's disk, as a hypervisor does."""
@@ -53,6 +53,9 @@ class Replica(ControlledProcess):
         """Kill the replica and restore the snapshot that `copy_disk` took."""
         await self.destroy()
         self._copy_directory.rename(self.data_directory)
+
+    def discard_copy(self) -> None:
+        shutil.rmtree(self._copy_directory, ignore_errors=True)
 
     def flip_bits(self, pattern: str, file_count: int, generator: random.Random) -> None:
         """Flip one bit of a non-zero byte in up to `file_count` files that match `pattern`."""

@@ -50,7 +50,7 @@ def publish_equal_weights(weigh_round):
 SEEDED_BUGS = {
     create_bug.__name__: ("fedspectra." + target, create_bug)
     for target, create_bug in [
-        ("coordinator.etcd.member:can_start", start_without_admission),
+        ("coordinator.etcd.admission:can_start", start_without_admission),
         ("coordinator.storage.disk:DiskStore.read_blob", skip_blob_verification),
         ("coordinator.rounds.admission:decide_admission", forget_high_water_mark),
         ("coordinator.aggregation:split_into_blocks", merge_half_of_the_updates),

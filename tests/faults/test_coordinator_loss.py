@@ -1,0 +1,75 @@
+import asyncio
+import signal
+
+import pytest
+
+from tests.faults.cluster import create_account_counts, create_policy, run_cluster
+from tests.faults.faults import find_aggregator
+from tests.faults.manual_rounds import create_banks, create_settings, read_contributors, run_round
+
+
+@pytest.mark.parametrize("action", ["crash", "pause"])
+async def test_aggregator_lost_after_250_of_400_updates_publishes_nothing_partial(tmp_path, action):
+    policy = create_policy(round_deadline=3600.0, wait_for_all_clients=True)
+    settings = create_settings(create_account_counts(400), policy=policy)
+    async with run_cluster(tmp_path, settings) as cluster:
+        banks = create_banks(cluster)
+        version = 0
+
+        async def has_lost_aggregator():
+            """Run one round. A standby may aggregate it, if the machine is overloaded."""
+            nonlocal version
+            version += 1
+            assert len(await run_round(cluster, banks, version, survivor.name)) == 400
+            return aggregator.failpoint_reached.is_set()
+
+        aggregator = await cluster.wait_until("all are healthy", lambda: find_aggregator(cluster))
+        survivor = next(replica for replica in cluster.replicas if replica is not aggregator)
+        failpoint = {"step": "merge_update", "moment": "after", "call_count": 250}
+        aggregator.send_command("arm", action=action, **failpoint)
+        await cluster.wait_until("the aggregator has merged 250 updates", has_lost_aggregator)
+        aggregator.send_signal(signal.SIGCONT)
+        await cluster.recover()
+        assert len(await run_round(cluster, banks, version + 1, aggregator.name)) == 400
+        assert await cluster.check() == []
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_accepted_updates_survive_the_loss_of_every_disk_in_turn(tmp_path, replica_count):
+    """The banks never send these updates again, so only the replicas can preserve them."""
+    counts = {f"bank-{index}": 1 for index in range(replica_count)} | {"large": 100}
+    settings = create_settings(counts, replica_count=replica_count)
+    async with run_cluster(tmp_path, settings) as cluster:
+        *banks, large = create_banks(cluster)
+        await run_round(cluster, [large], 1)
+        for bank, replica in zip(banks, cluster.replicas, strict=True):
+            await bank.send_update(1, replica.name)
+        *wiped, destroyed = cluster.replicas
+        for replica in wiped:
+            await replica.destroy()
+            await replica.start()
+            await cluster.wait_until_ready(replica)
+        await destroyed.destroy()
+        assert (await run_round(cluster, [large], 2)).keys() == counts.keys()
+        assert await cluster.check() == []
+
+
+async def test_update_that_races_the_seal_counts_in_the_round_on_its_receipt(tmp_path):
+    async with run_cluster(tmp_path, create_settings({"large": 99, "small": 1})) as cluster:
+        large, small = create_banks(cluster)
+
+        async def send_late(version, delay):
+            await asyncio.sleep(delay)
+            body = small.create_body(version - 1)
+            return await asyncio.gather(*(small.send_body(body, r.name) for r in cluster.replicas))
+
+        version = 1
+        for index in range(20):
+            _, receipts = await asyncio.gather(
+                large.send_update(version - 1), send_late(version, 0.001 * index)
+            )
+            assert receipts[0]["round"] in (version, version + 1)
+            await read_contributors(cluster, version)
+            await run_round(cluster, [large], version + 1)
+            version += 2
+        assert await cluster.check() == []
