@@ -22,7 +22,7 @@ from fedspectra.protocol.kit import format_url
 
 # journal/etcd-timing.md has the measurements behind these two values.
 HEARTBEAT_INTERVAL_MS = 50
-ELECTION_TIMEOUT_MS = 600
+ELECTION_TIMEOUT_MS = 500
 
 _PR_SET_PDEATHSIG = 1
 _OUTPUT_TAIL_BYTES = 16_384

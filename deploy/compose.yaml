@@ -1,0 +1,59 @@
+# Three replicas on one host, for a trial: they share that host's failures.
+# docs/operator-guide.md has the commands.
+name: fedspectra
+
+x-common: &common
+  image: fedspectra
+  build:
+    context: ..
+    dockerfile: deploy/Dockerfile
+  cap_drop: [ALL]
+  security_opt: ["no-new-privileges:true"]
+
+x-replica: &replica
+  <<: *common
+  command: [coordinator, /kit, --data-directory, /data, --log-format, json]
+  restart: unless-stopped
+  read_only: true
+  tmpfs: [/tmp]
+  ulimits:
+    nofile: 65536
+  healthcheck:
+    test:
+      - CMD-SHELL
+      - >-
+        curl -fsS --cacert /kit/authority.pem --cert /kit/certificate.pem --key /kit/private.key
+        https://$$(hostname):8443/readyz
+    interval: 10s
+
+services:
+  east:
+    <<: *replica
+    hostname: east
+    volumes:
+      - {type: volume, source: kits, target: /kit, read_only: true, volume: {subpath: replicas/east}}
+      - east:/data
+  west:
+    <<: *replica
+    hostname: west
+    volumes:
+      - {type: volume, source: kits, target: /kit, read_only: true, volume: {subpath: replicas/west}}
+      - west:/data
+  north:
+    <<: *replica
+    hostname: north
+    volumes:
+      - {type: volume, source: kits, target: /kit, read_only: true, volume: {subpath: replicas/north}}
+      - north:/data
+  operator:
+    <<: *common
+    profiles: [operator]
+    volumes:
+      - kits:/data
+      - ./policy.toml:/policy.toml:ro
+
+volumes:
+  kits:
+  east:
+  west:
+  north:
