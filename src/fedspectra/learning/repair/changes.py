@@ -1,0 +1,82 @@
+"""The changes that a repair proposes, and the overlay that they combine into."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.gather import gather_values
+from fedspectra.graph.transfers import Overlay
+from fedspectra.graph.version import Graph
+
+Rows = NDArray[np.uint32]
+
+Reason = Literal["repeated_id", "restored", "backdated", "copy", "phantom", "imputed"]
+ADDING_REASONS: tuple[Reason, ...] = ("restored", "imputed")
+
+
+@dataclass(frozen=True)
+class Change:
+    """Rows to hide in the snapshot or, for `ADDING_REASONS`, to add from the trusted snapshot."""
+
+    reason: Reason
+    rows: Rows
+    """Ascending."""
+    time_shift: float = 0.0
+    """Added to the timestamps of added rows."""
+
+    @property
+    def is_addition(self) -> bool:
+        return self.reason in ADDING_REASONS
+
+
+@dataclass(frozen=True)
+class Decision:
+    """What happened to one proposed change."""
+
+    reason: Reason
+    row_count: int
+    is_applied: bool
+    evidence: float | None = None
+    """The guard's z-score. None for a lossless change, or with too few labels."""
+
+
+@dataclass(frozen=True)
+class RepairResult:
+    """The outcome of `repair_graph`."""
+
+    overlay: Overlay | None
+    """None if the snapshot is best left as it is."""
+    changes: tuple[Change, ...]
+    """The applied changes. The overlay's added rows are in this order."""
+    decisions: tuple[Decision, ...]
+    trusted: Graph | None
+
+
+def create_overlay(snapshot: Graph, trusted: Graph | None, changes: Sequence[Change]) -> Overlay:
+    """Return the overlay that applies `changes`, whose removed rows are disjoint."""
+    removed = [change.rows for change in changes if not change.is_addition]
+    removed_rows = np.concatenate([np.empty(0, np.uint32), *removed])
+    if len(removed) > 1:
+        removed_rows.sort()
+    additions = [change for change in changes if change.is_addition]
+    if trusted is None or not additions:
+        return Overlay(removed_rows)
+
+    rows = np.concatenate([change.rows for change in additions])
+    added = trusted.read_transfers(rows, snapshot.columns)
+    start = 0
+    for change in additions:
+        if added.timestamp is not None and change.time_shift:
+            added.timestamp[start : start + len(change.rows)] += change.time_shift
+        start += len(change.rows)
+    nodes = snapshot.find_nodes(trusted.node_keys)
+    # A dropped row often takes its external endpoint with it.
+    is_used = np.zeros(trusted.node_count, np.bool_)
+    is_used[added.src] = is_used[added.dst] = True
+    new_nodes = np.flatnonzero(is_used & (nodes < 0))
+    nodes[new_nodes] = snapshot.node_count + np.arange(len(new_nodes))
+    src, dst = (gather_values(nodes.view(np.uint32), side) for side in (added.src, added.dst))
+    return Overlay(removed_rows, replace(added, src=src, dst=dst), trusted.node_keys[new_nodes])
