@@ -1,0 +1,64 @@
+"""The bank's configuration file."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.graph.tables import BankSource, TableOptions
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.errors import ConfigurationError
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClientConfig:
+    """The identity, input files and state directory of one bank."""
+
+    kit_directory: Path
+    state_directory: Path
+    source: BankSource
+    repair: bool = True
+    """Repair the graph locally while the bank is flagged."""
+    metrics_port: int | None = None
+    """Loopback port of the Prometheus metrics; None serves none."""
+
+
+class _InputSection(TableOptions, frozen=True, kw_only=True):
+    accounts: str
+    transfers: str
+    labels: str | None = None
+
+
+class _ConfigFile(Message, frozen=True, kw_only=True):
+    input: _InputSection
+    kit_directory: str = "kit"
+    state_directory: str = "state"
+    repair: bool = True
+    metrics_port: int | None = None
+
+
+def load_client_config(path: Path | str) -> ClientConfig:
+    """Return the configuration in a TOML file. Its paths are relative to the file's directory."""
+    path = Path(path)
+    try:
+        config = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _ConfigFile)
+    except (ValueError, ConfigurationError) as error:
+        raise ConfigurationError(f"{path}: {error}") from error
+    if config.metrics_port is not None and not 0 < config.metrics_port < 65_536:
+        raise ConfigurationError(f"{path}: metrics_port is {config.metrics_port}; use 1 to 65535.")
+
+    def resolve_path(value: str) -> Path:
+        return path.absolute().parent / Path(value).expanduser()
+
+    options = msgspec.structs.asdict(config.input)
+    for name in ("accounts", "transfers", "labels"):
+        if options[name] is not None:
+            options[name] = resolve_path(options[name])
+    return ClientConfig(
+        kit_directory=resolve_path(config.kit_directory),
+        state_directory=resolve_path(config.state_directory),
+        source=BankSource(**options),
+        repair=config.repair,
+        metrics_port=config.metrics_port,
+    )

@@ -1,0 +1,89 @@
+"""Fraud scores for a bank's accounts."""
+
+import asyncio
+import io
+from pathlib import Path
+
+import polars as pl
+import torch
+from msgspec.structs import replace
+
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.participant import Participant
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.state_lock import try_lock_state
+from fedspectra.graph.version import Graph
+from fedspectra.learning import predict_scores
+from fedspectra.protocol.errors import ConfigurationError, UnavailableError
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.update import ModelVersion
+
+_FORMULA_PREFIX = r"^[=+\-@\t\r]"
+
+
+def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersion:
+    """Download and verify `version`, or the latest version if it is None."""
+
+    async def fetch_version() -> ModelVersion:
+        async with Participant(config.kit_directory, config.state_directory) as participant:
+            return await participant.fetch_version(version)
+
+    return asyncio.run(fetch_version())
+
+
+def load_current_graph(config: ClientConfig, model_version: ModelVersion) -> Graph:
+    """Return the graph that a running client has published, or else ingest the input files.
+
+    The graph is repaired if the bank's entry in `model_version` has a diagnosis.
+    """
+    with try_lock_state(config.state_directory) as is_owner:
+        graphs = ScoredGraphs(config.state_directory)
+        if is_owner:
+            features = model_version.policy.model.feature_names
+            graphs.ingest_snapshot(replace(config.source, features=features))
+            if config.repair and model_version.entry and model_version.entry.diagnosis:
+                graphs.repair_snapshot(model_version.entry.diagnosis, model_version)
+        if graphs.current is None:
+            raise UnavailableError(
+                f"the client that uses {config.state_directory} has not finished its first "
+                "ingest. Try again when it logs `Ingested snapshot 1`."
+            )
+        return graphs.current.graph
+
+
+def score_accounts(graph: Graph, model_version: ModelVersion) -> pl.DataFrame:
+    """Return `account_id` and `score`, the probability of any class but 0, for every account.
+
+    With more than two classes, `predicted_label` is the most probable one.
+    """
+    torch.set_num_threads(1)  # Inference spreads its chunks over the graph's thread pool.
+    probabilities = predict_scores(graph, model_version.parameters, model_version.policy.model)
+    scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
+    columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}
+    if probabilities.shape[1] > 2:
+        columns["predicted_label"] = pl.Series(probabilities.argmax(axis=1))
+    return pl.DataFrame(columns)
+
+
+def check_output_path(path: Path) -> None:
+    """Raise `ConfigurationError` unless `write_scores` can write `path`."""
+    if path.suffix.lower() not in (".parquet", ".csv"):
+        raise ConfigurationError(f"{path}: the output's name must end in .parquet or .csv.")
+    if not path.parent.is_dir():
+        raise ConfigurationError(f"{path}: directory {path.parent} does not exist. Create it.")
+
+
+def write_scores(scores: pl.DataFrame, path: Path) -> None:
+    """Replace `path`, a Parquet or CSV file, with `scores` atomically."""
+    check_output_path(path)
+    content = io.BytesIO()
+    if path.suffix.lower() == ".csv":
+        # A leading apostrophe keeps a spreadsheet from evaluating an id as a formula.
+        text = pl.col(pl.String)
+        is_formula = text.str.contains(_FORMULA_PREFIX) & ~text.str.contains(r"^-\d+$")
+        scores.with_columns(
+            pl.when(is_formula).then("'" + text).otherwise(text).name.keep()
+        ).write_csv(content)
+    else:
+        scores.write_parquet(content)
+    write_atomically(path, content.getvalue())

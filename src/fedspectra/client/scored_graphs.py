@@ -1,0 +1,172 @@
+"""The bank's current graph version, together with the signatures that describe it."""
+
+import logging
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from fedspectra.graph.signature import compute_signature
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.tables import BankSource
+from fedspectra.graph.version import Graph
+from fedspectra.learning.repair import repair_graph, write_repair_report
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.errors import InputError, StorageError
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.signature import (
+    MINIMUM_ACCOUNT_COUNT,
+    Diagnosis,
+    ScoreReport,
+    check_reportable,
+)
+from fedspectra.protocol.update import ModelVersion
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ScoredGraph:
+    """What a round pins. The update and its scores both come from this one object."""
+
+    graph: Graph
+    report: ScoreReport
+
+
+class _Record(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    report: ScoreReport
+    previous_snapshot_id: str | None
+    """The snapshot that the signatures compare with."""
+    trusted_snapshot_id: str | None
+    """The latest snapshot that was counted without a flag. Repair restores rows from it."""
+
+
+class ScoredGraphs:
+    """Builds graph versions, scores them, and publishes each with its scores in one step.
+
+    One thread may ingest while another repairs. Any thread may read `current`.
+    """
+
+    def __init__(self, state_directory: Path) -> None:
+        self.store = GraphStore(state_directory / "graphs")
+        self.current: ScoredGraph | None = None
+        self._record_path = state_directory / "scores.json"
+        self.repair_report_path = state_directory / "repair-report.parquet"
+        self._record: _Record | None = None
+        self._lock = threading.Lock()
+        if self._record_path.exists():
+            self._record = record = self._read_record()
+            graph = self.store.open_version(record.report.graph_version)
+            self.current = ScoredGraph(graph, record.report)
+
+    def ingest_snapshot(self, source: BankSource, *, is_current_trusted: bool = False) -> None:
+        """Publish the next snapshot, if the files of `source` have changed."""
+        record = self._record
+        previous_id = record.report.snapshot_id if record else None
+        snapshot = self.store.get_latest()
+        # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
+        if (
+            snapshot is None
+            or snapshot.snapshot_id == previous_id
+            or snapshot.account_count < MINIMUM_ACCOUNT_COUNT
+        ):
+            snapshot = self.store.ingest(source) or snapshot
+        if snapshot is None:
+            raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
+        if snapshot.snapshot_id == previous_id:
+            return
+        check_reportable(snapshot.account_count)
+        report = ScoreReport(
+            graph_version=snapshot.version,
+            snapshot=snapshot.snapshot,
+            snapshot_id=snapshot.snapshot_id,
+            scores=compute_signature(snapshot, self._open_snapshot(previous_id)),
+        )
+        trusted_id = record.trusted_snapshot_id if record else None
+        record = _Record(
+            report=report,
+            previous_snapshot_id=previous_id,
+            trusted_snapshot_id=previous_id if is_current_trusted else trusted_id,
+        )
+        with self._lock:
+            self._publish(snapshot, record)
+        logger.info(
+            "Ingested snapshot %d: %d accounts, %d transfers",
+            snapshot.snapshot,
+            snapshot.account_count,
+            snapshot.transfer_count,
+        )
+
+    def repair_snapshot(self, diagnosis: Diagnosis, model_version: ModelVersion) -> None:
+        """Replace the current overlay with a new repair, unless a later snapshot comes first."""
+        with self._lock:
+            record = self._record
+            assert record is not None
+            snapshot = self.store.open_version(record.report.snapshot_id)
+            previous = self._open_snapshot(record.previous_snapshot_id)
+            trusted = self._open_snapshot(record.trusted_snapshot_id)
+        result = repair_graph(
+            snapshot, trusted, diagnosis, model_version.parameters, model_version.policy.model
+        )
+        graph, repaired_scores = snapshot, None
+        if result.overlay is not None:
+            graph = self.store.publish_overlay(snapshot, result.overlay)
+            repaired_scores = compute_signature(graph, previous)
+        report = replace(
+            record.report, graph_version=graph.version, repaired_scores=repaired_scores
+        )
+        with self._lock:
+            if self._record is not record:
+                return
+            self._publish(graph, replace(record, report=report))
+        if result.overlay is not None:
+            write_repair_report(self.repair_report_path, snapshot, result)
+            logger.info(
+                "Repaired snapshot %d; the changed rows are in %s",
+                snapshot.snapshot,
+                self.repair_report_path,
+            )
+
+    def remove_overlay(self) -> None:
+        """Return to the ingested snapshot."""
+        with self._lock:
+            record = self._record
+            assert record is not None
+            snapshot = self.store.open_version(record.report.snapshot_id)
+            report = replace(record.report, graph_version=snapshot.version, repaired_scores=None)
+            self._publish(snapshot, replace(record, report=report))
+
+    def compact_store(self) -> None:
+        """Merge the store's segments, and delete the versions that are no longer needed."""
+        self.store.compact()
+        # The lock keeps the stored record from changing, so a crash finds what it names.
+        with self._lock:
+            record = self._record
+            assert record is not None
+            versions = (
+                record.report.graph_version,
+                record.previous_snapshot_id,
+                record.trusted_snapshot_id,
+            )
+            self.store.collect_garbage([version for version in versions if version])
+
+    def _publish(self, graph: Graph, record: _Record) -> None:
+        write_atomically(self._record_path, msgspec.json.encode(record))
+        self._record = record
+        self.current = ScoredGraph(graph, record.report)
+
+    def _open_snapshot(self, snapshot_id: str | None) -> Graph | None:
+        return self.store.open_version(snapshot_id) if snapshot_id else None
+
+    def _read_record(self) -> _Record:
+        try:
+            return msgspec.json.decode(self._record_path.read_bytes(), type=_Record)
+        except msgspec.DecodeError as error:
+            raise StorageError(
+                f"{self._record_path}: {error}. Delete {self._record_path.parent}; "
+                "the client rebuilds it from the input files."
+            ) from error

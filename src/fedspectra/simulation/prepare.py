@@ -1,0 +1,29 @@
+"""One-time set-up of a local cluster: `python -m fedspectra.simulation.prepare`."""
+
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.signature import compute_signature
+from fedspectra.graph.warm_up import compile_graph_kernels
+from fedspectra.learning import create_initial_parameters, predict_scores, train_update
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+
+
+def compile_kernels() -> None:
+    """Fill Numba's disk cache, so that the banks' processes do not each compile the kernels."""
+    compile_graph_kernels()
+    settings = GenerationSettings(
+        bank_count=2, min_account_count=300, size_ratio=1, snapshot_count=1
+    )
+    snapshot = next(iter(generate_consortium(settings))).snapshots[0]
+    graph = build_graph(snapshot.accounts, snapshot.transfers)
+    compute_signature(graph, graph)
+    model = ModelSpec(feature_names=graph.feature_names)
+    parameters = create_initial_parameters(model, seed=0)
+    train_update(graph, parameters, model, TrainingSpec(local_steps=1), seed=0)
+    predict_scores(graph, parameters, model)
+
+
+if __name__ == "__main__":
+    find_etcd_binary(allow_install=True)
+    compile_kernels()

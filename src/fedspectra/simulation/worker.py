@@ -1,0 +1,141 @@
+"""The process that runs one or more simulated banks."""
+
+import asyncio
+import os
+import shutil
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import pyarrow
+import uvloop
+from msgspec.structs import replace
+
+from fedspectra.client.bank import Client
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.participant import Participant
+from fedspectra.client.prediction import score_accounts, write_scores
+from fedspectra.graph.compute import set_thread_count
+from fedspectra.graph.tables import BankSource
+from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.simulation.run_layout import RunLayout
+
+_POLL_INTERVAL = 0.2
+
+
+@dataclass(frozen=True, kw_only=True)
+class BankPlan:
+    """What one simulated bank does."""
+
+    kit_directory: Path
+    snapshots: list[SnapshotFiles]
+    round_count: int
+    """The snapshots are spread evenly over this many rounds."""
+    repair: bool
+    slowdown: float
+    """Factor on the time that the bank takes for a round."""
+
+    def create_source(self, snapshot_index: int) -> BankSource:
+        """Return the files that the bank has at `snapshot_index`: a window and its appends."""
+        snapshots = self.snapshots[: snapshot_index + 1]
+        start = max(index for index, files in enumerate(snapshots) if not files.is_append)
+        return BankSource(
+            accounts=snapshots[-1].accounts,
+            transfers=tuple(files.transfers for files in snapshots[start:]),
+        )
+
+
+class SimulatedClient(Client):
+    """The production client, fed with a dataset's snapshots in order."""
+
+    def __init__(self, plan: BankPlan) -> None:
+        super().__init__(
+            ClientConfig(
+                kit_directory=plan.kit_directory,
+                state_directory=plan.kit_directory / "state",
+                source=plan.create_source(0),
+                repair=plan.repair,
+            )
+        )
+        self._plan = plan
+
+    def select_source(self, model_version: ModelVersion) -> BankSource:
+        """Return the scheduled snapshot. A bank that is behind the schedule skips none."""
+        snapshot_count = len(self._plan.snapshots)
+        scheduled_index = model_version.version * snapshot_count // self._plan.round_count
+        index = min(scheduled_index, self._count_snapshots(), snapshot_count - 1)
+        return self._create_source(index, model_version)
+
+    def handle_failure(self, step: str, error: FedspectraError | OSError) -> None:
+        """Stop the simulation: unlike a bank's files, a dataset is never corrected later."""
+        raise error
+
+    async def produce_update(self, model_version: ModelVersion) -> Update:
+        """Train, then sleep for the rest of a straggler's time."""
+        started_at = time.monotonic()
+        update = await super().produce_update(model_version)
+        if model_version.version > 0:  # The first round includes the process's start-up.
+            await asyncio.sleep((self._plan.slowdown - 1) * (time.monotonic() - started_at))
+        return update
+
+    def write_results(self, model_version: ModelVersion, layout: RunLayout) -> None:
+        """Score every account of the last snapshot under `model_version`."""
+        for index in range(self._count_snapshots(), len(self._plan.snapshots)):
+            self.graphs.ingest_snapshot(self._create_source(index, model_version))
+        entry = model_version.entry
+        assert self.graphs.current is not None
+        if self.config.repair and entry and entry.diagnosis:
+            self.graphs.repair_snapshot(entry.diagnosis, model_version)
+        elif self.graphs.current.report.repaired_scores is not None:
+            self.graphs.remove_overlay()
+        scores = score_accounts(self.graphs.current.graph, model_version)
+        write_scores(scores, layout.get_predictions_path(self.client_id))
+        if self.graphs.current.report.repaired_scores is not None:
+            destination = layout.directory / "repairs" / f"{self.client_id}.parquet"
+            destination.parent.mkdir(exist_ok=True)
+            shutil.copyfile(self.graphs.repair_report_path, destination)
+
+    def _count_snapshots(self) -> int:
+        return self.graphs.current.report.snapshot if self.graphs.current else 0
+
+    def _create_source(self, index: int, model_version: ModelVersion) -> BankSource:
+        features = model_version.policy.model.feature_names
+        return replace(self._plan.create_source(index), features=features)
+
+
+def run_banks(
+    plans: list[BankPlan], layout: RunLayout, final_version_path: Path, thread_count: int
+) -> None:
+    """Train until `final_version_path` names the last version, then write the predictions."""
+    # In production the coordinators have machines of their own, so here they get priority.
+    os.nice(10)
+    os.environ["POLARS_MAX_THREADS"] = str(thread_count)
+    pyarrow.set_cpu_count(thread_count)
+    set_thread_count(thread_count)
+    clients = [SimulatedClient(plan) for plan in plans]
+    # Closing the event loop waits for the ingests and repairs that are still running.
+    model_versions = uvloop.run(_train_clients(clients, final_version_path))
+    for client, model_version in zip(clients, model_versions, strict=True):
+        client.write_results(model_version, layout)
+
+
+async def _train_clients(
+    clients: list[SimulatedClient], final_version_path: Path
+) -> list[ModelVersion]:
+    """Return the final version as each of `clients` sees it."""
+    tasks = [asyncio.create_task(client.run()) for client in clients]
+    while not final_version_path.exists():
+        failed_tasks, _ = await asyncio.wait(tasks, timeout=_POLL_INTERVAL)
+        for task in failed_tasks:
+            task.result()
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    final_version = int(final_version_path.read_text())
+    model_versions = []
+    for config in (client.config for client in clients):
+        async with Participant(config.kit_directory, config.state_directory) as participant:
+            model_versions.append(await participant.fetch_version(final_version, timeout=None))
+    return model_versions
