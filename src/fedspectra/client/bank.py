@@ -9,6 +9,7 @@ from functools import cached_property
 from typing import NoReturn
 
 import torch
+import uvloop
 from msgspec.structs import replace
 
 from fedspectra.client.config import ClientConfig
@@ -191,3 +192,8 @@ class Client:
             diagnosis.first_snapshot,
             evidence,
         )
+
+
+def run_client(config: ClientConfig) -> NoReturn:
+    """Take part in every round as the bank that `config` describes, until interrupted."""
+    uvloop.run(Client(config).run())

@@ -1,0 +1,107 @@
+"""The commands that a bank runs."""
+
+import signal
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from fedspectra.cli import table_options
+from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
+from fedspectra.protocol.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from fedspectra.client.inspection import Inspection
+
+ConfigArgument = Annotated[Path, typer.Argument(help="The bank's TOML file.")]
+
+
+def inspect_files(
+    accounts: Annotated[
+        Path | None, typer.Argument(help="Accounts table: a file or a directory of part files.")
+    ] = None,
+    transfers: Annotated[Path | None, typer.Argument(help="Transfers table, likewise.")] = None,
+    config: Annotated[
+        Path | None, typer.Option(help="Take the tables and their options from this TOML file.")
+    ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+    column: table_options.ColumnOption = None,
+    ignore: table_options.IgnoreOption = None,
+    categorical: table_options.CategoricalOption = None,
+    label_value: table_options.LabelValueOption = None,
+    encoding: table_options.EncodingOption = "utf-8",
+    decimal_separator: table_options.DecimalSeparatorOption = None,
+    date_order: table_options.DateOrderOption = None,
+) -> None:
+    """Check one bank's files offline, and show their signature and suspect rows."""
+    from fedspectra.client.config import load_client_config
+    from fedspectra.client.inspection import inspect_source
+
+    options = (column, ignore, categorical, label_value, encoding, decimal_separator, date_order)
+    if accounts and transfers and not config:
+        source = table_options.create_source(accounts, transfers, *options)
+    elif config and not accounts and [option for option in options if option] == ["utf-8"]:
+        source = load_client_config(config).source
+    else:
+        raise ConfigurationError(
+            "Pass either ACCOUNTS and TRANSFERS with their options, or only --config FILE."
+        )
+    configure_logging(LogFormat.TEXT)
+    inspection = inspect_source(source)
+    print(msgspec.json.encode(inspection).decode() if as_json else _format_inspection(inspection))
+
+
+def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat.TEXT) -> None:
+    """Take part in every round as one bank, until stopped."""
+    from fedspectra.client.bank import run_client
+    from fedspectra.client.config import load_client_config
+
+    configure_logging(log_format)
+    # The client's state is safe at every instant, so Ctrl-C need not wait for a long ingest.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    run_client(load_client_config(config))
+
+
+def predict_accounts(
+    config: ConfigArgument,
+    output: Annotated[Path, typer.Option(help="File to write: NAME.parquet or NAME.csv.")],
+    version: Annotated[
+        int | None, typer.Option(min=0, help="Model version. Default: the latest.")
+    ] = None,
+) -> None:
+    """Write a fraud score for each of the bank's accounts."""
+    from fedspectra.client import prediction
+    from fedspectra.client.config import load_client_config
+
+    configure_logging(LogFormat.TEXT)
+    prediction.check_output_path(output)
+    client_config = load_client_config(config)
+    model_version = prediction.fetch_model(client_config, version)
+    graph = prediction.load_current_graph(client_config, model_version)
+    prediction.write_scores(prediction.score_accounts(graph, model_version), output)
+    print(
+        f"Wrote {graph.account_count:,} scores to {output} "
+        f"(model version {model_version.version}, snapshot {graph.snapshot})."
+    )
+
+
+def _format_inspection(inspection: "Inspection") -> str:
+    lines = [
+        f"Accounts   {inspection.account_count:,} ({inspection.labelled_account_count:,} labelled, "
+        f"{inspection.positive_account_count:,} with a label above 0)",
+        f"Transfers  {inspection.transfer_count:,} "
+        f"({inspection.external_node_count:,} counterparties at other banks)",
+        f"Features   {', '.join(inspection.feature_names) or 'none'}",
+        f"Columns    {', '.join(['src', 'dst', *inspection.optional_columns])}",
+        "",
+        "Signature",
+        *(f"  {name:<28}{value:>14.6g}" for name, value in inspection.scores.items()),
+        "",
+        "Suspect rows" if inspection.suspect_rows else "No suspect rows",
+    ]
+    for reason, rows in inspection.suspect_rows.items():
+        examples = ", ".join(map(str, rows.first_rows))
+        suffix = ", ..." if rows.count > len(rows.first_rows) else ""
+        lines.append(f"  {reason}: {rows.count:,} (data rows {examples}{suffix})")
+    return "\n".join(lines)

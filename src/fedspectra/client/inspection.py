@@ -1,0 +1,60 @@
+"""The offline check of a bank's files."""
+
+import tempfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fedspectra.graph.signature import compute_signature, find_suspect_rows
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.tables import BankSource
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.signature import Signature
+
+_EXAMPLE_COUNT = 20
+
+
+class SuspectRows(msgspec.Struct, frozen=True):
+    """The transfers that are suspect for one reason."""
+
+    count: int
+    first_rows: list[int]
+    """Data rows counted from 1, across the part files in order."""
+
+
+class Inspection(msgspec.Struct, frozen=True, kw_only=True):
+    """What fedspectra reads from a bank's files."""
+
+    account_count: int
+    labelled_account_count: int
+    positive_account_count: int
+    external_node_count: int
+    transfer_count: int
+    feature_names: tuple[str, ...]
+    optional_columns: list[str]
+    scores: Signature
+    suspect_rows: dict[str, SuspectRows]
+
+
+def inspect_source(source: BankSource) -> Inspection:
+    """Ingest `source` into a temporary store, exactly as the client does, and describe it."""
+    with tempfile.TemporaryDirectory(prefix="fedspectra-inspect-") as directory:
+        graph = GraphStore(Path(directory)).ingest(source)
+        if graph is None:
+            raise InputError(f"{source.accounts} and {source.transfers} have no complete file.")
+        return Inspection(
+            account_count=graph.account_count,
+            labelled_account_count=int(np.count_nonzero(graph.labels >= 0)),
+            positive_account_count=int(np.count_nonzero(graph.labels > 0)),
+            external_node_count=graph.node_count - graph.account_count,
+            transfer_count=graph.transfer_count,
+            feature_names=graph.feature_names,
+            optional_columns=[name.replace("_key", "_id") for name in graph.columns],
+            scores=compute_signature(graph),
+            suspect_rows={
+                reason: SuspectRows(len(rows), (rows[:_EXAMPLE_COUNT] + 1).tolist())
+                for reason, rows in find_suspect_rows(graph).items()
+                if len(rows)
+            },
+        )

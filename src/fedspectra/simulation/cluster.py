@@ -1,0 +1,105 @@
+"""The processes of a local cluster: three replicas and the banks."""
+
+import math
+import os
+import random
+from collections.abc import Mapping
+from functools import partial
+from pathlib import Path
+
+from fedspectra.coordinator.config import load_replica_config
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.coordinator.replica import serve_replica
+from fedspectra.graph.compute import get_thread_count
+from fedspectra.learning import create_initial_parameters
+from fedspectra.protocol.policy import Policy
+from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.simulation.processes import NodeSpec
+from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.settings import SimulationSettings
+from fedspectra.simulation.worker import BankPlan, run_banks
+
+REPLICA_COUNT = 3
+_MEMORY_PER_PROCESS = 500 << 20
+"""About twice what a client process with a small graph needs."""
+
+
+class LocalCluster:
+    """The kits and data directories of a throwaway consortium on loopback."""
+
+    def __init__(
+        self, directory: Path, policy: Policy, account_counts: Mapping[str, int], seed: int
+    ) -> None:
+        self.directory = directory
+        self.operator_kit = directory / "operator"
+        self.final_version_path = directory / "final_version"
+        self._etcd_binary = find_etcd_binary(allow_install=True)
+        self._addresses = allocate_local_addresses(REPLICA_COUNT)
+        parameters = create_initial_parameters(policy.model, seed)
+        create_consortium(directory, policy, parameters, self._addresses, account_counts)
+
+    def plan_replicas(self) -> list[NodeSpec]:
+        """Return the replicas' processes."""
+        return [
+            NodeSpec(
+                name=address.name,
+                role="coordinator",
+                target=partial(
+                    serve_replica,
+                    load_replica_config(
+                        self.directory / "replicas" / address.name, etcd_binary=self._etcd_binary
+                    ),
+                ),
+                url=address.url,
+            )
+            for address in self._addresses
+        ]
+
+    def plan_clients(
+        self,
+        banks: Mapping[str, list[SnapshotFiles]],
+        round_count: int,
+        settings: SimulationSettings,
+        layout: RunLayout,
+    ) -> list[NodeSpec]:
+        """Return the banks' processes: one for each bank if the memory allows it."""
+        stragglers = select_stragglers(list(banks), settings)
+        plans = {
+            bank_id: BankPlan(
+                kit_directory=self.directory / "banks" / bank_id,
+                snapshots=snapshots,
+                round_count=round_count,
+                repair=settings.repair,
+                slowdown=settings.straggler_slowdown if bank_id in stragglers else 1.0,
+            )
+            for bank_id, snapshots in banks.items()
+        }
+        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        group_size = settings.clients_per_process or math.ceil(
+            len(banks) * _MEMORY_PER_PROCESS / memory
+        )
+        process_count = math.ceil(len(banks) / group_size)
+        thread_count = math.ceil(get_thread_count() / process_count)
+        groups = [tuple(plans)[index::process_count] for index in range(process_count)]
+        return [
+            NodeSpec(
+                name=group[0],
+                role="client",
+                target=partial(
+                    run_banks,
+                    [plans[bank_id] for bank_id in group],
+                    layout,
+                    self.final_version_path,
+                    thread_count,
+                ),
+                bank_ids=group,
+            )
+            for group in groups
+        ]
+
+
+def select_stragglers(bank_ids: list[str], settings: SimulationSettings) -> list[str]:
+    """Return the banks that `settings` slows down."""
+    count = math.ceil(round(settings.straggler_share * len(bank_ids), 9))
+    return sorted(random.Random(settings.seed).sample(bank_ids, count))

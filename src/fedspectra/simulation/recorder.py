@@ -1,0 +1,83 @@
+"""Copies each committed version from the cluster to the output directory."""
+
+import asyncio
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+import polars as pl
+
+from fedspectra.client.operator import OperatorClient
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.simulation.run_layout import RunLayout
+
+_DECISION_SCHEMA = {
+    "version": pl.Int64,
+    "bank_id": pl.String,
+    "snapshot": pl.String,
+    "suspicion": pl.Float64,
+    "flagged": pl.Boolean,
+    "diagnosis": pl.String,
+    "trust": pl.Float64,
+    "weight": pl.Float64,
+}
+
+
+class RunRecorder:
+    """Writes the versions as they commit, and collects their decisions."""
+
+    def __init__(self, layout: RunLayout, banks: Mapping[str, list[SnapshotFiles]]) -> None:
+        self.unfinished_banks = set(banks)
+        """Banks whose last snapshot no version has counted yet."""
+        self._layout = layout
+        self._banks = banks
+        self._decisions: list[tuple[object, ...]] = []
+
+    async def record_version(
+        self, operator: OperatorClient, version: int
+    ) -> tuple[VersionHeader, Manifest]:
+        """Wait for `version`, write its files, and return its header and manifest."""
+        await operator.wait_for_version(version)
+        header = await operator.get_header(version)
+        state_digest = header.detector_state_digest
+        content = await operator.get_manifest(version)
+        # A manifest follows the files that it names, for readers of a running simulation.
+        files = {
+            self._layout.get_model_path(version): await operator.get_model(version),
+            self._layout.get_state_path(state_digest): await operator.get_blob(state_digest),
+            self._layout.get_manifest_path(version): content,
+            self._layout.head_path: msgspec.json.encode(header),
+        }
+        await asyncio.to_thread(_write_files, files)
+        manifest = decode_message(content, Manifest)
+        for entry in manifest.contributors:
+            snapshots = self._banks[entry.client_id]
+            if entry.snapshot == len(snapshots):
+                self.unfinished_banks.discard(entry.client_id)
+            self._decisions.append(
+                (
+                    version,
+                    entry.client_id,
+                    snapshots[entry.snapshot - 1].name,
+                    entry.suspicion,
+                    entry.flagged,
+                    entry.diagnosis.kind if entry.diagnosis else None,
+                    entry.trust,
+                    entry.weight,
+                )
+            )
+        return header, manifest
+
+    def write_decisions(self) -> None:
+        """Write a row per contributor of each recorded version."""
+        decisions = pl.DataFrame(self._decisions, schema=_DECISION_SCHEMA, orient="row")
+        decisions.write_parquet(self._layout.decisions_path)
+
+
+def _write_files(files: Mapping[Path, bytes]) -> None:
+    for path, content in files.items():
+        path.parent.mkdir(exist_ok=True)
+        write_atomically(path, content)

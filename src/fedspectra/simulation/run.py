@@ -1,0 +1,149 @@
+"""A simulation: the real cluster on one machine, fed with a dataset."""
+
+import asyncio
+import logging
+import shutil
+import time
+from pathlib import Path
+
+from fedspectra.client.operator import OperatorClient
+from fedspectra.client.state_lock import try_lock_state
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
+from fedspectra.protocol.wire import VersionHeader
+from fedspectra.simulation.cluster import REPLICA_COUNT, LocalCluster, select_stragglers
+from fedspectra.simulation.dataset import list_banks
+from fedspectra.simulation.prepare import compile_kernels
+from fedspectra.simulation.processes import NodeSpec, ProcessSupervisor
+from fedspectra.simulation.recorder import RunRecorder
+from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.schema import infer_schema
+from fedspectra.simulation.settings import SimulationSettings
+
+logger = logging.getLogger(__name__)
+
+_LISTED_BANK_COUNT = 4
+
+
+def run_simulation(dataset: Path, output_directory: Path, settings: SimulationSettings) -> None:
+    """Train on `dataset`, and write the versions, decisions and predictions.
+
+    Progress goes to this module's logger. No process is left behind, whatever ends the call.
+    """
+    simulation = _Simulation(dataset.absolute(), RunLayout(output_directory.absolute()), settings)
+    simulation.run()
+
+
+class _Simulation:
+    def __init__(self, dataset: Path, layout: RunLayout, settings: SimulationSettings) -> None:
+        if layout.list_versions():
+            raise InputError(f"{layout.directory} already holds a run. Choose a new --output.")
+        self._layout = layout
+        self._settings = settings
+        self._banks = list_banks(dataset)
+        self._round_count = settings.count_rounds(max(map(len, self._banks.values())))
+        model, self._account_counts = infer_schema(self._banks)
+        self._policy = Policy(
+            model=model,
+            rounds=RoundPolicy(round_interval=settings.round_interval),
+            weighting=WeightingPolicy(aggregation=settings.aggregation),
+        )
+        self._recorder = RunRecorder(layout, self._banks)
+        (layout.directory / "predictions").mkdir(parents=True, exist_ok=True)
+        self._supervisor = ProcessSupervisor(
+            layout.directory / "cluster.json", layout.directory / "logs"
+        )
+
+    def run(self) -> None:
+        directory = self._layout.directory / ".nodes"
+        with try_lock_state(directory) as is_owner:
+            if not is_owner:
+                raise InputError(f"another simulation writes to {self._layout.directory}.")
+            try:
+                # A simulation that was killed before its first version leaves its kits behind.
+                shutil.rmtree(directory / "cluster", ignore_errors=True)
+                cluster = LocalCluster(
+                    directory / "cluster", self._policy, self._account_counts, self._settings.seed
+                )
+                asyncio.run(self._run_cluster(cluster))
+            except ExceptionGroup as group:
+                error = group.exceptions[0]
+                raise error from error.__cause__
+            finally:
+                self._supervisor.stop_nodes()
+                self._recorder.write_decisions()
+                shutil.rmtree(directory, ignore_errors=True)
+
+    async def _run_cluster(self, cluster: LocalCluster) -> None:
+        clients = cluster.plan_clients(self._banks, self._round_count, self._settings, self._layout)
+        logger.info(
+            "Starting %d replicas and %d banks in %d processes for %d rounds",
+            REPLICA_COUNT,
+            len(self._banks),
+            len(clients),
+            self._round_count,
+        )
+        if stragglers := select_stragglers(list(self._banks), self._settings):
+            logger.info("Stragglers: %s", ", ".join(stragglers))
+        self._supervisor.start_nodes(cluster.plan_replicas())
+        await self._supervisor.run_to_completion(
+            NodeSpec(name="kernel-compilation", role="client", target=compile_kernels)
+        )
+        self._supervisor.start_nodes(clients)
+        async with OperatorClient(cluster.operator_kit) as operator, asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._supervisor.supervise_nodes())
+            final_version = await self._record_versions(operator)
+            logger.info("Scoring every account under version %d", final_version)
+            write_atomically(cluster.final_version_path, str(final_version).encode())
+
+    async def _record_versions(self, operator: OperatorClient) -> int:
+        """Record the versions of the run, and return the last one's number."""
+        await self._recorder.record_version(operator, 0)
+        # Banks that missed rounds get extra ones in which to report their remaining snapshots.
+        version_limit = self._round_count + self._policy.rounds.staleness_limit
+        previous_commit_time = time.time()
+        for version in range(1, version_limit + 1):
+            if version == self._settings.kill_coordinator_in_round:
+                await self._kill_aggregator(operator)
+            header, manifest = await self._recorder.record_version(operator, version)
+            self._log_version(header, manifest, header.committed_at - previous_commit_time)
+            previous_commit_time = header.committed_at
+            if version >= self._round_count and not self._recorder.unfinished_banks:
+                break
+        return version
+
+    async def _kill_aggregator(self, operator: OperatorClient) -> None:
+        """Kill the replica that would aggregate the open round, once that round has updates."""
+        while not (status := await operator.get_status()).round.reported_clients:
+            await asyncio.sleep(0.01)
+        replica = max(status.replicas, key=lambda replica: replica.is_aggregator)
+        self._supervisor.kill_node(replica.name)
+        logger.info(
+            "Sent SIGKILL to coordinator %s in round %d, with %d of %d updates accepted",
+            replica.name,
+            status.round.number,
+            len(status.round.reported_clients),
+            len(self._banks),
+        )
+
+    def _log_version(self, header: VersionHeader, manifest: Manifest, duration: float) -> None:
+        flags = [
+            f"{entry.client_id} ({entry.diagnosis.kind})"
+            for entry in manifest.contributors
+            if entry.diagnosis
+        ]
+        if len(flags) > _LISTED_BANK_COUNT:
+            flags[_LISTED_BANK_COUNT:] = [f"{len(flags) - _LISTED_BANK_COUNT} more"]
+        auprc = header.validation.auprc
+        logger.info(
+            "round %3d  %5.1f s  snapshot %d  %3d/%d banks  AUPRC %s  flagged: %s",
+            manifest.round,
+            duration,
+            max(entry.snapshot for entry in manifest.contributors),
+            len(manifest.contributors),
+            len(self._banks),
+            "  n/a" if auprc is None else f"{auprc:.3f}",
+            ", ".join(flags) or "none",
+        )
