@@ -9,7 +9,7 @@ import sys
 
 import typer
 
-from fedspectra.cli import (
+from fedspectra.cli import (, bank, datasets, simulation
     consortium,
     coordinator,
     dashboard,
@@ -26,6 +26,11 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("demo")(simulation.run_demo)
+app.command("simulate")(simulation.simulate_dataset)
+app.command("inspect")(bank.inspect_files)
+app.command("client")(bank.start_client)
+app.command("predict")(bank.predict_accounts)
 app.command("generate")(datasets.generate_dataset)
 app.command("partition")(datasets.partition_graph)
 app.command("evaluate")(evaluation.evaluate_simulation)

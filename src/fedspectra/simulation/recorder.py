@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Mapping
 from pathlib import Path
 
-import msgspec
 import polars as pl
 
 from fedspectra.client.operator import OperatorClient
@@ -41,7 +40,8 @@ class RunRecorder:
     ) -> tuple[VersionHeader, Manifest]:
         """Wait for `version`, write its files, and return its header and manifest."""
         await operator.wait_for_version(version)
-        header = await operator.get_header(version)
+        header_content = await operator.get_header(version)
+        header = decode_message(header_content, VersionHeader)
         state_digest = header.detector_state_digest
         content = await operator.get_manifest(version)
         # A manifest follows the files that it names, for readers of a running simulation.
@@ -49,7 +49,7 @@ class RunRecorder:
             self._layout.get_model_path(version): await operator.get_model(version),
             self._layout.get_state_path(state_digest): await operator.get_blob(state_digest),
             self._layout.get_manifest_path(version): content,
-            self._layout.head_path: msgspec.json.encode(header),
+            self._layout.head_path: header_content,
         }
         await asyncio.to_thread(_write_files, files)
         manifest = decode_message(content, Manifest)

@@ -1,0 +1,105 @@
+"""The Python API. docs/python-api.md has examples.
+
+Names that are not in `__all__` here are internal and can change in any release.
+"""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import polars as pl
+
+from fedspectra.client.bank import Client, run_client
+from fedspectra.client.config import ClientConfig, load_client_config
+from fedspectra.client.prediction import fetch_model, score_accounts
+from fedspectra.graph.build import build_graph as build_canonical_graph
+from fedspectra.graph.signature import compute_signature
+from fedspectra.graph.tables import BankSource, TableOptions, convert_accounts, convert_transfers
+from fedspectra.graph.version import Graph
+from fedspectra.learning import Block, Network, NetworkShape, register_architecture
+from fedspectra.protocol.base import compute_digest
+from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.tensors import decode_tensors
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.weighting.verification import decode_manifest
+
+__all__ = [
+    "BankSource",
+    "Block",
+    "Client",
+    "ClientConfig",
+    "FedspectraError",
+    "Graph",
+    "Manifest",
+    "ModelVersion",
+    "Network",
+    "NetworkShape",
+    "TableOptions",
+    "build_graph",
+    "build_graph_from_pyg",
+    "compute_signature",
+    "fetch_model",
+    "load_client_config",
+    "load_model",
+    "register_architecture",
+    "run_client",
+    "score_accounts",
+    "verify_manifest",
+]
+
+
+def build_graph(accounts: Any, transfers: Any, options: TableOptions | None = None) -> Graph:
+    """Return the graph of two Polars or pandas DataFrames, read by the rules for files."""
+    options = options or TableOptions()
+    return build_canonical_graph(
+        convert_accounts(pl.DataFrame(accounts), options),
+        convert_transfers(pl.DataFrame(transfers), options),
+    )
+
+
+def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None) -> Graph:
+    """Return the graph of a PyG `Data`, whose node indices become the account ids.
+
+    The columns of `x` are called `feature_names`, by default `f0`, `f1`, ... A negative `y` is an
+    unlabelled account. The edge attributes `amount` and `time` are used if `data` has them.
+    """
+    if data.x is None and "num_nodes" not in data:
+        raise InputError("data has neither x nor num_nodes. Set data.num_nodes.")
+    features = np.empty((data.num_nodes, 0)) if data.x is None else data.x.numpy(force=True)
+    if feature_names is None:
+        feature_names = tuple(f"f{index}" for index in range(features.shape[1]))
+    if len(feature_names) != features.shape[1]:
+        raise InputError(
+            f"feature_names has {len(feature_names)} names, and x has {features.shape[1]} columns."
+        )
+    accounts: dict[str, Any] = {"account_id": np.arange(data.num_nodes)}
+    accounts.update(zip(feature_names, features.T, strict=True))
+    if data.y is not None:
+        accounts["label"] = data.y.flatten().clamp(min=-1).numpy(force=True)
+    transfers = dict(zip(("src", "dst"), data.edge_index.numpy(force=True), strict=True))
+    for attribute, column in (("amount", "amount"), ("time", "timestamp")):
+        if attribute in data:
+            transfers[column] = data[attribute].flatten().numpy(force=True)
+    return build_graph(accounts, transfers, TableOptions(label_values={"-1": -1}))
+
+
+def load_model(run_directory: Path | str, version: int | None = None) -> ModelVersion:
+    """Return `version`, by default the last one, from the output directory of a simulation."""
+    layout = RunLayout(Path(run_directory))
+    if version is None:
+        version = max(layout.list_versions(), default=0)
+    manifest = _read_manifest(layout, version)
+    model_path = layout.get_model_path(version)
+    content = model_path.read_bytes()
+    if compute_digest(content) != manifest.model_digest:
+        raise VerificationError(f"{model_path} does not match its manifest's model_digest.")
+    return ModelVersion(version, manifest.policy, decode_tensors(content), entry=None)
+
+
+def _read_manifest(layout: RunLayout, version: int) -> Manifest:
+    path = layout.get_manifest_path(version)
+    if not path.is_file():
+        raise InputError(f"{path}: file not found. The run has no version {version}.")
+    return decode_manifest(version, path.read_bytes())
