@@ -23,6 +23,7 @@ from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.run_verification import verify_run
 from fedspectra.weighting.verification import decode_manifest
 
 __all__ = [
@@ -96,6 +97,15 @@ def load_model(run_directory: Path | str, version: int | None = None) -> ModelVe
     if compute_digest(content) != manifest.model_digest:
         raise VerificationError(f"{model_path} does not match its manifest's model_digest.")
     return ModelVersion(version, manifest.policy, decode_tensors(content), entry=None)
+
+
+def verify_manifest(run_directory: Path | str, version: int) -> Manifest:
+    """Return the manifest of `version` after checking it and every later one.
+
+    The checks cover the hash chain, the model digests, the quorum and every flag and weight.
+    """
+    verify_run(Path(run_directory), first_version=max(0, version - 1))
+    return _read_manifest(RunLayout(Path(run_directory)), version)
 
 
 def _read_manifest(layout: RunLayout, version: int) -> Manifest:

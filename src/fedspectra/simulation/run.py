@@ -73,8 +73,8 @@ class _Simulation:
                 raise error from error.__cause__
             finally:
                 self._supervisor.stop_nodes()
-                self._recorder.write_decisions()
                 shutil.rmtree(directory, ignore_errors=True)
+        self._recorder.write_decisions()
 
     async def _run_cluster(self, cluster: LocalCluster) -> None:
         clients = cluster.plan_clients(self._banks, self._round_count, self._settings, self._layout)

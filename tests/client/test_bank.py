@@ -1,0 +1,147 @@
+import asyncio
+import contextlib
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.client import bank, scored_graphs
+from fedspectra.client.bank import Client
+from fedspectra.client.config import ClientConfig
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.policy import RoundPolicy
+from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+
+
+@pytest.fixture
+def files(tmp_path):
+    return BankFiles(tmp_path / "input")
+
+
+@pytest.fixture
+def client(tmp_path, files):
+    create_consortium(tmp_path, files.policy, {}, allocate_local_addresses(1), {"bank": 400})
+    return Client(
+        ClientConfig(
+            kit_directory=tmp_path / "banks" / "bank",
+            state_directory=tmp_path / "state",
+            source=files.source,
+        )
+    )
+
+
+@pytest.fixture
+def run_rounds(client, monkeypatch):
+    """Run `client` with the coroutine function `script` in place of the round protocol."""
+
+    class ScriptFinishedError(Exception):
+        pass
+
+    async def run(script):
+        async def run_script(self, produce_update, observe_version):
+            async def run_round(model_version):
+                observe_version(model_version)
+                return await produce_update(model_version)
+
+            async with self:
+                await script(run_round)
+            raise ScriptFinishedError
+
+        monkeypatch.setattr(bank.Participant, "run", run_script)
+        with contextlib.suppress(ScriptFinishedError):
+            await client.run()
+
+    return run
+
+
+async def wait_until(condition):
+    while not condition():
+        await asyncio.sleep(0.01)
+
+
+def get_metric(client, name, **labels):
+    return client.metrics.registry.get_sample_value(f"fedspectra_client_{name}", labels)
+
+
+async def test_next_snapshot_waits_until_the_current_one_is_counted(files, client, run_rounds):
+    async def script(run_round):
+        first = await run_round(files.create_version(0))
+        files.append_part()
+        files.append_part()
+        repeated = await run_round(files.create_version(20))
+        second = await run_round(files.create_version(21, counted=repeated))
+        assert [update.report.snapshot for update in (first, repeated, second)] == [1, 1, 2]
+        assert client.graphs.current.graph.transfer_count == files.row_count
+
+    await run_rounds(script)
+
+
+async def test_failed_ingest_leaves_the_bank_training_on_its_snapshot(
+    files, client, run_rounds, caplog
+):
+    async def script(run_round):
+        first = await run_round(files.create_version(0))
+        files.accounts.drop("account_id").write_parquet(files.source.accounts)
+        second = await run_round(files.create_version(1, counted=first))
+        assert second.report == first.report
+
+    await run_rounds(script)
+
+    assert get_metric(client, "step_failures_total", step="ingest") == 1
+    assert '"account_id"' in caplog.text
+
+
+async def test_failed_first_ingest_stops_the_client(files, run_rounds):
+    files.accounts.drop("account_id").write_parquet(files.source.accounts)
+
+    with pytest.raises(InputError, match='"account_id"'):
+        await run_rounds(lambda run_round: run_round(files.create_version(0)))
+
+
+async def test_round_does_not_wait_for_a_slow_ingest(files, run_rounds, monkeypatch):
+    files.policy = replace(files.policy, rounds=RoundPolicy(round_deadline=0.1))
+    release = threading.Event()
+
+    async def script(run_round):
+        first = await run_round(files.create_version(0))
+        monkeypatch.setattr(scored_graphs, "check_reportable", lambda count: release.wait())
+        files.append_part()
+        try:
+            second = await run_round(files.create_version(1, counted=first))
+        finally:
+            release.set()
+        assert second.report == first.report
+
+    await run_rounds(script)
+
+
+async def test_flagged_bank_reports_why_and_trains_on_its_repair(files, client, run_rounds, caplog):
+    files.append_part(replayed_row_count=200)
+
+    async def script(run_round):
+        first = await run_round(files.create_version(0))
+        flagged_version = files.create_version(1, first, DUPLICATE_DIAGNOSIS)
+        await run_round(flagged_version)
+        await wait_until(lambda: client.graphs.current.report.repaired_scores)
+        repaired = await run_round(flagged_version)
+        assert repaired.graph_version == repaired.report.graph_version != first.graph_version
+        assert repaired.report.scores == first.report.scores
+        assert get_metric(client, "flagged") == 1
+        assert get_metric(client, "fault_rate", kind="duplicate") == 0.3
+
+        while client.graphs.current.report != first.report:
+            await run_round(files.create_version(2, counted=repaired))
+        assert get_metric(client, "flagged") == 0
+
+    await run_rounds(script)
+
+    assert "FLAGGED: duplicate fault in about 30% of the rows since snapshot 1" in caplog.text
+
+
+async def test_second_client_on_one_state_directory_is_refused(client, run_rounds):
+    async def script(run_round):
+        with pytest.raises(ConfigurationError, match="in use by another"):
+            await Client(client.config).run()
+
+    await run_rounds(script)

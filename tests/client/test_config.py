@@ -1,0 +1,38 @@
+import pytest
+
+from fedspectra.client.config import load_client_config
+from fedspectra.protocol.errors import ConfigurationError
+
+INPUT_SECTION = '[input]\naccounts = "in/accounts.csv"\ntransfers = "/data/transfers"\n'
+
+
+def test_paths_are_relative_to_the_file(tmp_path):
+    path = tmp_path / "bank.toml"
+    path.write_text(INPUT_SECTION + '[input.columns]\nsrc = "Sender"\n', encoding="utf-8-sig")
+
+    config = load_client_config(path)
+
+    assert config.kit_directory == tmp_path / "kit"
+    assert config.state_directory == tmp_path / "state"
+    assert config.source.accounts == tmp_path / "in" / "accounts.csv"
+    assert str(config.source.transfers) == "/data/transfers"
+    assert config.source.columns == {"src": "Sender"}
+    assert config.repair
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ("repiar = false\n" + INPUT_SECTION, "unknown field `repiar`"),
+        ('[input]\naccounts = "a.csv"\n', "required field `transfers`"),
+        ("metrics_port = 70000\n" + INPUT_SECTION, "metrics_port is 70000"),
+        (INPUT_SECTION + '[input.columns]\nsender = "x"\n', 'role "sender"'),
+        ("[input\n", "line 1"),
+    ],
+)
+def test_invalid_file_is_reported_with_its_path_and_cause(tmp_path, content, cause):
+    path = tmp_path / "bank.toml"
+    path.write_text(content)
+
+    with pytest.raises(ConfigurationError, match=f"bank.toml: .*{cause}"):
+        load_client_config(path)

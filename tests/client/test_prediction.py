@@ -1,0 +1,26 @@
+import polars as pl
+import pytest
+
+from fedspectra.client.prediction import write_scores
+from fedspectra.protocol.errors import ConfigurationError
+
+ACCOUNT_IDS = ["007", "-12", "=HYPERLINK(1)", "@a", 'b,"c"']
+SCORES = pl.DataFrame({"account_id": ACCOUNT_IDS, "score": [0.0, 0.25, 0.5, 0.75, 1.0]})
+
+
+def test_parquet_output_keeps_every_id(tmp_path):
+    write_scores(SCORES, tmp_path / "scores.parquet")
+
+    assert pl.read_parquet(tmp_path / "scores.parquet").equals(SCORES)
+
+
+def test_csv_output_has_no_formula(tmp_path):
+    write_scores(SCORES, tmp_path / "scores.CSV")
+
+    written = pl.read_csv(tmp_path / "scores.CSV", infer_schema=False)
+    assert written["account_id"].to_list() == ["007", "-12", "'=HYPERLINK(1)", "'@a", 'b,"c"']
+
+
+def test_unknown_output_format_is_refused(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"\.parquet or \.csv"):
+        write_scores(SCORES, tmp_path / "scores.xlsx")

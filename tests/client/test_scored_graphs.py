@@ -1,0 +1,92 @@
+import pytest
+
+from fedspectra.client import scored_graphs
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.graph.signature import compute_signature
+from fedspectra.protocol.errors import InputError, StorageError
+from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+
+
+@pytest.fixture
+def files(tmp_path):
+    return BankFiles(tmp_path / "input")
+
+
+@pytest.fixture
+def graphs(tmp_path, files):
+    graphs = ScoredGraphs(tmp_path)
+    graphs.ingest_snapshot(files.source)
+    return graphs
+
+
+def test_unchanged_files_keep_the_snapshot(files, graphs):
+    first = graphs.current
+
+    graphs.ingest_snapshot(files.source)
+
+    assert graphs.current is first
+
+
+def test_repaired_version_has_both_signatures_and_survives_a_restart(tmp_path, files, graphs):
+    previous = graphs.current.graph
+    files.append_part(replayed_row_count=200)
+    graphs.ingest_snapshot(files.source)
+    snapshot = graphs.current.graph
+
+    graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+    graphs.compact_store()
+
+    restored = ScoredGraphs(tmp_path).current
+    assert restored.graph.transfer_count == files.row_count - 200
+    assert restored.report.graph_version == restored.graph.version != snapshot.version
+    assert restored.report.scores == compute_signature(snapshot, previous)
+    assert restored.report.repaired_scores == compute_signature(restored.graph, previous)
+
+
+def test_repair_of_a_replaced_snapshot_is_discarded(files, graphs, monkeypatch):
+    files.append_part(replayed_row_count=200)
+    graphs.ingest_snapshot(files.source)
+    repair_graph = scored_graphs.repair_graph
+
+    def ingest_during_repair(*arguments):
+        files.append_part()
+        graphs.ingest_snapshot(files.source)
+        return repair_graph(*arguments)
+
+    monkeypatch.setattr(scored_graphs, "repair_graph", ingest_during_repair)
+    graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+
+    assert graphs.current.report.snapshot == 3
+    assert graphs.current.graph.transfer_count == files.row_count
+
+
+def test_snapshot_that_a_crash_left_unscored_is_scored_before_the_next(tmp_path, files, graphs):
+    files.append_part()
+    unscored = graphs.store.ingest(files.source)
+    files.append_part()
+
+    restarted = ScoredGraphs(tmp_path)
+    restarted.ingest_snapshot(files.source)
+
+    assert restarted.current.report.snapshot_id == unscored.snapshot_id
+
+
+def test_graph_too_small_to_be_anonymous_is_not_published(files, graphs):
+    first = graphs.current
+    files.accounts.head(3).write_parquet(files.source.accounts)
+
+    with pytest.raises(InputError, match="not anonymous"):
+        graphs.ingest_snapshot(files.source)
+    assert graphs.current is first
+
+    files.accounts.write_parquet(files.source.accounts)
+    graphs.ingest_snapshot(files.source)
+    assert graphs.current.graph.account_count == files.accounts.height
+    assert graphs.current is not first
+
+
+def test_damaged_record_names_the_fix(tmp_path, graphs):
+    (tmp_path / "scores.json").write_text('{"format_version": 2}')
+
+    with pytest.raises(StorageError, match="rebuilds it from the input files"):
+        ScoredGraphs(tmp_path)
