@@ -1,0 +1,149 @@
+"""Simulations through the command line, on real processes."""
+
+import hashlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import polars as pl
+import psutil
+import pytest
+
+from fedspectra import api
+from fedspectra.simulation.dataset import write_dataset
+from fedspectra.simulation.fault_schedule import FaultSettings
+from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.simulation.run_verification import verify_run
+
+BANK_IDS = ["bank-000", "bank-001", "bank-002"]
+
+
+@pytest.fixture
+def dataset(tmp_path):
+    settings = GenerationSettings(
+        bank_count=3,
+        min_account_count=400,
+        size_ratio=2,
+        snapshot_count=3,
+        append=True,
+        event_share=0,
+        faults=FaultSettings(corrupted_share=0),
+    )
+    write_dataset(generate_consortium(settings), tmp_path / "dataset")
+    return tmp_path / "dataset"
+
+
+@pytest.fixture
+def output(tmp_path):
+    return tmp_path / "output"
+
+
+@pytest.fixture
+def start_command():
+    processes = []
+
+    def start(*arguments):
+        command = [sys.executable, "-m", "fedspectra", *map(str, arguments)]
+        processes.append(
+            psutil.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        )
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        with process:
+            if process.poll() is None:
+                process.kill()
+
+
+def wait_for_path(path, process):
+    while not path.exists():
+        assert process.poll() is None, process.communicate()[0]
+        time.sleep(0.02)
+
+
+def read_nodes(output):
+    return json.loads((output / "cluster.json").read_text())["processes"]
+
+
+def is_running(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_run_survives_killed_nodes_and_writes_every_output(dataset, output, start_command):
+    process = start_command("simulate", dataset, "--output", output, "--rounds-per-snapshot", 5)
+    wait_for_path(output / "manifests" / "1.json", process)
+    nodes = read_nodes(output)
+    assert [node["role"] for node in nodes] == ["coordinator"] * 3 + ["client"] * 3
+    for node in (nodes[0], nodes[-1]):
+        os.kill(node["pid"], signal.SIGKILL)
+
+    text = process.communicate()[0]
+
+    assert process.returncode == 0, text
+    assert text.count("was killed; restarting it") == 2
+    assert not (output / "cluster.json").exists()
+    assert verify_run(output).version_count > 15
+    assert (output / "report.html").exists()
+    model_digest = hashlib.sha256((output / "models" / "2.safetensors").read_bytes()).hexdigest()
+    assert api.verify_manifest(output, 2).model_digest == model_digest
+    decisions = pl.read_parquet(output / "decisions.parquet")
+    assert set(decisions["bank_id"]) == set(BANK_IDS)
+    assert set(decisions["snapshot"]) == {"001", "002", "003"}
+
+    bank = dataset / "banks" / "bank-000"
+    transfers = pl.read_parquet(sorted(bank.glob("*/*transfers.parquet")))
+    graph = api.build_graph(pl.read_parquet(bank / "003" / "accounts.parquet"), transfers)
+    expected = api.score_accounts(graph, api.load_model(output)).sort("account_id")
+    actual = pl.read_parquet(output / "predictions" / "bank-000.parquet").sort("account_id")
+    assert actual["account_id"].equals(expected["account_id"])
+    assert actual["score"].to_numpy() == pytest.approx(expected["score"].to_numpy(), abs=1e-3)
+
+    second = start_command("simulate", dataset, "--output", output)
+    assert "already holds a run" in second.communicate()[0]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_run_leaves_no_process(dataset, output, start_command, signal_number):
+    options = ("--rounds-per-snapshot", 10_000, "--clients-per-process", 3)
+    process = start_command("simulate", dataset, "--output", output, *options)
+    wait_for_path(output / "manifests" / "1.json", process)
+    descendants = process.children(recursive=True)
+    assert [child.name() for child in descendants].count("etcd") == 3
+
+    process.send_signal(signal_number)
+    process.communicate()
+
+    assert process.returncode != 0
+    while any(map(is_running, descendants)):
+        time.sleep(0.05)
+
+
+def test_missing_column_stops_the_run_and_names_the_file(dataset, output, start_command):
+    path = dataset / "banks" / "bank-001" / "001" / "transfers.parquet"
+    pl.read_parquet(path).rename({"src": "sender"}).write_parquet(path)
+
+    process = start_command("simulate", dataset, "--output", output)
+    text = process.communicate()[0]
+
+    assert process.returncode == 1
+    assert f'{path}: column "src" not found' in text
+    assert "Traceback" not in text
+    assert not (output / "manifests").exists()
+
+
+def test_demo_kills_a_coordinator_and_reports_the_result(output, start_command):
+    process = start_command("demo", "--output", output, "--rounds", 4)
+    text = process.communicate()[0]
+
+    assert process.returncode == 0, text
+    assert "Sent SIGKILL to coordinator" in text
+    assert "round   4" in text
+    assert "caught" in text
+    assert verify_run(output).version_count > 4

@@ -1,0 +1,61 @@
+import pandas as pd
+import polars as pl
+import pytest
+import torch
+
+from fedspectra import api
+
+ACCOUNTS = {"account_id": [0, 1, 2, 3], "label": [0, 1, None, 0], "f0": [0.5, 1.5, 2.5, 3.5]}
+TRANSFERS = {"src": [0, 0, 1, 2], "dst": [1, 1, 2, 2], "amount": [5.0, 5.0, 7.0, 9.0]}
+
+
+@pytest.fixture
+def data_class():
+    import torch_geometric.data
+
+    return torch_geometric.data.Data
+
+
+def describe_graph(graph):
+    return (
+        graph.read_account_ids().to_list(),
+        graph.labels.tolist(),
+        graph.features.tolist(),
+        graph.columns,
+        api.compute_signature(graph),
+    )
+
+
+def test_pandas_frames_give_the_graph_of_polars_frames():
+    expected = api.build_graph(pl.DataFrame(ACCOUNTS), pl.DataFrame(TRANSFERS))
+
+    graph = api.build_graph(
+        pd.DataFrame(ACCOUNTS),
+        pd.DataFrame(TRANSFERS).rename(columns={"src": "Sender"}),
+        api.TableOptions(columns={"src": "Sender"}),
+    )
+
+    assert describe_graph(graph) == describe_graph(expected)
+    assert graph.labels.tolist() == [0, 1, -1, 0]
+
+
+def test_pyg_data_gives_the_graph_of_its_tables(data_class):
+    data = data_class(
+        x=torch.tensor(ACCOUNTS["f0"])[:, None],
+        y=torch.tensor([0, 1, -1, 0]),
+        edge_index=torch.tensor([TRANSFERS["src"], TRANSFERS["dst"]]),
+        amount=torch.tensor(TRANSFERS["amount"]),
+    )
+    expected = api.build_graph(pl.DataFrame(ACCOUNTS), pl.DataFrame(TRANSFERS))
+
+    assert describe_graph(api.build_graph_from_pyg(data)) == describe_graph(expected)
+
+
+def test_node_count_is_never_guessed_from_the_edges(data_class):
+    with pytest.raises(api.FedspectraError, match="num_nodes"):
+        api.build_graph_from_pyg(data_class(edge_index=torch.tensor([[0], [1]])))
+
+
+def test_missing_version_is_reported(tmp_path):
+    with pytest.raises(api.FedspectraError, match="no version 3"):
+        api.load_model(tmp_path, 3)
