@@ -9,13 +9,15 @@ import sys
 
 import typer
 
-from fedspectra.cli import (, bank, datasets, simulation
+from fedspectra.cli import (
+    bank,
     consortium,
     coordinator,
     dashboard,
     datasets,
     evaluation,
     operator,
+    simulation,
     status,
 )
 from fedspectra.protocol.errors import FedspectraError

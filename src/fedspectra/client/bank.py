@@ -42,7 +42,7 @@ class Client:
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
         self.client_id = read_kit(config.kit_directory, "bank").name
-        self.metrics = ClientMetrics()
+        self.metrics = ClientMetrics(config.kit_directory)
         self._entry: Contributor | None = None
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._task_group = asyncio.TaskGroup()

@@ -2,16 +2,19 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, start_http_server
 
+from fedspectra.pki.authority import read_certificate
+from fedspectra.pki.layout import CERTIFICATE
 from fedspectra.protocol.update import ModelVersion
 
 
 class ClientMetrics:
     """One bank's metrics, in a registry of their own so that banks can share a process."""
 
-    def __init__(self) -> None:
+    def __init__(self, kit_directory: Path) -> None:
         self.registry = CollectorRegistry()
         self.step_seconds = self._create_gauge("step_seconds", "Latest duration", "step")
         self.step_failures = Counter(
@@ -27,6 +30,12 @@ class ClientMetrics:
         self._weight = self._create_gauge("weight", "Weight of the latest counted update")
         self._fault_rate = self._create_gauge("fault_rate", "Estimated fault rate", "kind")
         self._evidence = self._create_gauge("evidence", "Deviation behind the flag", "statistic")
+        certificate_path = kit_directory / CERTIFICATE
+        Gauge(
+            "fedspectra_certificate_expiry_timestamp_seconds",
+            "Unix time at which the certificate expires",
+            registry=self.registry,
+        ).set_function(lambda: read_certificate(certificate_path).not_valid_after_utc.timestamp())
 
     def record_version(self, model_version: ModelVersion) -> None:
         """Record `model_version` and the decision about the bank's latest counted update."""

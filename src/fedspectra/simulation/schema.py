@@ -43,7 +43,9 @@ def _summarize_accounts(files: SnapshotFiles) -> _AccountSummary:
     feature_names: tuple[str, ...] = ()
     for batch in iter_account_parts([files.accounts], source):
         account_count += batch.height
-        class_count = max(class_count, int(batch["label"].fill_null(0).to_numpy().max(initial=0)) + 1)
+        class_count = max(
+            class_count, int(batch["label"].fill_null(0).to_numpy().max(initial=0)) + 1
+        )
         feature_names = tuple(batch.drop("account_id", "label").columns)
     try:
         check_reportable(account_count)
