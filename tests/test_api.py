@@ -5,6 +5,9 @@ import torch
 
 from fedspectra import api
 
+# PyG calls a deprecated PyTorch function when it is imported.
+pytestmark = pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated")
+
 ACCOUNTS = {"account_id": [0, 1, 2, 3], "label": [0, 1, None, 0], "f0": [0.5, 1.5, 2.5, 3.5]}
 TRANSFERS = {"src": [0, 0, 1, 2], "dst": [1, 1, 2, 2], "amount": [5.0, 5.0, 7.0, 9.0]}
 
