@@ -13,7 +13,7 @@ from pathlib import Path
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
-from fedspectra.protocol.kit import ReplicaAddress
+from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.tensors import Tensors, encode_tensors
@@ -70,11 +70,12 @@ def write_consortium(
 
 
 class Cluster:
+    """The consortium that `write_consortium` wrote. Its replicas may run on other machines."""
+
     def __init__(self, directory: Path, settings: ClusterSettings) -> None:
         self.directory = directory
         self.settings = settings
-        self.addresses = allocate_local_addresses(settings.replica_count)
-        write_consortium(directory, settings, self.addresses)
+        self.addresses = read_kit(directory / "kits" / "operator").replicas
         self.network = Network()
         self.history = HistoryWriter(directory / "history")
         self.observer = Observer(directory / "kits" / "operator", self.history)
@@ -82,7 +83,7 @@ class Cluster:
         self.loads: list[ControlledProcess] = []
         self.resources = contextlib.AsyncExitStack()
 
-    async def start(self) -> None:
+    async def start_replicas(self) -> None:
         for address in self.addresses:
             etcd_binary = find_etcd_binary(None, allow_install=True)
             proxy_ports = {}
@@ -147,7 +148,7 @@ class Cluster:
 
     async def wait_for_contributions(self) -> None:
         """Wait until every enrolled bank has an update in a later version than the latest."""
-        name = self.replicas[0].name
+        name = self.addresses[0].name
         version = await self.observer.read_latest_version(name)
 
         async def have_all_contributed() -> bool:
@@ -168,7 +169,10 @@ class Cluster:
         for load in self.loads:
             assert not load.has_failed, load.log_path.read_text()[-3000:]
             await load.kill()
-        await self.observer.read_all_versions([r.name for r in self.replicas if r.is_running])
+        killed = [replica.name for replica in self.replicas if not replica.is_running]
+        await self.observer.read_all_versions(
+            [a.name for a in self.addresses if a.name not in killed]
+        )
         await self.stop()
         self.record = await asyncio.to_thread(Record, self.directory / "history")
         return await asyncio.to_thread(check_history, self.record)
@@ -196,18 +200,26 @@ class Cluster:
 
 
 @contextlib.asynccontextmanager
-async def run_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterator[Cluster]:
-    """Yield a ready cluster without load. No process outlives the block."""
+async def observe_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterator[Cluster]:
+    """Yield the cluster in `directory` with its observer running. No process outlives the block."""
     cluster = Cluster(directory, settings)
     observation = asyncio.create_task(cluster.observer.run())
     cluster.resources.callback(cluster.observer.close)
     cluster.resources.push_async_callback(asyncio.wait, [observation])
     cluster.resources.callback(observation.cancel)
     try:
-        await cluster.start()
         yield cluster
     finally:
         await cluster.stop()
         cluster.history.close()
+
+
+@contextlib.asynccontextmanager
+async def run_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterator[Cluster]:
+    """Yield a new, ready cluster on this machine, without load."""
+    write_consortium(directory, settings, allocate_local_addresses(settings.replica_count))
+    async with observe_cluster(directory, settings) as cluster:
+        await cluster.start_replicas()
+        yield cluster
     # etcd preallocates over 100 MB per member. After a failure the disks stay, for inspection.
     shutil.rmtree(directory / "data")

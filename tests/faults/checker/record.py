@@ -1,6 +1,7 @@
 """A history, parsed into what the clients were told."""
 
 import functools
+import itertools
 import re
 import zlib
 from collections import defaultdict
@@ -91,6 +92,13 @@ class Record:
         while all((version, part) in self.digests for part in ("manifest", "model")):
             version += 1
         return version - 1
+
+    def list_commit_times(self) -> list[float]:
+        """Return when each version from 1 on, or a later one, was first served under load."""
+        times = [self.first_seen_at[version] for version in range(self.last_version, 0, -1)]
+        return [time for time in itertools.accumulate(times, min) if time < self.final_read.time][
+            ::-1
+        ]
 
     def iter_manifests(self) -> Iterator[dict]:
         """Yield the manifests of the trained versions. They are too large to keep."""

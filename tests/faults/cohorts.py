@@ -1,0 +1,64 @@
+"""Rounds of real signatures, weighed without a cluster, to see what absent banks change."""
+
+from collections.abc import Iterator, Sequence
+from random import Random
+
+from benchmarks.detection.held_out import Settings, generate_snapshots, plan_consortium
+from fedspectra import weighting
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.signature import compute_signature
+from fedspectra.protocol.manifest import Contribution, Contributor
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.policy import Policy
+
+ROUNDS_PER_SNAPSHOT = 2
+
+
+def create_rounds(settings: Settings) -> list[list[Contribution]]:
+    """Return the contributions of rounds in which every bank reports."""
+    random = Random(settings.seed)
+    rounds = [[] for _ in range(ROUNDS_PER_SNAPSHOT * settings.snapshot_count)]
+    for plan in plan_consortium(settings):
+        previous = None
+        for snapshot in generate_snapshots(plan):
+            graph = build_graph(snapshot.accounts, snapshot.transfers, previous, snapshot.is_append)
+            scores, repaired_scores = compute_signature(graph, previous), None
+            if snapshot.fault_kind:
+                repaired = build_graph(
+                    snapshot.accounts, snapshot.clean_transfers, previous, snapshot.is_append
+                )
+                repaired_scores = compute_signature(repaired, previous)
+            previous = graph
+            for offset in range(ROUNDS_PER_SNAPSHOT):
+                base_version = ROUNDS_PER_SNAPSHOT * snapshot.index + offset
+                contribution = Contribution(
+                    client_id=plan.bank_id,
+                    update_id=f"{plan.bank_id}:{base_version}",
+                    update_digest="",
+                    base_version=base_version,
+                    graph_version=graph.version,
+                    account_count=plan.account_count,
+                    snapshot=snapshot.index + 1,
+                    snapshot_id=f"{plan.bank_id}-{snapshot.index}",
+                    scores=scores,
+                    repaired_scores=repaired_scores if offset else None,
+                    update_norm=random.lognormvariate(0, 0.7),
+                    validation=ValidationMetrics(),
+                )
+                rounds[base_version].append(contribution)
+    return rounds
+
+
+def compare_cohorts(
+    rounds: Sequence[Sequence[Contribution]], policy: Policy, absent_share: float, random: Random
+) -> Iterator[list[tuple[Contributor, Contributor]]]:
+    """Yield, per round after the first, each present bank's entry without and with absences."""
+    state = weighting.create_initial_state()
+    for parent_version, contributions in enumerate(rounds):
+        complete = weighting.weigh_round(contributions, state, policy, parent_version)
+        if parent_version:
+            present = random.sample(contributions, round((1 - absent_share) * len(contributions)))
+            partial = weighting.weigh_round(present, state, policy, parent_version)
+            entries = {entry.client_id: entry for entry in complete.contributors}
+            yield [(entries[entry.client_id], entry) for entry in partial.contributors]
+        state = complete.state
