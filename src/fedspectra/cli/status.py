@@ -54,9 +54,9 @@ def format_status(status: "ClusterStatus") -> str:
         ("Flagged", _format_banks(flagged)),
     ]
     for replica in status.replicas:
-        health = "healthy" if replica.is_healthy else "DOWN"
-        role = ", aggregates" if replica.is_aggregator else ""
-        rows.append(("Replica", f"{replica.name} {replica.url} {health}{role}"))
+        role = "ready, aggregates" if replica.is_aggregator else "ready"
+        health = role if replica.is_healthy else "NOT READY (down, catching up, or disk full)"
+        rows.append(("Replica", f"{replica.name} {replica.url} {health}"))
     if not status.has_majority:
         warning = f"{status.replica} cannot reach a majority: nothing commits, and this may be old"
         rows.insert(0, ("WARNING", warning))

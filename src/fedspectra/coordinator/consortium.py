@@ -8,13 +8,14 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.config import GENESIS_FILE, Genesis
+from fedspectra.coordinator.config import GENESIS_FILE, Genesis, is_loopback
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate
 from fedspectra.pki.keys import compute_key_digest, create_private_key, encode_private_key
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.kit import (
     KIT_FILE,
     Enrolment,
@@ -24,7 +25,7 @@ from fedspectra.protocol.kit import (
     validate_name,
 )
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.tensors import Tensors, encode_tensors
+from fedspectra.protocol.tensors import TensorLayout, Tensors, encode_tensors
 
 REPLICA_COUNTS = (1, 3, 5)
 # Below Linux's ephemeral range, so no outgoing connection takes a restarting replica's port.
@@ -53,6 +54,8 @@ def create_consortium(
                 f"{directory / name} exists and may hold another consortium's keys. "
                 "Pass a new directory."
             )
+    model = encode_tensors(initial_parameters)
+    TensorLayout.from_model(model)  # Refuses a model that the replicas would refuse.
     authority = Authority.create()
     signing_key, verification_key = create_signing_keys()
 
@@ -71,8 +74,10 @@ def create_consortium(
         }
         path.mkdir(mode=0o700, parents=True)
         for file_name, content in files.items():
-            (path / file_name).touch(mode=0o600)
-            (path / file_name).write_bytes(content)
+            if kit.role == "bank":  # Throwaway kits, and too many to sync.
+                (path / file_name).write_bytes(content)
+            else:
+                write_atomically(path / file_name, content)
         return compute_key_digest(key.public_key())
 
     write_kit(
@@ -85,9 +90,7 @@ def create_consortium(
         kit = Kit(role="bank", name=client_id, replicas=replicas)
         key_digest = write_kit(directory / "banks" / client_id, kit, {})
         enrolments[client_id] = Enrolment(account_count, key_digest)
-    genesis = Genesis(
-        policy=policy, model=encode_tensors(initial_parameters), enrolments=enrolments
-    )
+    genesis = Genesis(policy=policy, model=model, enrolments=enrolments)
     for replica in replicas:
         write_kit(
             directory / "replicas" / replica.name,
@@ -115,6 +118,11 @@ def _validate_replicas(replicas: tuple[ReplicaAddress, ...]) -> None:
     if len(replicas) not in REPLICA_COUNTS:
         raise ConfigurationError(
             f"{len(replicas)} replicas were given. Use 3 or 5, or 1 without fault tolerance."
+        )
+    if len({is_loopback(replica.host) for replica in replicas}) > 1:
+        raise ConfigurationError(
+            f"the hosts {[replica.host for replica in replicas]} mix loopback and other addresses. "
+            "Give each replica a host that the other machines can reach."
         )
     names: set[str] = set()
     endpoints: set[tuple[str, int]] = set()

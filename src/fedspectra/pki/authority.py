@@ -11,12 +11,20 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
-from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from cryptography.hazmat.primitives.asymmetric.types import (
+    CertificateIssuerPrivateKeyTypes,
+    CertificatePublicKeyTypes,
+)
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedspectra.pki import layout
 from fedspectra.pki.identity import Role, create_subject, get_identity
-from fedspectra.pki.keys import compute_key_digest, create_private_key, read_private_key
+from fedspectra.pki.keys import (
+    CertificateError,
+    compute_key_digest,
+    create_private_key,
+    read_private_key,
+)
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=397)
@@ -27,7 +35,7 @@ CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 class Authority:
     """A self-signed root and its private key."""
 
-    key: ec.EllipticCurvePrivateKey
+    key: CertificateIssuerPrivateKeyTypes
     certificate: x509.Certificate
 
     @classmethod
@@ -102,7 +110,7 @@ def read_certificate(path: Path) -> x509.Certificate:
     try:
         return x509.load_pem_x509_certificate(path.read_bytes())
     except ValueError:
-        raise ValueError("the file is not a PEM certificate") from None
+        raise CertificateError(f"{path} is not a PEM certificate.") from None
 
 
 def read_authority_digest(kit_directory: Path) -> str:
@@ -116,7 +124,7 @@ def encode_certificate(certificate: x509.Certificate | x509.CertificateSigningRe
     return certificate.public_bytes(serialization.Encoding.PEM)
 
 
-def create_request(key: ec.EllipticCurvePrivateKey) -> x509.CertificateSigningRequest:
+def create_request(key: CertificateIssuerPrivateKeyTypes) -> x509.CertificateSigningRequest:
     """Return a signing request for `key`. The operator chooses the certificate's subject."""
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "bank")])
     return x509.CertificateSigningRequestBuilder().subject_name(subject).sign(key, hashes.SHA256())

@@ -6,7 +6,15 @@ from typing import cast
 
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes, PublicKeyTypes
+from cryptography.hazmat.primitives.asymmetric.types import (
+    CertificateIssuerPrivateKeyTypes,
+    PrivateKeyTypes,
+    PublicKeyTypes,
+)
+
+
+class CertificateError(OSError):
+    """A key, certificate or request file cannot be used. Like ssl.SSLError, it is an OSError."""
 
 
 def create_private_key() -> ec.EllipticCurvePrivateKey:
@@ -21,10 +29,13 @@ def encode_private_key(key: PrivateKeyTypes) -> bytes:
     )
 
 
-def read_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    """Return the key that `create_private_key` made, from the PEM file at `path`."""
-    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
-    return cast(ec.EllipticCurvePrivateKey, key)
+def read_private_key(path: Path) -> CertificateIssuerPrivateKeyTypes:
+    """Return the key in the PEM file at `path`."""
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (ValueError, TypeError):
+        raise CertificateError(f"{path} is not an unencrypted PEM private key.") from None
+    return cast(CertificateIssuerPrivateKeyTypes, key)
 
 
 def compute_key_digest(key: PublicKeyTypes) -> str:

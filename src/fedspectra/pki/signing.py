@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from fedspectra.pki import layout
-from fedspectra.pki.keys import encode_private_key
+from fedspectra.pki.keys import encode_private_key, read_private_key
 
 
 def create_signing_keys() -> tuple[bytes, bytes]:
@@ -27,8 +27,7 @@ class Signer:
     """Signs with the key in a replica's kit."""
 
     def __init__(self, kit_directory: Path) -> None:
-        content = (kit_directory / layout.SIGNING_KEY).read_bytes()
-        self._key = cast(Ed25519PrivateKey, serialization.load_pem_private_key(content, None))
+        self._key = cast(Ed25519PrivateKey, read_private_key(kit_directory / layout.SIGNING_KEY))
 
     def sign(self, content: bytes) -> bytes:
         """Return the 64-byte signature of `content`."""

@@ -2,10 +2,13 @@
 
 import logging
 import ssl
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 from fedspectra.pki import layout
+from fedspectra.pki.authority import read_certificate
+from fedspectra.pki.keys import CertificateError, read_private_key
 
 logger = logging.getLogger(__name__)
 
@@ -22,9 +25,8 @@ class _KitContext(ssl.SSLContext):
         if certificate == self.loaded_certificate:
             return
         key_path = self.kit_directory / layout.PRIVATE_KEY
-        if self.loaded_certificate is not None:
-            # A failed load leaves a context without a key, so validate on a temporary context.
-            ssl.SSLContext(self.protocol).load_cert_chain(certificate_path, key_path)
+        # A failed load leaves a context without a key, so the files are checked before it.
+        _check_certificate(self.kit_directory)
         self.load_cert_chain(certificate_path, key_path)
         self.loaded_certificate = certificate
 
@@ -51,6 +53,26 @@ def _create_context(kit_directory: Path, protocol: int) -> ssl.SSLContext:
     context.kit_directory = kit_directory
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(cadata=(kit_directory / layout.AUTHORITY_CERTIFICATE).read_text())
     context.load_changed_certificate()
+    context.load_verify_locations(kit_directory / layout.AUTHORITY_CERTIFICATE)
     return context
+
+
+def _check_certificate(kit_directory: Path) -> None:
+    """Name the faults that a peer would report only as a closed connection."""
+    path = kit_directory / layout.CERTIFICATE
+    certificate = read_certificate(path)
+    if (
+        certificate.public_key()
+        != read_private_key(kit_directory / layout.PRIVATE_KEY).public_key()
+    ):
+        raise CertificateError(
+            f"{path} is not the certificate of {layout.PRIVATE_KEY} in the same directory. "
+            "Use the certificate that the operator issued for this key's request."
+        )
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    if not start <= datetime.now(UTC) <= end:
+        raise CertificateError(
+            f"{path} is valid from {start:%Y-%m-%d} to {end:%Y-%m-%d} only. "
+            "Check the clock, or have the operator run `fedspectra renew`."
+        )

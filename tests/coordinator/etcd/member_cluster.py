@@ -59,6 +59,10 @@ class MemberCluster:
             with contextlib.suppress(asyncio.CancelledError):
                 await task
 
+    async def wait_for_exit(self, index):
+        del self.members[index]
+        await asyncio.wait_for(self._tasks.pop(index), READY_TIMEOUT)
+
     async def wait_until_ready(self):
         async with asyncio.timeout(READY_TIMEOUT):
             while not all(member.is_ready for member in self.members.values()):

@@ -1,9 +1,15 @@
 import asyncio
+import dataclasses
+import re
 
 import pytest
 
+from fedspectra.coordinator.etcd import storage, verification
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.membership import list_members
+from fedspectra.coordinator.etcd.verification import InvalidDataError
+from fedspectra.protocol.errors import ConfigurationError
 from tests.coordinator.etcd.member_cluster import MemberCluster
 
 # Several election timeouts: long enough for an unsafe quorum to form if it were allowed to.
@@ -30,9 +36,12 @@ async def assert_value_everywhere(cluster, key, expected):
 
 def flip_bit(cluster, index, pattern, marker):
     [path] = (cluster.configs[index].data_directory / "etcd" / "current").rglob(pattern)
-    content = path.read_bytes()
-    assert marker in content
-    path.write_bytes(content.replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
+    offsets = [match.start() for match in re.finditer(marker, path.read_bytes())]
+    assert offsets
+    with path.open("r+b") as file:
+        for offset in offsets:
+            file.seek(offset)
+            file.write(bytes([marker[0] ^ 1]))
 
 
 async def test_restart_with_intact_disk_keeps_the_member_id(cluster):
@@ -96,6 +105,47 @@ async def test_flipped_bit_is_never_served(cluster, pattern):
     cluster.start(0, 1, 2)
     assert await cluster.read(2, "key") == b"precious value"
     await assert_value_everywhere(cluster, "key", b"precious value")
+
+
+async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster, tmp_path):
+    member_ids = await get_member_ids(cluster)
+    await cluster.stop(2)
+    wrapper, full_marker = tmp_path / "etcd", tmp_path / "full"
+    wrapper.write_text(
+        f"#!/bin/sh\n[ -e {full_marker} ] && ulimit -f 0\n"
+        f'exec {cluster.configs[2].etcd_binary} "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    full_marker.touch()
+    cluster.configs[2] = dataclasses.replace(cluster.configs[2], etcd_binary=wrapper)
+    cluster.start(2)
+    await cluster.write(0, "key", b"value")
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    assert not cluster.members[2].is_ready
+    full_marker.unlink()
+    await assert_value_everywhere(cluster, "key", b"value")
+    assert await get_member_ids(cluster) == member_ids
+
+
+async def test_bit_flipped_while_running_stops_the_replica(tmp_path, monkeypatch):
+    monkeypatch.setattr(verification, "CHECK_INTERVAL", 0.1)
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write(2, "key", b"precious value")
+        # The database is memory-mapped, and etcd rewrites only the pages of new revisions.
+        for index in range(20):
+            await cluster.write(2, f"padding-{index}", b"x" * 2000)
+        await asyncio.sleep(1)
+        flip_bit(cluster, 2, "db", b"precious value")
+        with pytest.raises(InvalidDataError, match="differs from the other replicas"):
+            await cluster.wait_for_exit(2)
+        cluster.start(2)
+        await assert_value_everywhere(cluster, "key", b"precious value")
+
+
+async def test_second_supervisor_of_a_directory_is_refused(cluster, monkeypatch):
+    monkeypatch.setattr(storage, "LOCK_TIMEOUT", 0.1)
+    with pytest.raises(ConfigurationError, match="in use by another coordinator"):
+        await EtcdMember(cluster.configs[0]).run()
 
 
 async def test_minority_commits_nothing_and_resumes_with_the_majority(cluster):

@@ -12,7 +12,7 @@ async def write_log(directory, large_write_count):
     """Return a WAL that etcd wrote, and the summary that etcd reported for it."""
     async with MemberCluster(directory, 1) as cluster:
         for _ in range(large_write_count):
-            await cluster.write(0, "key", bytes(2**19))
+            await cluster.write(0, "key", b"x" * 2**19)
         await cluster.write(0, "key", MARKER)
         status = await cluster.members[0].gateway.call("maintenance/status", {})
     position = LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
@@ -40,6 +40,15 @@ async def test_damage_never_advances_the_position(tmp_path):
         path.write_bytes(damaged)
         summary = read_log_summary(wal_directory)
         assert summary is None or summary.position <= intact.position, offset
+
+
+async def test_zeroed_sector_ends_the_log(tmp_path):
+    wal_directory, intact = await write_log(tmp_path, 1)
+    [path] = wal_directory.glob("*.wal")
+    with path.open("r+b") as file:
+        file.seek(2**18)
+        file.write(bytes(512))
+    assert read_log_summary(wal_directory).position.log_index == intact.position.log_index - 2
 
 
 def test_absent_log_has_no_summary(tmp_path):

@@ -75,16 +75,23 @@ class EtcdMember:
                 config.majority, self._unverified_gateway, self._storage, peers
             )
             while True:
-                try:
-                    flags = await admission.request_start(await self._read_status())
-                except (EtcdError, OSError) as error:
-                    self._set_waiting_reason(str(error))
-                    await asyncio.sleep(POLL_INTERVAL)
-                    continue
+                flags = await self._wait_for_admission(admission)
                 try:
                     await self._run_process(flags, verifier)
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
+
+    async def _wait_for_admission(self, admission: Admission) -> list[str]:
+        """Return the flags to start etcd with."""
+        delay = POLL_INTERVAL / 2
+        while True:
+            try:
+                return await admission.request_start(await self._read_status())
+            except (EtcdError, OSError) as error:
+                self._set_waiting_reason(str(error))
+            await asyncio.sleep(delay)
+            # Each attempt makes every waiting replica read its log, so a long halt polls slowly.
+            delay = min(1.05 * delay, RESTART_BACKOFF)
 
     def _set_waiting_reason(self, reason: str) -> None:
         if reason != self.waiting_reason:

@@ -41,6 +41,7 @@ class MemberStorage:
         self.descriptor = descriptor
         """Holds the directory's lock. etcd inherits it, so the lock also covers a dying etcd."""
         self.data_directory = directory / "current" / "data"
+        self._member_directory = self.data_directory / "member"
         self._state_path = directory / "current" / "state"
 
     @property
@@ -59,12 +60,17 @@ class MemberStorage:
         sync_directory(self.directory)
         write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
 
+    def sync_data_directories(self) -> None:
+        """Make the directories that etcd has created durable. etcd syncs only their files."""
+        for directory in (self.data_directory.parent, self.data_directory, self._member_directory):
+            sync_directory(directory)
+
     def read_log(self) -> LogSummary | None:
         """Return the summary of the raft log, or None if there is no usable one."""
         state = self._read_recorded_state()
         if state is None or state.is_joining:
             return None
-        return read_log_summary(self.data_directory / "member" / "wal")
+        return read_log_summary(self._member_directory / "wal")
 
     def discard_data(self) -> None:
         """Leave the member without data. Data that was ever complete moves to `discarded/`."""
@@ -77,6 +83,7 @@ class MemberStorage:
 
     def replace_data(self, source: "MemberStorage") -> None:
         """Move the member in `source`, on the same file system, here."""
+        source.sync_data_directories()
         self.discard_data()
         source.data_directory.parent.rename(self.data_directory.parent)
         sync_directory(self.directory)

@@ -52,6 +52,7 @@ class MemberVerifier:
                     raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
                 deadline = time.monotonic() + CATCH_UP_TIMEOUT
             await asyncio.sleep(_RETRY_DELAY)
+        self._storage.sync_data_directories()
         if (state := self._storage.read_state()).is_founder:
             self._storage.write_state(MemberState(epoch=state.epoch))
 

@@ -12,6 +12,8 @@ from typing import NamedTuple
 
 _METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
 _FRAME_HEADER = struct.Struct("<Q")
+_ZERO_SECTOR = bytes(512)
+_READ_BYTES = 2**20
 _CRC32C_POLYNOMIAL = 0x82F63B78
 
 
@@ -34,7 +36,7 @@ def read_log_summary(wal_directory: Path) -> LogSummary | None:
     snapshot_position = LogPosition(0, 0)
     member_id = None
     for path in sorted(wal_directory.glob("*.wal"), reverse=True):
-        records = list(_iter_frames(path.read_bytes()))
+        records = list(_iter_frames(_read_written_part(path)))
         # A segment starts with the CRC of the previous segment, followed by the metadata.
         metadata = _decode_record(records, 1) if len(records) > 1 else None
         if metadata is None or metadata[0] != _METADATA_RECORD:
@@ -49,6 +51,17 @@ def read_log_summary(wal_directory: Path) -> LogSummary | None:
                 position = LogPosition(fields.get(2, 0), fields.get(3, 0))
                 return LogSummary(member_id, max(snapshot_position, position))
     return None if member_id is None else LogSummary(member_id, snapshot_position)
+
+
+def _read_written_part(path: Path) -> bytes:
+    """Return a segment up to its first zeroed sector, where etcd too would truncate the log."""
+    content = bytearray()
+    with path.open("rb") as file:
+        while chunk := file.read(_READ_BYTES):
+            content += chunk
+            if (offset := chunk.find(_ZERO_SECTOR)) >= 0:
+                return bytes(content[: len(content) - len(chunk) + offset + len(_ZERO_SECTOR)])
+    return bytes(content)
 
 
 def _iter_frames(segment: bytes) -> Iterator[memoryview]:

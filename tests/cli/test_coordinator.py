@@ -1,0 +1,71 @@
+import json
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import psutil
+import pytest
+
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.policy import Policy
+from tests.coordinator.cluster import wait_until
+
+
+@pytest.fixture
+def address():
+    return allocate_local_addresses(1)[0]
+
+
+@pytest.fixture
+def replica(tmp_path, address):
+    """A ready `fedspectra coordinator` process, whose JSON log has been parsed up to there."""
+    policy = Policy(model=ModelSpec(feature_names=("x",)))
+    create_consortium(tmp_path, policy, {"weight": np.zeros(2, np.float32)}, [address])
+    command = [sys.executable, "-m", "fedspectra", "coordinator", tmp_path / "replicas/replica-1"]
+    command += ["--etcd-binary", find_etcd_binary(allow_install=True), "--log-format", "json"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+        try:
+            assert any("is ready at" in json.loads(line)["message"] for line in process.stderr)
+            yield process
+        finally:
+            process.kill()
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "exit_code"), [(signal.SIGKILL, -9), (signal.SIGTERM, 0), (signal.SIGINT, 0)]
+)
+async def test_etcd_never_outlives_its_replica(replica, signal_number, exit_code):
+    [etcd] = psutil.Process(replica.pid).children()
+    replica.send_signal(signal_number)
+    assert replica.wait() == exit_code
+    await wait_until(lambda: has_exited(etcd))
+
+
+def test_killed_etcd_is_started_again(replica):
+    [etcd] = psutil.Process(replica.pid).children()
+    etcd.kill()
+    assert any(json.loads(line)["message"] == "etcd member is ready" for line in replica.stderr)
+    assert len(psutil.Process(replica.pid).children()) == 1
+
+
+def test_only_the_two_tls_ports_listen(replica, address, tmp_path):
+    parent = psutil.Process(replica.pid)
+    listening = {
+        tuple(connection.laddr)
+        for process in (parent, *parent.children())
+        for connection in process.net_connections()
+        if connection.status == psutil.CONN_LISTEN
+    }
+    assert listening == {("127.0.0.1", address.port), ("127.0.0.1", address.peer_port)}
+    [client_socket] = [path for path in tmp_path.rglob("*") if path.is_socket()]
+    assert client_socket.parent.stat().st_mode & 0o077 == 0
