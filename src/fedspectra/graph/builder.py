@@ -114,19 +114,19 @@ class SnapshotBuilder:
     def finish_snapshot(self, snapshot: int, new_row_start: int) -> SnapshotLayout:
         """Index the added transfers. Both tables must have received a batch or have a base."""
         assert self.accounts is not None and self.transfers is not None
-        new_keys = self.node_table.keys[self._node_keys.length :]
         return SnapshotLayout(
             snapshot,
             digest_key=secrets.token_bytes(32),
             new_row_start=new_row_start,
-            node_keys=self._storage.append_values(self._node_keys, new_keys),
+            node_keys=self._node_keys,
             accounts=self.accounts,
             labels=self.labels,
             transfers=index_new_rows(self._storage, self.transfers, self.node_table.node_count),
         )
 
     def _assign_nodes(self, keys: NDArray[np.uint64], origin: str) -> NDArray[np.uint32]:
-        nodes = self.node_table.assign_nodes(keys)
+        nodes, new_keys = self.node_table.assign_nodes(keys)
+        self._node_keys = self._storage.append_values(self._node_keys, new_keys)
         check_limit(origin, "distinct ids", self.node_table.node_count, MAX_NODE_COUNT)
         return nodes
 

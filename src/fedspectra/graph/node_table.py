@@ -8,62 +8,74 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
 
 MISSING = 0xFFFFFFFF
-_SLOTS_PER_KEY = 2
+_INITIAL_LOAD = 0.45
+_MAX_LOAD = 0.7
+_MAX_SLOT_COUNT = 2**32 - 1
 
 
 class NodeTable:
     """Numbers keys in order of first appearance, with linear probing.
 
-    A slot holds a node index only, and the key is compared through `keys`. That keeps the table at
-    8 to 16 bytes per node, and prefetching hides the second memory access. Any thread may
-    look keys up while one thread adds keys.
+    A slot is three words (both halves of the key, and the node plus 1), so a lookup is one memory
+    access. Any thread may look keys up while one thread adds keys.
     """
 
     def __init__(self, keys: NDArray[np.uint64]) -> None:
-        """Index the distinct `keys`, so that `keys[node]` maps to `node`."""
+        """Number `keys`. If they are distinct, `keys[node]` maps to `node`."""
         self._lock = threading.Lock()
-        self._keys = keys
-        self._slots = np.empty(0, np.uint32)
-        self.node_count = len(keys)
-        self.reserve(len(keys))
-
-    @property
-    def keys(self) -> NDArray[np.uint64]:
-        return self._keys[: self.node_count]
+        self._slots = np.zeros((1, 3), np.uint32)
+        self.node_count = 0
+        self._insert_keys(keys)
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
         """Return the node of each key, or `MISSING`."""
         nodes = np.empty(len(keys), np.uint32)
         with self._lock:
-            run_in_parallel(_find_nodes, len(keys), keys, self._slots, self._keys, nodes)
+            run_in_parallel(_find_nodes, len(keys), keys, self._slots, nodes, chunk_size=1 << 17)
         return nodes
 
-    def assign_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
-        """Return the node of each key, adding a node for each new key."""
+    def assign_nodes(
+        self, keys: NDArray[np.uint64]
+    ) -> tuple[NDArray[np.uint32], NDArray[np.uint64]]:
+        """Return the node of each key, and the keys of the nodes that this call added."""
         nodes = self.find_nodes(keys)
         missing = np.flatnonzero(nodes == MISSING)
-        if len(missing):
-            self.reserve(self.node_count + len(missing))
-            with self._lock:
-                nodes[missing] = self._insert_keys(keys[missing])
-        return nodes
+        nodes[missing], new_keys = self._insert_keys(keys[missing])
+        return nodes, new_keys
 
     def reserve(self, node_count: int) -> None:
         """Grow the table, if necessary, so that it holds `node_count` nodes."""
-        if node_count * _SLOTS_PER_KEY < len(self._slots):
-            return
-        with self._lock:
-            keys = self.keys
-            slot_count = 1 << (node_count * _SLOTS_PER_KEY).bit_length()
-            self._slots = np.full(slot_count, MISSING, np.uint32)
-            self._keys = np.empty(slot_count // _SLOTS_PER_KEY + 1, np.uint64)
-            self.node_count = 0
-            self._insert_keys(keys)
+        if node_count >= _MAX_LOAD * len(self._slots):
+            slot_count = min(int(node_count / _INITIAL_LOAD) + 1, _MAX_SLOT_COUNT)
+            slots = np.zeros((slot_count, 3), np.uint32)
+            _move_slots(self._slots, slots)
+            self._slots = slots
 
-    def _insert_keys(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
-        nodes = np.empty(len(keys), np.uint32)
-        self.node_count = _insert_keys(keys, self._slots, self._keys, self.node_count, nodes)
-        return nodes
+    def _insert_keys(
+        self, keys: NDArray[np.uint64]
+    ) -> tuple[NDArray[np.uint32], NDArray[np.uint64]]:
+        nodes, new_keys = np.empty(len(keys), np.uint32), np.empty_like(keys)
+        self.reserve(self.node_count + len(keys))
+        with self._lock:
+            new_count = _insert_keys(keys, self._slots, self.node_count, nodes, new_keys)
+            self.node_count += new_count
+        return nodes, new_keys[:new_count]
+
+
+@compile_kernel
+def _get_home_slot(key: np.uint64, slots: NDArray[np.uint32]) -> np.uint64:
+    return ((key >> np.uint64(32)) * np.uint64(len(slots))) >> np.uint64(32)
+
+
+@compile_kernel
+def _find_slot(key: np.uint64, slots: NDArray[np.uint32]) -> np.uint64:
+    """Return the slot that holds `key`, or the empty slot where it belongs."""
+    slot = _get_home_slot(key, slots)
+    while (np.uint64(slots[slot, 1]) << np.uint64(32) | slots[slot, 0]) != key and slots[slot, 2]:
+        slot += np.uint64(1)
+        if slot == len(slots):
+            slot = np.uint64(0)
+    return slot
 
 
 @compile_kernel
@@ -72,43 +84,44 @@ def _find_nodes(
     stop: int,
     keys: NDArray[np.uint64],
     slots: NDArray[np.uint32],
-    node_keys: NDArray[np.uint64],
     nodes: NDArray[np.uint32],
 ) -> None:
-    mask = np.uint64(len(slots) - 1)
     for index in range(start, stop):
-        if index + 2 * PREFETCH_DISTANCE < stop:
-            prefetch(slots, keys[index + 2 * PREFETCH_DISTANCE] & mask)
-            slot = keys[index + PREFETCH_DISTANCE] & mask
-            prefetch(node_keys, min(slots[slot], len(node_keys)))
-        key = keys[index]
-        slot = key & mask
-        while slots[slot] != MISSING and node_keys[slots[slot]] != key:
-            slot = (slot + np.uint64(1)) & mask
-        nodes[index] = slots[slot]
+        ahead = _get_home_slot(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
+        prefetch(slots, ahead)
+        prefetch(slots, ahead + np.uint64(2))
+        nodes[index] = slots[_find_slot(keys[index], slots), 2] - 1
 
 
 @compile_kernel
 def _insert_keys(
     keys: NDArray[np.uint64],
     slots: NDArray[np.uint32],
-    node_keys: NDArray[np.uint64],
     node_count: int,
     nodes: NDArray[np.uint32],
+    new_keys: NDArray[np.uint64],
 ) -> int:
-    mask = np.uint64(len(slots) - 1)
+    new_count = 0
     for index in range(len(keys)):
-        if index + 2 * PREFETCH_DISTANCE < len(keys):
-            prefetch(slots, keys[index + 2 * PREFETCH_DISTANCE] & mask)
-            slot = keys[index + PREFETCH_DISTANCE] & mask
-            prefetch(node_keys, min(slots[slot], len(node_keys)))
+        ahead = _get_home_slot(keys[min(index + PREFETCH_DISTANCE, len(keys) - 1)], slots)
+        prefetch(slots, ahead)
+        prefetch(slots, ahead + np.uint64(2))
         key = keys[index]
-        slot = key & mask
-        while slots[slot] != MISSING and node_keys[slots[slot]] != key:
-            slot = (slot + np.uint64(1)) & mask
-        if slots[slot] == MISSING:
-            slots[slot] = node_count
-            node_keys[node_count] = key
-            node_count += 1
-        nodes[index] = slots[slot]
-    return node_count
+        slot = _find_slot(key, slots)
+        if slots[slot, 2] == 0:
+            new_keys[new_count] = key
+            new_count += 1
+            slots[slot, 0], slots[slot, 1] = key, key >> np.uint64(32)
+            slots[slot, 2] = node_count + new_count
+        nodes[index] = slots[slot, 2] - 1
+    return new_count
+
+
+@compile_kernel
+def _move_slots(source: NDArray[np.uint32], target: NDArray[np.uint32]) -> None:
+    for index in range(len(source)):
+        if source[index, 2]:
+            key = np.uint64(source[index, 1]) << np.uint64(32) | np.uint64(source[index, 0])
+            slot = _find_slot(key, target)
+            for word in range(3):
+                target[slot, word] = source[index, word]

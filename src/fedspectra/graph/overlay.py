@@ -29,18 +29,18 @@ class AppliedOverlay:
             rows = np.sort(rows)
             rows = np.concatenate((rows[:1], rows[1:][rows[1:] != rows[:-1]]))
         self.removed_rows = rows
-        keys = () if overlay.added_node_keys is None else overlay.added_node_keys
-        self.added_nodes = NodeTable(np.require(keys, np.uint64, ["C", "W"]))
+        keys = (
+            np.empty(0, np.uint64) if overlay.added_node_keys is None else overlay.added_node_keys
+        )
+        self.added_node_keys = keys = np.require(keys, np.uint64, ["C", "W"])
+        self.added_nodes = NodeTable(keys)
         self.node_keys = snapshot.node_keys
         if len(keys):
-            if (
-                self.added_nodes.node_count < len(keys)
-                or snapshot.find_nodes(self.added_nodes.keys).max() >= 0
-            ):
+            if self.added_nodes.node_count < len(keys) or snapshot.find_nodes(keys).max() >= 0:
                 raise InputError(
                     "overlay: added_node_keys must be distinct and new to the snapshot."
                 )
-            self.node_keys = np.concatenate((snapshot.node_keys, self.added_nodes.keys))
+            self.node_keys = np.concatenate((snapshot.node_keys, keys))
         self.added_count = 0 if overlay.added is None else len(overlay.added.src)
         self.added_columns: dict[str, NDArray[Any]] = {}
         for name, column in snapshot.columns.items():
@@ -53,7 +53,7 @@ class AppliedOverlay:
 
     def compute_version(self) -> str:
         header = np.array([len(self.removed_rows), self.added_count])
-        arrays = (header, self.removed_rows, self.added_nodes.keys, *self.added_columns.values())
+        arrays = (header, self.removed_rows, self.added_node_keys, *self.added_columns.values())
         return self._snapshot.layout.compute_version(values.data for values in arrays)
 
     def build_adjacency(self, direction: Direction) -> Adjacency:

@@ -53,7 +53,7 @@ def read_record(path: Path) -> SnapshotRecord:
 
 
 def write_overlay(path: Path, overlay: AppliedOverlay) -> None:
-    arrays = {"removed_rows": overlay.removed_rows, "added_node_keys": overlay.added_nodes.keys}
+    arrays = {"removed_rows": overlay.removed_rows, "added_node_keys": overlay.added_node_keys}
     write_atomically(path, save(arrays | overlay.added_columns))
 
 
