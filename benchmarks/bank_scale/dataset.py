@@ -66,7 +66,7 @@ class Dataset:
         account_count = int(self.account_count * APPEND_SHARE)
         ranks = self.account_count + step * account_count + np.arange(account_count)
         row_count = int(self.transfer_count * share)
-        start = self.transfer_count + step * row_count
+        start = self.transfer_count + step * int(self.transfer_count * APPEND_SHARE)
         transfers = self._create_transfers(start, start + row_count, new_ranks=ranks)
         return [
             self._write_part("accounts", part, self._create_accounts(ranks, part), destination),

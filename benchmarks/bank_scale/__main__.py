@@ -1,0 +1,50 @@
+"""`python -m benchmarks.bank_scale [--quick] [--suite peer|scale|inputs] [--accounts N ...]`"""
+
+import argparse
+import json
+import tempfile
+from pathlib import Path
+
+from benchmarks.bank_scale.processes import limit_cores, limit_memory, run_measured
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="One large bank on 8 cores. Needs Linux.")
+    parser.add_argument("--quick", action="store_true", help="1M accounts instead of 4M")
+    parser.add_argument("--suite", choices=["peer", "scale", "inputs"], default="peer")
+    parser.add_argument("--accounts", type=int, nargs="+", help="15 transfers are added for each")
+    parser.add_argument("--rooflines", action="store_true", help="scale: time each stage alone too")
+    parser.add_argument("--directory", type=Path, help="needs 1.1 GB per million accounts")
+    parser.add_argument(
+        "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
+    )
+    arguments = parser.parse_args()
+    # Polars and Numba read their thread counts when they are imported.
+    limit_cores()
+    from benchmarks.bank_scale.comparison import compare_with_peer
+    from benchmarks.bank_scale.dataset import Dataset
+    from benchmarks.bank_scale.scaling import measure_inputs, measure_size
+
+    suites = {
+        "peer": compare_with_peer,
+        "scale": lambda dataset: measure_size(dataset, arguments.rooflines),
+        "inputs": measure_inputs,
+    }
+    run_measured("-m", "fedspectra.simulation.prepare")
+    results = {}
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
+        limit_memory(arguments.memory_gib),
+    ):
+        for count in arguments.accounts or [1_000_000 if arguments.quick else 4_000_000]:
+            results[count] = suites[arguments.suite](Dataset(Path(directory, "bank"), count))
+    result = results if len(results) > 1 else results[count]
+    print(
+        json.dumps(
+            json.loads(json.dumps(result), parse_float=lambda text: float(f"{float(text):.3g}"))
+        )
+    )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,86 @@
+"""Child processes whose events are timed and whose memory is sampled from outside."""
+
+import json
+import mmap
+import os
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+CORE_COUNT = 8
+_SAMPLE_SECONDS = 0.01
+
+
+def emit_event(name: str, **values: object) -> None:
+    """In a child process, send an event to `run_measured`."""
+    print(json.dumps({"name": name, **values}), flush=True)
+
+
+def limit_cores() -> None:
+    """Confine this process and its descendants to `CORE_COUNT` cores, and let them use all."""
+    cores = sorted(os.sched_getaffinity(0))[-CORE_COUNT:]
+    os.sched_setaffinity(0, cores)
+    for name in ("NUMBA_NUM_THREADS", "POLARS_MAX_THREADS", "OMP_NUM_THREADS"):
+        os.environ[name] = str(len(cores))
+
+
+@contextmanager
+def limit_memory(limit_gib: float | None) -> Iterator[None]:
+    """Occupy the machine's memory beyond `limit_gib`, which limits the page cache as well."""
+    total_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    excess_bytes = 0 if limit_gib is None else total_bytes - int(limit_gib * 2**30)
+    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+    with mmap.mmap(-1, max(excess_bytes, 1), flags) as ballast:
+        ballast.madvise(mmap.MADV_HUGEPAGE)
+        for offset in range(0, excess_bytes, mmap.PAGESIZE):
+            ballast[offset] = 1
+        yield
+
+
+def evict_files(directory: Path) -> None:
+    """Drop the files under `directory` from the page cache."""
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def run_measured(*arguments: object, python: Path | str = sys.executable) -> list[dict]:
+    """Run Python and return its events, with `elapsed_s` and `peak_anonymous_gib` up to each."""
+    started_at = time.monotonic()
+    command = [str(python), *map(str, arguments)]
+    peak_kib = 0
+    events = []
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+
+        def sample_memory() -> None:
+            nonlocal peak_kib
+            while not is_finished.wait(_SAMPLE_SECONDS):
+                for line in Path(f"/proc/{process.pid}/status").read_text().splitlines():
+                    if line.startswith("RssAnon"):
+                        peak_kib = max(peak_kib, int(line.split()[1]))
+
+        is_finished = threading.Event()
+        sampler = threading.Thread(target=sample_memory)
+        sampler.start()
+        try:
+            for line in process.stdout:
+                if line.startswith('{"name"'):
+                    measured = {"elapsed_s": time.monotonic() - started_at}
+                    events.append(
+                        json.loads(line) | measured | {"peak_anonymous_gib": peak_kib / 2**20}
+                    )
+        except BaseException:
+            process.kill()
+            raise
+        finally:
+            is_finished.set()
+            sampler.join()
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    duration = {"elapsed_s": time.monotonic() - started_at, "peak_anonymous_gib": peak_kib / 2**20}
+    return [*events, {"name": "exit", **duration}]

@@ -1,0 +1,121 @@
+"""Stages outside a round: `python -m benchmarks.bank_scale.stages CONFIG background|rooflines`."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import torch
+
+from benchmarks.bank_scale import rooflines
+from benchmarks.bank_scale.cluster import POLICY
+from benchmarks.bank_scale.processes import emit_event
+from benchmarks.bank_scale.rooflines import time_call
+from fedspectra.client.config import ClientConfig, load_client_config
+from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import gather_values
+from fedspectra.graph.row_index import build_row_index
+from fedspectra.graph.signature import compute_signature
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts
+from fedspectra.graph.version import Graph
+from fedspectra.learning import predict_scores, train_update
+from fedspectra.learning.repair import repair_graph
+from fedspectra.protocol.signature import Diagnosis
+from fedspectra.protocol.tensors import Tensors, decode_tensors
+
+PHANTOM_SHARE = 0.1
+
+
+def measure_background(store: GraphStore, parameters: Tensors) -> None:
+    """Time a signature of a newly opened graph, then inference and a repair at the same time."""
+    graph = store.get_latest()
+    signature_seconds = time_call(lambda: compute_signature(graph))
+    with ThreadPoolExecutor() as pool:
+
+        def run_both() -> None:
+            repair = pool.submit(repair_phantoms, store, graph, parameters)
+            assert len(predict_scores(graph, parameters, POLICY.model)) == graph.account_count
+            repair.result()
+
+        seconds = time_call(run_both)
+    emit_event("background", signature_s=signature_seconds, inference_and_repair_s=seconds)
+
+
+def repair_phantoms(store: GraphStore, graph: Graph, parameters: Tensors) -> None:
+    """Do what the client does when it is flagged: repair, publish, and score the result."""
+    rate = PHANTOM_SHARE / (1 - PHANTOM_SHARE)
+    diagnosis = Diagnosis(kind="phantom", rate=rate, first_snapshot=1, evidence={})
+    overlay = repair_graph(graph, None, diagnosis, parameters, POLICY.model).overlay
+    if overlay is not None:
+        compute_signature(store.publish_overlay(graph, overlay))
+    emit_event("repair", removed_count=0 if overlay is None else len(overlay.removed_rows))
+
+
+def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tensors) -> None:
+    graph, source = store.get_latest(), config.source
+    account_paths, transfer_paths = (
+        [part.path for part in list_parts(table)] for table in (source.accounts, source.transfers)
+    )
+    readers = [partial(iter_account_parts, [path], source) for path in account_paths]
+    readers += [partial(iter_transfers, path, source) for path in transfer_paths]
+    sampled_counts: list[int] = []
+
+    def decode_part(index: int, _: int) -> int:
+        return sum(map(len, readers[index]()))
+
+    def sample_chunk(start: int, stop: int) -> None:
+        nodes = np.arange(start, stop, dtype=np.uint32)
+        for direction in ("outgoing", "incoming"):
+            sampled_counts.append(len(graph.sample_transfers(nodes, direction, 32, 0).transfers))
+
+    def build_adjacency() -> None:
+        for name in ("src", "dst"):
+            build_row_index(graph.storage.columns[name], graph.node_count)
+
+    graph.find_nodes(graph.node_keys[:1])
+    id_mapping_seconds = sum(
+        time_call(partial(graph.find_nodes, gather_values(graph.node_keys, nodes)))
+        for chunk in graph.iter_transfers(columns=())
+        for nodes in (chunk.src, chunk.dst)
+    )
+    stages = {
+        "decode": lambda: run_in_parallel(decode_part, len(readers), chunk_size=1),
+        "adjacency": build_adjacency,
+        "sampling": lambda: run_in_parallel(sample_chunk, graph.node_count, chunk_size=4096),
+        "signature": lambda: compute_signature(graph),
+        "training": lambda: train_update(graph, parameters, POLICY.model, POLICY.training, 0),
+        "inference": lambda: predict_scores(graph, parameters, POLICY.model),
+        "repair": lambda: repair_phantoms(store, graph, parameters),
+    }
+    measured = {name: time_call(stage) for name, stage in stages.items()}
+    machine = rooflines.measure_machine(config.state_directory)
+    bounds = rooflines.compute_bounds(
+        machine,
+        node_count=graph.node_count,
+        transfer_count=graph.transfer_count,
+        sampled_count=sum(sampled_counts),
+        store_bytes=sum(array.nbytes for array in graph.storage.arrays.values()),
+        parameter_count=sum(tensor.size for tensor in parameters.values()),
+        trained_account_count=POLICY.training.local_steps * POLICY.training.batch_size,
+    )
+    bounds["decode"] = rooflines.measure_raw_decode(account_paths + transfer_paths)
+    measured["id_mapping"] = id_mapping_seconds
+    emit_event("rooflines", machine=machine, bound_s=bounds, measured_s=measured)
+
+
+def main() -> None:
+    torch.set_num_threads(1)
+    config_path = Path(sys.argv[1])
+    config = load_client_config(config_path)
+    store = GraphStore(config.state_directory / "graphs")
+    parameters = decode_tensors((config_path.parent / "model.safetensors").read_bytes())
+    if sys.argv[2] == "background":
+        measure_background(store, parameters)
+    else:
+        measure_rooflines(config, store, parameters)
+
+
+if __name__ == "__main__":
+    main()
