@@ -11,7 +11,7 @@ from benchmarks.bank_scale.cluster import POLICY, run_cluster
 from benchmarks.bank_scale.dataset import Dataset
 from benchmarks.bank_scale.rounds import CLIENT_MODULE, ROUND_COUNT, measure_rounds, prepare_dataset
 
-_PEER_PACKAGES = ["python=3.11", "pytorch=*=cpu*", "pytorch_geometric", "pyg-lib", "polars"]
+_PEER_PACKAGES = ["python=3.11", "pytorch * cpu*", "pytorch_geometric", "pyg-lib", "polars"]
 _PEER_FANOUTS = (32, 4)
 _REPEAT_COUNT = 3
 
