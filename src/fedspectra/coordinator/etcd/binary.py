@@ -1,6 +1,7 @@
 """Lookup of the etcd binary, and the rule for its version."""
 
 import asyncio
+import functools
 import os
 import re
 import shutil
@@ -36,7 +37,7 @@ def find_etcd_binary(
     else:
         problem = f"{explicit} is not an executable file" if explicit else "etcd is not on PATH"
         raise ConfigurationError(f"{problem}. {INSTALL_ADVICE}")
-    version = _read_version(binary)
+    version = read_etcd_version(binary)
     minimum = LOCAL_MINIMUM_VERSION if is_local or allow_install else _get_minimum(version)
     if version < minimum:
         raise ConfigurationError(
@@ -51,7 +52,9 @@ def _get_minimum(version: Version) -> Version:
     return (3, 5, 6) if version[:2] == (3, 5) else (3, 4, 22)
 
 
-def _read_version(binary: Path) -> Version:
+@functools.cache
+def read_etcd_version(binary: Path) -> Version:
+    """Return the version that `binary` reports."""
     output = subprocess.run(
         [binary, "--version"], capture_output=True, text=True, errors="replace", check=False
     ).stdout

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 import aiohttp
 
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.binary import read_etcd_version
 from fedspectra.coordinator.etcd.gateway import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -132,6 +133,7 @@ def _start_process(
 
 
 def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
+    experimental = "experimental-" if read_etcd_version(config.etcd_binary) < (3, 6) else ""
     settings = {
         "name": config.name,
         "data-dir": storage.data_directory,
@@ -146,7 +148,7 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         # Banks have certificates of the same authority; the common name is the role.
         "peer-cert-allowed-cn": "replica",
         # Behind NAT, a peer's source address is not the host in its certificate.
-        "experimental-peer-skip-client-san-verification": "true",
+        f"{experimental}peer-skip-client-san-verification": "true",
         "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
         "election-timeout": ELECTION_TIMEOUT_MS,
         # A member that returns from a partition must not depose the leader.
@@ -157,7 +159,6 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         "max-request-bytes": MAX_REQUEST_BYTES,
         "auto-compaction-retention": "1m",
         "snapshot-count": 5000,
-        "max-snapshots": 2,
         "max-wals": 2,
         "logger": "zap",
         # Warnings could fill the pipe while the replica is paused, and block etcd.
