@@ -6,7 +6,7 @@ import polars as pl
 import pytest
 from polars.testing import assert_frame_equal
 
-from fedspectra.graph.tables import TableOptions, iter_transfers
+from fedspectra.graph.tables import TableOptions, iter_transfers, read_accounts
 from fedspectra.protocol.errors import InputError
 
 CLEAN = (
@@ -93,6 +93,7 @@ def test_other_encoding_is_refused_until_it_is_named(tmp_path, encoding):
         ("src,dst\n1,2\n3,\n", r'column "dst", data row 2: \'\' is an empty id'),
         ("src,dst,note\n1,2,a\n,,b\n", r'column "src", data row 2: \'\' is an empty id'),
         ("src,dst\n1.23E+15,2\n", r"'1\.23E\+15' is an id that was reformatted"),
+        ("src;dst\n1.008;2\n", r"'1\.008' is an id that was reformatted"),
         ("src,dst,amount\n1,2,3\n4,5\n", r"row 3 has 2 fields but the header has 3: '4,5'"),
         ("src,dst,amount\n1,2,3\n1,2,12x\n", r'"amount", data row 2: \'12x\' is not a number'),
         ("src,dst,amount\n1,2,1e50\n", r"'1e50' is not finite"),
@@ -120,6 +121,12 @@ def test_decimal_separator_option_resolves_ambiguity(tmp_path, separator, expect
 def test_date_order_option_resolves_ambiguity(tmp_path, order, day_index):
     transfers = read_transfers(tmp_path, "src,dst,timestamp\n1,2,01/02/1970\n", date_order=order)
     assert transfers["timestamp"][0] == day_index * 86_400
+
+
+def test_total_row_is_not_an_account(tmp_path):
+    (tmp_path / "accounts.csv").write_text("account_id,balance\n1,5\n2,6\nTotal,11\n")
+    with pytest.raises(InputError, match="data row 3: 'Total' is a total row"):
+        read_accounts(tmp_path / "accounts.csv", TableOptions(settle_seconds=0))
 
 
 def test_header_without_rows_gives_empty_batch(tmp_path):

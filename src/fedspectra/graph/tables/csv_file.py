@@ -4,9 +4,10 @@ import csv
 import io
 import itertools
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 import polars as pl
 import pyarrow as pa
@@ -46,9 +47,12 @@ class CsvFile:
         """Yield `columns` in row order, in at least one batch, with null for an empty cell."""
         selection = {column: pl.col(str(self.names.index(column))) for column in columns}
         has_rows = False
-        with self._translate_errors(), self._open_reader() as reader:
-            for block in reader:
-                batch = self._remove_non_data_rows(cast(pl.DataFrame, pl.from_arrow(block)))
+        with self._translate_errors(), self._open_reader() as reader, ThreadPoolExecutor(1) as pool:
+            batches = (self._remove_non_data_rows(pl.DataFrame(block)) for block in reader)
+            # The next block is parsed while the caller converts this one.
+            future = pool.submit(next, batches, None)
+            while (batch := future.result()) is not None:
+                future = pool.submit(next, batches, None)
                 if batch.height:
                     has_rows = True
                     yield batch.select(**selection)

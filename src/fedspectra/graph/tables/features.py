@@ -164,7 +164,7 @@ def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
     if values.dtype.is_nested():
         raise context.create_type_error(values, "strings")
     # "NA" and "None" are valid categories, such as a country code.
-    text = values.cast(pl.String).str.strip_chars()
+    text = values.cast(pl.String).str.strip_chars(" \t\0")
     categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
     if len(categories) > CATEGORY_LIMIT:
         raise InputError(

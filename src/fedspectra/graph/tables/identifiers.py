@@ -4,7 +4,8 @@ import polars as pl
 
 from fedspectra.graph.tables.context import FileContext, is_text
 
-_REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{1,3}(,\d{3})+)$"
+_REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
+_TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
 _NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
 
 
@@ -23,6 +24,12 @@ def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = Fal
     if not nullable and ids.has_nulls():
         context.reject_values(values, ids.is_null(), "is an empty id. Fill in or remove the row.")
     return ids
+
+
+def reject_total_row(values: pl.Series, context: FileContext) -> None:
+    """Refuse a spreadsheet's last row, which would be read as one more account."""
+    if context.separator is not None and values.tail(1).str.contains(_TOTAL_ROW).any():
+        context.reject_values(values, values == values[-1], "is a total row. Remove the row.")
 
 
 def _decode_binary_ids(values: pl.Series, context: FileContext) -> pl.Series:
@@ -47,12 +54,14 @@ def _convert_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
         return integers
     text = text.str.strip_chars()
     text = text.set(text.is_in(_NULL_SPELLINGS).fill_null(False), None)
-    if text.str.contains(r"[.,+]").any():
-        context.reject_values(
-            text,
-            text.str.contains(_REFORMATTED_NUMBER),
-            "is an id that was reformatted as a number. Export the column as text.",
-        )
+    if text.str.contains(r"[.,+'\xa0\u202f]").any():
+        if context.separator is not None:
+            context.reject_values(
+                text,
+                text.str.contains(_REFORMATTED_NUMBER),
+                "is an id that was reformatted as a number. Export the column as text, or use "
+                "Parquet if the ids really have this form.",
+            )
         # A writer that holds integers as floats adds ".0", which would break the join.
         text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
     integers = _parse_canonical_integers(text)

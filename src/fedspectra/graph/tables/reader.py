@@ -7,10 +7,11 @@ from typing import Protocol
 import msgspec
 import polars as pl
 
+from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.tables.columns import Header, get_required_names
 from fedspectra.graph.tables.context import FileContext, is_text
 from fedspectra.graph.tables.features import convert_features, plan_features, select_feature_columns
-from fedspectra.graph.tables.identifiers import convert_ids
+from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
 from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
 from fedspectra.graph.tables.parquet_file import MAGIC, ParquetFile
 from fedspectra.graph.tables.parts import check_unchanged, list_parts, stat_part, wait_until_settled
@@ -19,6 +20,7 @@ from fedspectra.graph.tables.timestamps import convert_timestamps
 from fedspectra.protocol.errors import InputError
 
 _FORMAT_SAMPLE_SIZE = 1000
+_MIN_PARALLEL_ROW_COUNT = 1 << 15
 
 
 class _Table(Protocol):
@@ -139,6 +141,7 @@ def _convert_accounts(table: _Table, context: FileContext) -> Iterator[pl.DataFr
         if features is None:
             features = plan_features(header, feature_columns, batch, context.options)
             _learn_formats(batch, feature_columns, context)
+        reject_total_row(batch[roles["account_id"]], context)
         if "label" in roles:
             labels = convert_labels(batch[roles["label"]], context)
         else:
@@ -154,18 +157,29 @@ def _convert_transfers(table: _Table, context: FileContext) -> Iterator[pl.DataF
     for batch in table.iter_batches(list(roles.values())):
         if context.row_offset == 0 and "amount" in roles:
             _learn_formats(batch, [roles["amount"]], context)
-        yield pl.DataFrame(
-            {role: _convert_role(role, batch[column], context) for role, column in roles.items()}
+        # Polars converts one column on one thread. A small batch is a single chunk.
+        chunk_size = 1 if batch.height >= _MIN_PARALLEL_ROW_COUNT else len(roles)
+        columns = [(role, batch[column]) for role, column in roles.items()]
+        chunks = run_in_parallel(
+            _convert_roles, len(roles), columns, context, chunk_size=chunk_size
         )
+        yield pl.DataFrame([column for chunk in chunks for column in chunk])
         context.row_offset += batch.height
 
 
-def _convert_role(role: str, values: pl.Series, context: FileContext) -> pl.Series:
-    if role == "amount":
-        return convert_numbers(values, context, pl.Float32())
-    if role == "timestamp":
-        return convert_timestamps(values, context)
-    return convert_ids(values, context, nullable=role == "transfer_id")
+def _convert_roles(
+    start: int, stop: int, columns: list[tuple[str, pl.Series]], context: FileContext
+) -> list[pl.Series]:
+    converted = []
+    for role, values in columns[start:stop]:
+        if role == "amount":
+            values = convert_numbers(values, context, pl.Float32())
+        elif role == "timestamp":
+            values = convert_timestamps(values, context)
+        else:
+            values = convert_ids(values, context, nullable=role == "transfer_id")
+        converted.append(values.alias(role))
+    return converted
 
 
 def _learn_formats(batch: pl.DataFrame, columns: list[str], context: FileContext) -> None:

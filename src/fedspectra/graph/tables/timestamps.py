@@ -19,12 +19,6 @@ _DATE_AND_TIME = (
     r"(?::(?<second>[0-6]\d(?:[.,]\d+)?))?\s*(?<meridiem>[AaPp][Mm])?\s*(?:Z|UTC|GMT)?"
     r"(?:(?<sign>[+-])(?<offset_hour>\d\d):?(?<offset_minute>\d\d)?)?)?$"
 )
-_ISO_FORMATS = (
-    "%Y-%m-%d %H:%M:%S%.f",
-    "%Y-%m-%dT%H:%M:%S%.f",
-    "%Y-%m-%dT%H:%M:%S%.f%#z",
-    "%Y-%m-%d %H:%M:%S%.f%#z",
-)
 _UNAMBIGUOUS_FORMATS = (
     *("%Y %m %d", "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y", "%d %b %y"),
     *("%a %d %b %Y", "%A %d %B %Y", "%a %b %d %Y", "%A %B %d %Y"),
@@ -55,15 +49,14 @@ def _convert_datetimes(values: pl.Series) -> pl.Series:
 
 
 def _parse_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
-    # The general pattern is about 10 times slower than a fixed format.
-    if values.drop_nulls().head(1000).str.contains(r"^\d{4}-").all():
-        for iso_format in _ISO_FORMATS:
+    import pyarrow as pa
+
+    # Arrow parses ISO 8601 about 30 times faster than the general pattern below.
+    for time_zone in (None, "UTC"):
+        with suppress(pa.ArrowInvalid):
             for sample in (values.head(100), values):
-                parsed = sample.str.to_datetime(iso_format, strict=False, cache=False)
-                if parsed.null_count() > sample.null_count():
-                    break
-            else:
-                return _convert_datetimes(parsed)
+                datetimes = sample.to_arrow().cast(pa.timestamp("ns", time_zone))
+            return _convert_datetimes(pl.Series(datetimes))
 
     text = clean_text(values)
     fields = text.str.extract_groups(_DATE_AND_TIME).struct.unnest()
