@@ -57,7 +57,9 @@ def create_case(snapshots, seed, bank_index):
     """Return the case of a bank whose clean snapshots are `snapshots`."""
     rng = np.random.default_rng([seed, bank_index, 1])
     plans = list(product(FAULT_KINDS, RATES, TIMINGS))
-    mode, rate, timing = plans[np.random.default_rng(seed).permutation(len(plans))[bank_index % len(plans)]]
+    mode, rate, timing = plans[
+        np.random.default_rng(seed).permutation(len(plans))[bank_index % len(plans)]
+    ]
     count = len(snapshots)
     start = 0 if timing == "from_start" else int(rng.integers(1, max(count - 2, 2)))
     if timing != "from_start" and any(snapshot.is_append for snapshot in snapshots):

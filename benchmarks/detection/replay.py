@@ -21,7 +21,9 @@ def list_trials(bank_count):
 
 def replay_trial(cases, corrupted):
     """Return one row per bank and snapshot, with the decisions of its first and last round."""
-    histories = [case.faulty if index in corrupted else case.healthy for index, case in enumerate(cases)]
+    histories = [
+        case.faulty if index in corrupted else case.healthy for index, case in enumerate(cases)
+    ]
     state, version, rows = create_initial_state(), 0, []
     for snapshot, reports in enumerate(zip(*histories, strict=True)):
         rounds = []
@@ -34,7 +36,9 @@ def replay_trial(cases, corrupted):
             state, version = result.state, version + 1
             rounds.append(result.contributors)
         total = sum(report.account_count for report in reports)
-        for index, (report, first, last) in enumerate(zip(reports, rounds[0], rounds[-1], strict=True)):
+        for index, (report, first, last) in enumerate(
+            zip(reports, rounds[0], rounds[-1], strict=True)
+        ):
             rates = [each.fault_rate for each in histories[index][: snapshot + 1]]
             case, diagnosis = cases[index], last.diagnosis
             rows.append(
@@ -48,13 +52,16 @@ def replay_trial(cases, corrupted):
                     "rate": report.fault_rate,
                     "has_history": rates[0] == 0,
                     "affected_count": sum(rate > 0 for rate in rates),
-                    "clean_count": len(rates) - max((i + 1 for i, r in enumerate(rates) if r), default=0),
+                    "clean_count": len(rates)
+                    - max((i + 1 for i, r in enumerate(rates) if r), default=0),
                     "suspicion": last.suspicion,
                     "flagged": last.flagged,
                     "first_round_flagged": first.flagged,
                     "trust": last.trust,
                     "weight_ratio": last.weight * total / report.account_count,
                     "is_kind_correct": diagnosis is not None and diagnosis.kind in case.kinds,
+                    "first_evidence": first.diagnosis
+                    and msgspec.json.encode(first.diagnosis.evidence).decode(),
                     "estimated_rate": diagnosis and diagnosis.rate,
                     "evidence": diagnosis and msgspec.json.encode(diagnosis.evidence).decode(),
                 }

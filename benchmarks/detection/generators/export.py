@@ -37,11 +37,21 @@ def generate_bank(mechanism, mode, seed, bank_index, snapshot_count):
         rows.append(np.column_stack([src, dst, rng.lognormal(7, 0.5, len(src)).round(2), time]))
 
     employees = np.flatnonzero(rng.random(account_count) < rng.uniform(0.1, 0.6) * STEPS[mode])
-    add_rows(rng.choice(rng.integers(account_count, size=12), len(employees)), employees, payday_index, 1 / 28)
+    add_rows(
+        rng.choice(rng.integers(account_count, size=12), len(employees)),
+        employees,
+        payday_index,
+        1 / 28,
+    )
     if event == "fraud_wave":
         count = int(0.02 * is_kept.sum() / ends[-1] * STEPS[mode])
         mules = rng.integers(account_count, size=account_count // 50)
-        add_rows(rng.integers(account_count, size=count), rng.choice(mules, count), event_index, STEPS[mode])
+        add_rows(
+            rng.integers(account_count, size=count),
+            rng.choice(mules, count),
+            event_index,
+            STEPS[mode],
+        )
     rows = np.vstack(rows)
     rows = np.vstack([rows, rows[rng.random(len(rows)) < rng.choice([0, 0.002, 0.015])]])
     rows = rows[np.argsort(rows[:, 3], kind="stable")]
@@ -54,7 +64,9 @@ def generate_bank(mechanism, mode, seed, bank_index, snapshot_count):
         first_index[:account_count] = is_late * rng.integers(1, snapshot_count, account_count)
     accounts = pl.DataFrame(ledger.features.astype(np.float32)).with_columns(
         account_id=pl.int_range(account_count),
-        label=pl.Series(ledger.features[:, 2] > np.quantile(ledger.features[:, 2], 0.97)).cast(pl.Int16),
+        label=pl.Series(ledger.features[:, 2] > np.quantile(ledger.features[:, 2], 0.97)).cast(
+            pl.Int16
+        ),
     )
     row_first_index = first_index[rows[:, :2].astype(np.int64)].max(axis=1)
     exists = row_first_index <= np.searchsorted(ends, rows[:, 3], "right")
@@ -75,7 +87,9 @@ def generate_bank(mechanism, mode, seed, bank_index, snapshot_count):
 def _format_transfers(rows, rng):
     """Return the rows with a random subset of the optional columns, in one of several styles."""
     days, fraction = np.divmod(rows[:, 3] * WINDOW_DAYS, 1)
-    seconds = [fraction * DAY, (9 + 8 * fraction) * 3600, 0 * fraction][rng.choice(3, p=[0.6, 0.2, 0.2])]
+    seconds = [fraction * DAY, (9 + 8 * fraction) * 3600, 0 * fraction][
+        rng.choice(3, p=[0.6, 0.2, 0.2])
+    ]
     id_steps = 1 if rng.random() < 0.3 else rng.geometric(0.01, len(rows))
     columns = {
         "amount": rows[:, 2].astype(np.float32),

@@ -7,22 +7,30 @@ from fedspectra.simulation.injection import Fault, inject_fault
 
 
 def inject_variant(transfers, account_ids, fault: Fault, seed):
-    """Return `transfers` with a variant of `fault`, shuffled. Modes without one use the product's."""
+    """Return `transfers`, shuffled, with a variant of `fault` if its mode has one."""
     rng = np.random.default_rng(seed)
     count = round(fault.rate * transfers.height)
     chosen = rng.choice(transfers.height, count, replace=False)
     added = transfers[chosen]
     if "transfer_id" in transfers.columns:
-        added = added.with_columns(transfer_id=transfers["transfer_id"].max() + 10**9 + pl.int_range(count))
+        added = added.with_columns(
+            transfer_id=transfers["transfer_id"].max() + 10**9 + pl.int_range(count)
+        )
     match fault.mode:
-        case "duplicate_jittered" if "timestamp" in transfers.columns and transfers["timestamp"].max() > 1e9:
+        case "duplicate_jittered" if (
+            "timestamp" in transfers.columns and transfers["timestamp"].max() > 1e9
+        ):
             times = transfers["timestamp"].to_numpy()
             resolution = 86_400 if (times % 86_400 == 0).all() else 1
             jitter = np.round(rng.normal(0, 3600, count) / resolution) * resolution
-            rows = pl.concat([transfers, added.with_columns(pl.col("timestamp") + pl.Series(jitter))])
+            rows = pl.concat(
+                [transfers, added.with_columns(pl.col("timestamp") + pl.Series(jitter))]
+            )
         case "uniform_phantom":
             src, dst = rng.choice(account_ids.to_numpy(), (2, count))
-            rows = pl.concat([transfers, added.with_columns(src=src, dst=dst)], how="vertical_relaxed")
+            rows = pl.concat(
+                [transfers, added.with_columns(src=src, dst=dst)], how="vertical_relaxed"
+            )
         case "join_fanout":
             rows = pl.concat([transfers, added.with_columns(pl.col("dst").shuffle(seed))])
         case "wrong_join":

@@ -1,4 +1,4 @@
-"""Three ways to draw one bank's ledger. Time is in windows; nodes from `account_count` are external."""
+"""Three ways to draw a ledger. Time is in windows; nodes from `account_count` are external."""
 
 from dataclasses import dataclass
 
@@ -50,7 +50,9 @@ def draw_contacts(rng, account_count, duration, kind):
     window_rows = density * account_count
     contacts = draw_pairs(int(window_rows * repeat_share / rng.uniform(2, 5)))
     rates = rng.gamma(1, size=contacts.shape[1])
-    chosen = rng.choice(len(rates), int(window_rows * repeat_share * duration), p=rates / rates.sum())
+    chosen = rng.choice(
+        len(rates), int(window_rows * repeat_share * duration), p=rates / rates.sum()
+    )
     one_offs = draw_pairs(int(window_rows * (1 - repeat_share) * duration))
     src, dst = np.hstack([contacts[:, chosen], one_offs])
     features = rng.normal(size=(block_count, FEATURE_COUNT))[blocks] * 0.8
@@ -78,9 +80,13 @@ def draw_urn(rng, account_count, duration, kind):
         earlier = len(src) - 1 - rng.integers(min(len(src), 8 * count), size=count)
         action = rng.choice(4, count, p=np.divide(shares, sum(shares)))
         fresh_src = rng.choice(account_count, count, p=activity)
-        fresh_dst = np.where(rng.random(count) < 0.6, dst[earlier], rng.integers(node_count, size=count))
+        fresh_dst = np.where(
+            rng.random(count) < 0.6, dst[earlier], rng.integers(node_count, size=count)
+        )
         new_src = np.choose(action, [src[earlier], dst[earlier], src[earlier], fresh_src])
-        new_dst = np.choose(action, [dst[earlier], src[earlier], last_partner[dst[earlier]], fresh_dst])
+        new_dst = np.choose(
+            action, [dst[earlier], src[earlier], last_partner[dst[earlier]], fresh_dst]
+        )
         last_partner[new_src] = new_dst
         src, dst = np.append(src, new_src), np.append(dst, new_dst)
     time = (np.arange(len(src)) + rng.random(len(src))) / (8 * count) - 1
