@@ -5,8 +5,8 @@ import pytest
 from fedspectra.client.backup import write_backup
 from fedspectra.client.operator import OperatorClient
 from fedspectra.coordinator.restore import restore_replica
-from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
-from tests.coordinator.cluster import TIMEOUT, run_cluster
+from fedspectra.protocol.errors import ConfigurationError, StorageError
+from tests.coordinator.cluster import TIMEOUT, run_cluster, wait_until
 
 
 @pytest.fixture
@@ -20,6 +20,7 @@ async def cluster(tmp_path):
             await write_backup(operator, tmp_path / "backup")
             await cluster.run_round(1, "a", "b")
             cluster.models = [await operator.get_model(version) for version in range(3)]
+        await cluster.get_status()  # Every replica has applied version 2.
         yield cluster
 
 
@@ -52,11 +53,23 @@ async def test_replicas_with_data_from_before_a_restore_join_it(cluster):
     await assert_restored(cluster, version=3, source_version=1)
 
 
-async def test_one_surviving_replica_restores_from_its_own_data(cluster):
+async def test_older_backup_keeps_a_revocation_that_the_replica_knows(cluster):
+    async with open_operator(cluster) as operator:
+        await operator.revoke("b")
     await cluster.get_status()
+    await cluster.stop_replicas(0, 1, 2)
+    restored = await restore_replica(cluster.configs[0], 2, cluster.directory / "backup")
+    assert restored.version == 1
+    await cluster.start_replicas(0, 1)
+    assert [bank.revoked for bank in (await cluster.get_status()).clients] == [False, True, True]
+
+
+async def test_one_surviving_replica_restores_from_its_own_data(cluster):
     await cluster.stop_replicas(0)
     await cluster.start_replicas(0)  # A ready replica has every blob.
-    await cluster.stop_replicas(0, 1, 2)
+    await cluster.stop_replicas(1, 2)
+    await wait_until(lambda: not cluster.nodes[0].is_ready)
+    await cluster.stop_replicas(0)
     shutil.rmtree(cluster.get_data_directory(1))
     await restore_replica(cluster.configs[0], 5, None)
     await cluster.start_replicas(0, 1)
@@ -69,8 +82,9 @@ async def test_refused_restore_leaves_the_cluster_as_it_was(cluster):
     with pytest.raises(ConfigurationError, match="replica-2 is listening"):
         await restore_replica(config, 10, backup_directory)
     await cluster.stop_replicas(1, 2)
-    with pytest.raises(InputError, match="--version-floor is 0, but the data has version"):
-        await restore_replica(config, 0, None)
+    for source in (None, backup_directory):
+        with pytest.raises(ConfigurationError, match="floor is 1, but the data has version 2"):
+            await restore_replica(config, 1, source)
     shutil.rmtree(config.data_directory / "blobs")
     next((backup_directory / "blobs").iterdir()).write_bytes(b"damaged")
     with pytest.raises(StorageError, match="missing or damaged"):

@@ -1,5 +1,6 @@
 """`init`: create a consortium."""
 
+import math
 import re
 import tomllib
 from pathlib import Path
@@ -67,8 +68,15 @@ def parse_address(text: str, index: int) -> ReplicaAddress:
 def read_policy(path: Path) -> Policy:
     """Return the policy in a TOML file."""
     try:
-        return msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Policy)
+        settings = tomllib.loads(path.read_text("utf-8-sig"), parse_float=_parse_finite_float)
+        return msgspec.convert(settings, Policy)
     except (ValueError, ConfigurationError) as error:
         raise ConfigurationError(
             f"{path}: {error}. docs/operator-guide.md lists the settings."
         ) from error
+
+
+def _parse_finite_float(text: str) -> float:
+    if not math.isfinite(value := float(text)):
+        raise ValueError(f"{text} is not a finite number")
+    return value

@@ -7,6 +7,8 @@ import typer
 
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
 
+MAX_VERSION_FLOOR = 10**15
+
 ReplicaKitArgument = Annotated[Path, typer.Argument(help="The replica's start-up kit.")]
 DataDirectoryOption = Annotated[
     Path | None, typer.Option(help="The replica's data.", show_default="KIT_DIRECTORY/data")
@@ -33,7 +35,12 @@ def run_coordinator(
 def restore_cluster(
     kit_directory: ReplicaKitArgument,
     version_floor: Annotated[
-        int, typer.Option(min=0, help="At least the highest version that any bank has seen.")
+        int,
+        typer.Option(
+            min=0,
+            max=MAX_VERSION_FLOOR,
+            help="At least the highest version that any bank has seen.",
+        ),
     ],
     backup: Annotated[
         Path | None,
@@ -52,5 +59,6 @@ def restore_cluster(
     restored = asyncio.run(restore_replica(config, version_floor, backup))
     print(
         f"Restored version {restored.version}. Start {config.name}, then the other replicas; "
-        f"they publish it as version {version_floor + 1}."
+        f"they publish it as version {version_floor + 1}. "
+        "Repeat any revocation or enrolment that `fedspectra audit` then lacks."
     )

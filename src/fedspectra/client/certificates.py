@@ -61,6 +61,7 @@ async def enroll_bank(
         )
     authority = Authority.load(operator.kit_directory)
     key_digest = compute_key_digest(public_key)
+    output_directory.mkdir(parents=True, exist_ok=True)
     await operator.enroll(client_id, account_count, key_digest)
     files = {
         KIT_FILE: encode_kit(kit),
@@ -70,7 +71,6 @@ async def enroll_bank(
         layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
         layout.VERIFICATION_KEY: (operator.kit_directory / layout.VERIFICATION_KEY).read_bytes(),
     }
-    output_directory.mkdir(parents=True, exist_ok=True)
     for name, content in files.items():
         _write_public_file(output_directory / name, content)
     return key_digest

@@ -6,6 +6,7 @@ operator's version floor, so no version number is used twice.
 """
 
 import asyncio
+import contextlib
 import shutil
 import tempfile
 import time
@@ -15,7 +16,7 @@ import msgspec
 
 from fedspectra.coordinator.audit import create_audit_entry, read_audit_log
 from fedspectra.coordinator.config import Genesis, ReplicaConfig, read_genesis
-from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage, open_member_storage
@@ -27,8 +28,6 @@ from fedspectra.protocol.errors import ConfigurationError, InputError, StorageEr
 from fedspectra.protocol.kit import Enrolment
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, AuditRecord, Backup, read_backup
 from fedspectra.protocol.wire import VersionHeader, decode_message
-
-MAX_VERSION_FLOOR = 10**15
 
 _RESTORE_KEY = "/fedspectra/restore"
 _AUDIT_RECORDS_PER_KEY = 1000
@@ -69,16 +68,28 @@ async def restore_replica(
             backup = await _read_own_state(config, storage)
         else:
             backup = read_backup(backup_directory)
-        if backup.authority_digest != read_authority_digest(config.kit_directory):
-            raise InputError(f"{backup_directory} is the backup of another consortium.")
-        if not backup.version <= version_floor <= MAX_VERSION_FLOOR:
-            raise InputError(
-                f"--version-floor is {version_floor}, but the data has version {backup.version}. "
-                f"Pass the highest version that any bank has seen, {MAX_VERSION_FLOOR} at most."
-            )
+            if backup.authority_digest != read_authority_digest(config.kit_directory):
+                raise InputError(f"{backup_directory} is the backup of another consortium.")
+            # What the replica still knows must not be undone: a version number, or a revocation.
+            with contextlib.suppress(InputError, EtcdError):
+                own_state = await _read_own_state(config, storage)
+                _check_version_floor(version_floor, own_state)
+                if len(own_state.audit_log) > len(backup.audit_log):
+                    backup = msgspec.structs.replace(
+                        backup, enrolments=own_state.enrolments, audit_log=own_state.audit_log
+                    )
+        _check_version_floor(version_floor, backup)
         _collect_blobs(backup, backup_directory, DiskStore(config.data_directory))
         await _replace_member(config, storage, backup, version_floor)
     return backup
+
+
+def _check_version_floor(version_floor: int, source: Backup) -> None:
+    if version_floor < source.version:
+        raise ConfigurationError(
+            f"--version-floor is {version_floor}, but the data has version {source.version}. "
+            "Pass at least the highest version that any bank has seen."
+        )
 
 
 async def _check_replicas_are_stopped(config: ReplicaConfig) -> None:

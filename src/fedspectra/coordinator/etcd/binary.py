@@ -16,7 +16,7 @@ Version = tuple[int, ...]
 
 LOCAL_MINIMUM_VERSION = (3, 4, 16)
 INSTALL_ADVICE = (
-    "Install etcd 3.5.28 or 3.6.9 (on Debian or Ubuntu, the package etcd-server), "
+    "Install etcd, preferably 3.5.28 or later (on Debian, the package etcd-server), "
     "or pass --etcd-binary."
 )
 

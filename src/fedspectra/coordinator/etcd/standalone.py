@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator
 
 from fedspectra.coordinator.config import ReplicaConfig
@@ -10,6 +11,7 @@ from fedspectra.coordinator.etcd.process import create_cluster_flags, create_ses
 from fedspectra.coordinator.etcd.storage import MemberStorage
 
 _RETRY_DELAY = 0.05
+_START_TIMEOUT = 60.0
 
 
 @contextlib.asynccontextmanager
@@ -23,14 +25,17 @@ async def run_standalone_member(
     gateway = EtcdGateway()
     async with create_session(storage) as session, run_etcd(config, storage, flags):
         gateway.enable(session)
-        while not await _try_write(gateway):
-            await asyncio.sleep(_RETRY_DELAY)
+        await _wait_for_leader(gateway)
         yield gateway
 
 
-async def _try_write(gateway: EtcdGateway) -> bool:
-    try:
-        await gateway.write_barrier()
-    except EtcdUnavailableError:
-        return False
-    return True
+async def _wait_for_leader(gateway: EtcdGateway) -> None:
+    deadline = time.monotonic() + _START_TIMEOUT
+    while True:
+        try:
+            await gateway.write_barrier()
+            return
+        except EtcdUnavailableError:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(_RETRY_DELAY)
