@@ -2,6 +2,7 @@
 rule_files: [fedspectra.rules.yml]
 tests:
   - name: no alert for 10 minutes, then every alert
+    interval: 1m
     input_series:
       - {series: 'fedspectra_bank_flagged{bank="a"}', values: 0x10 1x600}
       - {series: 'fedspectra_bank_last_version{bank="a"}', values: 1+1x10 11x600}
