@@ -149,7 +149,7 @@ def _list_outcomes(snapshots: pl.DataFrame) -> list[BankOutcome]:
         .agg(
             pl.col("fault_mode").drop_nulls().last(),
             pl.col("fault_rate").max(),
-            pl.col("diagnosis").drop_nulls().first(),
+            pl.col("diagnosis").drop_nulls().last(),
             corrupted_snapshots=pl.col("snapshot").filter("corrupted"),
             flagged_snapshots=pl.col("snapshot").filter("flagged"),
             min_trust=pl.col("trust").min(),

@@ -10,16 +10,13 @@ from fedspectra.simulation.injection import Fault, inject_fault
 
 
 class IngestJob:
-    """Exports one bank's snapshots. `transfers` are all its true rows, of every snapshot."""
+    """Exports one bank's snapshots, in order. `faults` has the fault of each snapshot."""
 
     def __init__(
-        self,
-        transfers: pl.DataFrame,
-        faults: Sequence[Fault | None],
-        append: bool,
-        rng: np.random.Generator,
+        self, faults: Sequence[Fault | None], append: bool, rng: np.random.Generator
     ) -> None:
-        self._transfers, self._faults, self._append, self._rng = transfers, faults, append, rng
+        self._faults, self._append, self._rng = faults, append, rng
+        self._previous_transfers = pl.DataFrame()
 
     def is_append(self, index: int) -> bool:
         """Return whether the snapshot has only new rows.
@@ -37,16 +34,17 @@ class IngestJob:
         visible = accounts.with_columns(pl.when(~pl.col("withheld")).then("label")).drop("withheld")
         delivered = clean
         if fault := self._faults[index]:
+            rows = self._skip_used_ids(clean) if self.is_append(index) else clean
             seed = int(self._rng.integers(2**63))
-            delivered = inject_fault(
-                clean, accounts["account_id"], fault, seed, next_transfer_id=self._find_id(index)
-            )
+            delivered = inject_fault(rows, accounts["account_id"], fault, seed)
+        self._previous_transfers = delivered
         return Snapshot(visible, delivered, clean, self.is_append(index), fault, event)
 
-    def _find_id(self, index: int) -> int | None:
-        """Return the start of an id range that no true row and no other snapshot uses."""
-        ids = self._transfers.get_column("transfer_id", default=None)
-        highest_id = None if ids is None else ids.max()
-        if not isinstance(highest_id, int):
-            return None
-        return highest_id + 2 + index * self._transfers.height
+    def _skip_used_ids(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Advance an id sequence past the ids that the previous snapshot's added rows took."""
+        if "transfer_id" not in rows.columns or not rows["transfer_id"].is_sorted():
+            return rows
+        first_id, used_id = rows["transfer_id"].min(), self._previous_transfers["transfer_id"].max()
+        if not isinstance(first_id, int) or not isinstance(used_id, int):
+            return rows
+        return rows.with_columns(pl.col("transfer_id") + max(used_id + 1 - first_id, 0))

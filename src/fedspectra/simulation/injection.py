@@ -72,19 +72,16 @@ def inject_fault(
     fault: Fault,
     seed: int,
     *,
-    next_transfer_id: int | None = None,
     mark_rows: bool = False,
 ) -> pl.DataFrame:
     """Return `transfers` as a job with `fault` would deliver them.
 
-    `account_ids` are the bank's own accounts. If the transfer ids are a gapless sequence, new
-    rows are numbered from `next_transfer_id` (default: after the highest id). `mark_rows` adds
-    the Boolean column `is_injected`.
+    `account_ids` are the bank's own accounts. `mark_rows` adds the Boolean column `is_injected`.
     """
     rows = transfers.with_columns(is_injected=pl.lit(False))
     affected_count = round(fault.rate * rows.height)
     if affected_count > 0:
-        job = _BrokenJob(rows, account_ids, np.random.default_rng(seed), next_transfer_id)
+        job = _BrokenJob(rows, account_ids, np.random.default_rng(seed))
         rows = _INJECTORS[fault.mode](job, affected_count)
     return rows if mark_rows else rows.drop("is_injected")
 
@@ -96,7 +93,6 @@ class _BrokenJob:
     rows: pl.DataFrame
     account_ids: pl.Series
     rng: np.random.Generator
-    next_transfer_id: int | None
 
     def replay_batches(self, count: int) -> pl.DataFrame:
         batches = np.arange(self.rows.height) * _BATCH_COUNT // self.rows.height
@@ -245,9 +241,9 @@ class _BrokenJob:
         following = known[np.minimum(np.searchsorted(known, previous) + 1, len(known) - 1)]
         gaps = (following - previous).astype(np.int64)
         new_ids = previous + self.rng.integers(1, np.maximum(gaps, 2)).astype(previous.dtype)
-        is_used = (gaps == 1) | ~pl.Series(previous).is_first_distinct().to_numpy()
-        first_id = max(self.next_transfer_id or 0, int(known[-1]) + 2)
-        new_ids[is_used] = first_id + np.arange(is_used.sum())
+        is_used = (gaps <= 1) | ~pl.Series(previous).is_first_distinct().to_numpy()
+        # A sequence has no free id in between, so it continues without a gap.
+        new_ids[is_used] = known[-1] + np.arange(1, is_used.sum() + 1, dtype=known.dtype)
         return pl.Series(new_ids)
 
 

@@ -95,7 +95,7 @@ class Partition:
             accounts = self._accounts.filter(self._account_banks == bank_index)
             rows = np.flatnonzero((self._endpoint_banks == bank_index).any(axis=0))
             transfers, row_snapshots = self._transfers[rows], first_indices[rows]
-            job = IngestJob(transfers, faults, settings.append, self._rng)
+            job = IngestJob(faults, settings.append, self._rng)
             snapshots = []
             for index in range(settings.snapshot_count):
                 selected = (

@@ -79,3 +79,17 @@ def test_benign_events_change_the_bank():
 def test_out_of_range_setting_is_named():
     with pytest.raises(InputError, match="bank_count is 1001; it must be from 1 to 1000"):
         GenerationSettings(bank_count=1001)
+
+
+@pytest.mark.parametrize("append", [False, True])
+def test_added_rows_leave_an_id_sequence_without_gaps_or_repeats(append):
+    faults = FaultSettings(corrupted_share=1, modes=("join_fanout",), timings=("from_start",))
+    sequence_count = 0
+    for bank in generate_banks(append=append, event_share=0, faults=faults):
+        parts = bank.snapshots if append else bank.snapshots[1:2]
+        ids = pl.concat(part.transfers for part in parts)["transfer_id"].sort()
+        assert ids.is_unique().all()
+        if parts[0].clean_transfers["transfer_id"].diff().max() == 1:
+            sequence_count += 1
+            assert ids.diff().max() == 1
+    assert sequence_count > 0

@@ -172,8 +172,11 @@ def render_bank(
     evidence = diagnosis.evidence if diagnosis else {}
     names = [name for name in STATISTIC_NAMES if any(name in entry.scores for _, entry in entries)]
 
-    def get_series(field: str) -> list[tuple[int, float | None]]:
-        return [(version, getattr(entry, field, None)) for version, entry in history]
+    def get_series(field: str, scale: float = 1) -> list[tuple[int, float | None]]:
+        return [
+            (version, scale * getattr(entry, field) if entry else None)
+            for version, entry in history
+        ]
 
     return render_template(
         "bank.html",

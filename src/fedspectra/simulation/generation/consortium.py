@@ -132,7 +132,7 @@ class _Exporter:
             .with_columns(first_index=population.first_snapshot_indices[own])
             .sort("account_id")
         )
-        job = IngestJob(transfers, faults, settings.append, rng)
+        job = IngestJob(faults, settings.append, rng)
         snapshots = []
         for index in range(settings.snapshot_count):
             end = settings.end_times[index]
