@@ -17,6 +17,7 @@ from fedspectra.simulation.dataset import write_dataset
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.run_verification import verify_run
+from tests.guides import read_code_blocks
 
 BANK_IDS = ["bank-000", "bank-001", "bank-002"]
 
@@ -38,7 +39,7 @@ def dataset(tmp_path):
 
 @pytest.fixture
 def output(tmp_path):
-    return tmp_path / "output"
+    return tmp_path / "run"
 
 
 @pytest.fixture
@@ -104,6 +105,10 @@ def test_run_survives_killed_nodes_and_writes_every_output(dataset, output, star
     actual = pl.read_parquet(output / "predictions" / "bank-000.parquet").sort("account_id")
     assert actual["account_id"].equals(expected["account_id"])
     assert actual["score"].to_numpy() == pytest.approx(expected["score"].to_numpy(), abs=1e-3)
+
+    examples = read_code_blocks("python-api.md", "python")
+    printed = subprocess.check_output([sys.executable, "-c", examples], cwd=output.parent)
+    assert b"degree_laplacian" in printed
 
     second = start_command("simulate", dataset, "--output", output)
     assert "already holds a run" in second.communicate()[0]
