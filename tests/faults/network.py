@@ -6,12 +6,20 @@ when the partition heals, as with TCP retransmission on a real network.
 
 import asyncio
 import contextlib
+import socket
+import struct
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import psutil
 
 HOST = "127.0.0.1"
+
+_NETLINK_SOCK_DIAG = 4
+_SOCK_DIAG_BY_FAMILY = 20
+_NLM_F_REQUEST = 1
+_ANY = -1
+_INODE_OFFSET = 84
 
 Link = tuple[str, str]
 """The names of a sender and a receiver."""
@@ -109,7 +117,7 @@ class Network:
             source_port = inbound.transport.get_extra_info("peername", (HOST, 0))[1]
             loop = asyncio.get_running_loop()
             _, outbound = await loop.create_connection(lambda: _Endpoint(self), HOST, port)
-            source = await asyncio.to_thread(find_source, source_port)
+            source = find_source(source_port)
         endpoints = [inbound, outbound] if outbound else [inbound]
         if source is None:
             for endpoint in endpoints:
@@ -128,13 +136,8 @@ def find_socket_owner(
     """Return the name of the process that holds a loopback connection.
 
     All etcd members dial the same advertised port, so only the socket identifies the sender.
-    `psutil.net_connections` parses every socket of the machine, which is too slow under load.
     """
-    table = Path("/proc/net/tcp").read_text()
-    start = table.find(f"0100007F:{source_port:04X} 0100007F:{target_port:04X}")
-    if start < 0:
-        return None
-    expected = f"socket:[{table[start : start + 150].split()[8]}]"
+    expected = f"socket:[{_find_socket_inode(source_port, target_port)}]"
     for name, process in processes.items():
         with contextlib.suppress(OSError):
             for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
@@ -142,3 +145,23 @@ def find_socket_owner(
                     if str(descriptor.readlink()) == expected:
                         return name
     return None
+
+
+def _find_socket_inode(source_port: int, target_port: int) -> int | None:
+    """Ask the kernel for one socket, as sock_diag(7) describes.
+
+    /proc/net/tcp, which psutil reads, lists every socket of the machine. On a busy machine that
+    takes so long that etcd's connections time out in the queue and it never elects a leader.
+    """
+    address = socket.inet_aton(HOST).ljust(16, b"\0")
+    request = (
+        struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, _ANY)
+        + struct.pack("!HH16s16s", source_port, target_port, address, address)
+        + struct.pack("=Iq", 0, _ANY)
+    )
+    header = struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(header + request)
+        reply = netlink.recv(4096)
+    is_found = struct.unpack_from("=H", reply, 4) == (_SOCK_DIAG_BY_FAMILY,)
+    return struct.unpack_from("=I", reply, _INODE_OFFSET)[0] if is_found else None
