@@ -22,8 +22,8 @@ def test_generate_applies_its_fault_and_column_options(tmp_path):
 
 def test_partition_maps_and_ignores_csv_columns(tmp_path):
     accounts, transfers = tmp_path / "accounts.csv", tmp_path / "transfers.csv"
-    ids = range(40)
-    table = {"Node": ids, "isFraud": [0, 1] * 20, "balance": ids, "leak": ids}
+    ids = range(200)
+    table = {"Node": ids, "isFraud": [0, 1] * 100, "balance": ids, "leak": ids}
     pl.DataFrame(table).write_csv(accounts)
     pl.DataFrame({"From": ids, "To": ids[::-1]}).write_csv(transfers)
     options = (

@@ -40,3 +40,10 @@ def test_missing_file_is_named(tmp_path, name):
     (tmp_path / "banks" / "bank-001" / "001" / name).unlink()
     with pytest.raises(InputError, match=f"bank-001/001.*{name}"):
         list_banks(tmp_path)
+
+
+def test_append_without_an_accounts_table_keeps_the_previous_one(tmp_path):
+    write_dataset(generate_consortium(SETTINGS), tmp_path)
+    (tmp_path / "banks" / "bank-001" / "002" / "accounts.parquet").unlink()
+    first, second = list_banks(tmp_path)["bank-001"]
+    assert second.accounts == first.accounts

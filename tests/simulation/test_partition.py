@@ -37,7 +37,7 @@ def test_each_bank_gets_exactly_the_rows_of_its_accounts(append):
 
 
 def test_text_endpoints_join_integer_accounts_and_unknown_rows_are_counted():
-    accounts = pl.DataFrame({"account_id": [7, 8], "label": [0, 1]})
+    accounts = pl.DataFrame({"account_id": range(30), "label": 0})
     transfers = pl.DataFrame({"src": ["7", "007", "x"], "dst": ["8", "8", "007"]})
     partition = Partition(accounts, transfers, PartitionSettings(bank_count=1, size_ratio=1))
     assert partition.unassigned_row_count == 1

@@ -151,10 +151,13 @@ def partition_graph(
         decimal_separator,
         date_order,
     )
-    partition = Partition(*read_tables(source), settings)
+    account_table, transfer_table = read_tables(source)
+    partition = Partition(account_table, transfer_table, settings)
     write_dataset(partition.export_banks(), dataset)
     _print_summary(dataset)
     print(f"{partition.internal_row_share:.0%} of the transfers are within one bank.")
+    if account_table["label"].count() == 0:
+        print("No account has a label. If a feature above is the label, use --column label=NAME.")
     if partition.unassigned_row_count:
         print(
             f"{partition.unassigned_row_count:,} transfers are in no bank, "

@@ -11,7 +11,7 @@ Indices = NDArray[np.int64]
 Weights = NDArray[np.float64]
 
 _MAX_SWEEP_COUNT = 15
-_SIZE_TOLERANCE = 0.15
+SIZE_TOLERANCE = 0.15
 
 
 class _WeightedGraph(NamedTuple):
@@ -45,7 +45,7 @@ def split_by_community(
     parts = np.empty(node_count, np.int64)
     ends = np.cumsum(shares)[:-1] * node_count
     parts[_order_by_community(graph, rng)] = np.searchsorted(ends, np.arange(node_count), "right")
-    slack = (_SIZE_TOLERANCE * np.bincount(parts)).astype(np.int64)
+    slack = (SIZE_TOLERANCE * np.bincount(parts)).astype(np.int64)
     _move_nodes(*graph, parts, slack, rng.permutation(node_count))
     return parts
 

@@ -111,9 +111,11 @@ def _list_snapshots(bank_directory: Path) -> list[SnapshotFiles]:
         accounts = directory / "accounts.parquet"
         window = directory / "transfers.parquet"
         appended = directory / "appended_transfers.parquet"
-        if not accounts.exists():
-            raise InputError(f"{accounts}: file not found; every snapshot needs an accounts table.")
         is_append = appended.exists()
+        if is_append and snapshots and not accounts.exists():
+            accounts = snapshots[-1].accounts
+        if not accounts.exists():
+            raise InputError(f"{accounts}: file not found; a full window needs an accounts table.")
         if window.exists() == is_append:
             raise InputError(
                 f"{directory}: expected exactly one of {window.name} and {appended.name}."

@@ -8,7 +8,8 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.communities import split_by_community
+from fedspectra.protocol.signature import MINIMUM_ACCOUNT_COUNT
+from fedspectra.simulation.communities import SIZE_TOLERANCE, split_by_community
 from fedspectra.simulation.dataset import Bank, check_setting_ranges, format_bank_id
 from fedspectra.simulation.export import IngestJob
 from fedspectra.simulation.fault_schedule import FaultSettings, schedule_faults
@@ -42,10 +43,13 @@ class Partition:
     def __init__(
         self, accounts: pl.DataFrame, transfers: pl.DataFrame, settings: PartitionSettings
     ) -> None:
-        if accounts.height < settings.bank_count * settings.size_ratio:
+        shares = np.geomspace(1, settings.size_ratio, settings.bank_count)
+        shares /= shares.sum()
+        if int(accounts.height * shares[0]) * (1 - SIZE_TOLERANCE) < MINIMUM_ACCOUNT_COUNT:
             raise InputError(
                 f"{accounts.height} accounts are too few for bank_count {settings.bank_count} and "
-                f"size_ratio {settings.size_ratio:g}. Lower --banks or --size-ratio."
+                f"size_ratio {settings.size_ratio:g}: every bank needs {MINIMUM_ACCOUNT_COUNT}. "
+                "Lower --banks or --size-ratio."
             )
         self._settings = settings
         self._rng = np.random.default_rng(settings.seed)
@@ -60,9 +64,8 @@ class Partition:
         self._accounts = accounts.with_columns(withheld=withheld)
         src, dst = (_find_account_rows(self._transfers[name], ids) for name in ("src", "dst"))
         is_known = (src >= 0) & (dst >= 0)
-        sizes = self._rng.permutation(np.geomspace(1, settings.size_ratio, settings.bank_count))
         self._account_banks = split_by_community(
-            src[is_known], dst[is_known], accounts.height, sizes / sizes.sum(), self._rng
+            src[is_known], dst[is_known], accounts.height, self._rng.permutation(shares), self._rng
         )
         # An unknown endpoint has the row -1, which selects the appended bank index -1.
         self._endpoint_banks = np.append(self._account_banks, -1)[np.stack([src, dst])]

@@ -93,3 +93,8 @@ def test_added_rows_leave_an_id_sequence_without_gaps_or_repeats(append):
             sequence_count += 1
             assert ids.diff().max() == 1
     assert sequence_count > 0
+
+
+def test_consortium_past_the_memory_limit_is_refused():
+    with pytest.raises(InputError, match="exceed the in-memory limit"):
+        generate_banks(bank_count=1000, min_account_count=1_000_000)

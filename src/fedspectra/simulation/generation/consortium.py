@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 import polars as pl
 
+from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import Bank, format_bank_id
 from fedspectra.simulation.export import IngestJob
 from fedspectra.simulation.fault_schedule import schedule_faults
@@ -17,6 +18,7 @@ from fedspectra.simulation.generation.profiles import BankProfile, draw_profiles
 from fedspectra.simulation.generation.settings import DAY, WINDOW, GenerationSettings
 from fedspectra.simulation.injection import Fault
 
+_MAX_ACCOUNT_WINDOWS = 50_000_000
 _EPOCH = 1_767_571_200
 """Monday 2026-01-05 00:00 UTC, the start of the first window."""
 
@@ -28,6 +30,7 @@ def generate_consortium(settings: GenerationSettings) -> Iterator[Bank]:
     """
     rng, fault_rng = np.random.default_rng(settings.seed).spawn(2)
     profiles = draw_profiles(settings, rng)
+    _check_size(profiles, settings)
     population = create_population(profiles, settings, rng)
     has_payday = settings.payday and settings.snapshot_count > 1
     payday_index = int(rng.integers(1, settings.snapshot_count)) if has_payday else None
@@ -53,6 +56,17 @@ def generate_consortium(settings: GenerationSettings) -> Iterator[Bank]:
         for start in range(0, settings.bank_count, 2 * thread_count):
             batch = range(start, min(start + 2 * thread_count, settings.bank_count))
             yield from executor.map(export_bank, batch, bank_rngs[start:])
+
+
+def _check_size(profiles: Sequence[BankProfile], settings: GenerationSettings) -> None:
+    account_count = sum(profile.business.account_count for profile in profiles)
+    window_count = settings.duration / WINDOW
+    if account_count * window_count > _MAX_ACCOUNT_WINDOWS:
+        raise InputError(
+            f"{account_count:,} accounts over {window_count:g} windows exceed the in-memory limit "
+            f"of {_MAX_ACCOUNT_WINDOWS:,} account-windows. Lower --banks, --min-accounts, "
+            "--size-ratio or --snapshots."
+        )
 
 
 def _group_rows(bank_indices: np.ndarray, bank_count: int) -> list[np.ndarray]:
