@@ -11,7 +11,7 @@ from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.errors import InputError
 
-DIRECTIONS = [("outgoing", "src", "dst"), ("incoming", "dst", "src")]
+DIRECTIONS = [("outgoing", "src"), ("incoming", "dst")]
 
 
 def create_transfers(generator, row_count, id_count):
@@ -69,8 +69,7 @@ def test_every_read_agrees_with_the_row_list(seed, part_sizes, has_overlay):
     nodes = np.arange(graph.node_count)
     np.testing.assert_array_equal(graph.find_nodes(graph.node_keys), nodes)
     assert len(graph.account_rows) == graph.node_count
-    values = np.random.default_rng(seed).random((graph.node_count, 3), np.float32)
-    for (direction, own, other), degrees in zip(
+    for (direction, own), degrees in zip(
         DIRECTIONS, (graph.out_degree, graph.in_degree), strict=True
     ):
         np.testing.assert_array_equal(degrees, np.bincount(rows[own], minlength=len(nodes)))
@@ -83,15 +82,10 @@ def test_every_read_agrees_with_the_row_list(seed, part_sizes, has_overlay):
         expected = rows.filter(pl.col("row").is_in(sampled.transfers.row.tolist()))
         assert_rows_equal(sampled.transfers, expected.sort(own, "row"))
 
-        sums = np.zeros_like(values)
-        np.add.at(sums, rows[own].to_numpy(), values[rows[other].to_numpy()])
-        means = sums / np.maximum(degrees, 1)[:, None]
-        np.testing.assert_allclose(graph.aggregate_neighbors(values, direction), means, rtol=1e-5)
-
 
 def test_parallel_kernels_agree_with_a_sort_on_a_large_graph():
     graph, rows = create_graph_and_rows(0, [600_000, 20_000], True, id_count=100_000)
-    for direction, own, _ in DIRECTIONS:
+    for direction, own in DIRECTIONS:
         gathered = graph.gather_transfers(np.arange(graph.node_count), direction)
         assert_rows_equal(gathered.transfers, rows.sort(own, "row"))
 

@@ -18,6 +18,7 @@ from fedspectra.graph.selection import (
     count_earlier_rows,
     find_ranges,
     select_rows,
+    write_degrees,
 )
 
 
@@ -34,7 +35,7 @@ class Adjacency:
 
     def __init__(self, segments: Sequence[Segment], removal: RowIndex | None = None) -> None:
         self.segments = tuple(segments)
-        self.removal = removal
+        self._removal = removal
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
 
@@ -52,6 +53,12 @@ class Adjacency:
 
         run_in_parallel(count_kept_rows, len(rows))
         return Adjacency(self.segments, replace(index, rows=kept_counts))
+
+    def count_degrees(self, node_count: int) -> Words:
+        degrees = np.empty(node_count, np.uint32)
+        tables = (self._table, self._removal_table)
+        run_in_parallel(write_degrees, node_count, *tables, degrees, chunk_size=1 << 18)
+        return degrees
 
     def select_rows(
         self, nodes: Words, fanout: int, seed: int, node_keys: NDArray[np.uint64]

@@ -10,7 +10,6 @@ from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 
 Scalar = TypeVar("Scalar", bound=np.generic)
 
-_FLOATS_PER_CACHE_LINE = 16
 _MAX_COLUMN_COUNT = 5
 _NO_WORDS = np.empty(0, np.uint32)
 
@@ -70,30 +69,3 @@ def _gather_columns(start: int, stop: int, rows: NDArray[np.uint32], triples: An
             else:
                 source -= np.uint64(len(stored))
                 result[target], result[target + last] = added[source], added[source + last]
-
-
-@compile_kernel
-def average_neighbors(
-    offsets: NDArray[np.int64],
-    neighbors: NDArray[np.uint32],
-    values: NDArray[np.float32],
-    means: NDArray[np.float32],
-) -> None:
-    """Set `means[i]` to the mean of `values[neighbors[offsets[i]:offsets[i + 1]]]`, or to 0."""
-    width = values.shape[1]
-    flat_values = values.reshape(-1)
-    # Float32 sums would lose the later terms of a node with millions of transfers.
-    sums = np.empty(width, np.float64)
-    for index in range(len(means)):
-        for column in range(width):
-            sums[column] = 0.0
-        for entry in range(offsets[index], offsets[index + 1]):
-            ahead = neighbors[min(entry + PREFETCH_DISTANCE, len(neighbors) - 1)] * width
-            for column in range(0, width + _FLOATS_PER_CACHE_LINE - 1, _FLOATS_PER_CACHE_LINE):
-                prefetch(flat_values, ahead + min(column, width - 1))
-            neighbor = neighbors[entry]
-            for column in range(width):
-                sums[column] += values[neighbor, column]
-        scale = 1.0 / max(offsets[index + 1] - offsets[index], 1)
-        for column in range(width):
-            means[index, column] = sums[column] * scale

@@ -26,11 +26,6 @@ class RowIndex:
     offsets: NDArray[np.uint32]
     rows: NDArray[np.uint32]
 
-    def add_counts(self, counts: NDArray[np.uint32], operation: np.ufunc = np.add) -> None:
-        """Apply `operation` in place to each `counts[node]` and the node's number of rows."""
-        selector = slice(len(self.offsets) - 1) if self.nodes is None else self.nodes
-        counts[selector] = operation(counts[selector], np.diff(self.offsets))
-
 
 def build_row_index(endpoints: NDArray[np.uint32], node_count: int) -> RowIndex:
     """Index the positions in `endpoints` by node, in time and space proportional to its length."""

@@ -19,6 +19,7 @@ from fedspectra.graph.compute import (
 
 Words = NDArray[np.uint32]
 NO_FANOUT = 2**32
+_BLOCK_SIZE = 2048
 
 
 class SegmentTable(NamedTuple):
@@ -47,17 +48,11 @@ def select_rows(
         if node >= len(node_keys):
             raise IndexError("nodes has an index outside [0, node_count)")
     ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
-    degrees = np.empty(len(nodes), np.int64)
+    degrees = _sum_ranges(ranges, removed_ranges)
     offsets = np.empty(len(nodes) + 1, np.int64)
     offsets[0] = 0
     for index in range(len(nodes)):
-        degree = 0
-        for segment in range(len(ranges)):
-            degree += ranges[segment, index, 1] - ranges[segment, index, 0]
-        if len(removed_ranges):
-            degree -= removed_ranges[0, index, 1] - removed_ranges[0, index, 0]
-        degrees[index] = degree
-        offsets[index + 1] = offsets[index] + min(degree, fanout)
+        offsets[index + 1] = offsets[index] + min(degrees[index], fanout)
 
     # An entry holds a position among the node's kept rows, then among all its rows, then the row.
     entries = np.empty(offsets[-1], np.uint32)
@@ -74,6 +69,19 @@ def select_rows(
         _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, 2]), entries)
     _resolve_positions(offsets, ranges, segments, entries)
     return offsets, entries, owners
+
+
+@compile_kernel
+def write_degrees(
+    start: int, stop: int, segments: SegmentTable, removal: SegmentTable, degrees: Words
+) -> None:
+    for first in range(start, stop, _BLOCK_SIZE):
+        nodes = np.empty(min(_BLOCK_SIZE, stop - first), np.uint32)
+        for index in range(len(nodes)):
+            nodes[index] = first + index
+        counts = _sum_ranges(find_ranges(nodes, segments), find_ranges(nodes, removal))
+        for index in range(len(nodes)):
+            degrees[first + index] = counts[index]
 
 
 @compile_kernel
@@ -118,6 +126,16 @@ def find_ranges(nodes: Words, segments: SegmentTable) -> NDArray[np.int64]:
                 start = _search_sorted(rows, start, stop, expired_count)
             ranges[segment, index, 0], ranges[segment, index, 1] = start, stop
     return ranges
+
+
+@compile_kernel
+def _sum_ranges(ranges: NDArray[np.int64], removed_ranges: NDArray[np.int64]) -> NDArray[np.int64]:
+    degrees = np.zeros(ranges.shape[1], np.int64)
+    for sign, table in ((1, ranges), (-1, removed_ranges)):
+        for segment in range(len(table)):
+            for index in range(len(degrees)):
+                degrees[index] += sign * (table[segment, index, 1] - table[segment, index, 0])
+    return degrees
 
 
 @compile_kernel

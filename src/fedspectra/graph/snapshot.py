@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.adjacency import Adjacency, Segment
 from fedspectra.graph.layout import IndexLayout, SnapshotLayout, iter_references
 from fedspectra.graph.node_table import MISSING, NodeTable
-from fedspectra.graph.row_index import RowIndex, build_row_index
+from fedspectra.graph.row_index import RowIndex
 from fedspectra.graph.storage import ArrayStorage
 from fedspectra.graph.transfers import Direction
 
@@ -79,17 +79,6 @@ class Snapshot:
             for segment in transfers.segments
         )
         return Adjacency(segments)
-
-    def count_degrees(self, direction: Direction) -> NDArray[np.uint32]:
-        transfers = self.layout.transfers
-        endpoints = self.arrays[transfers.columns[ENDPOINT_COLUMNS[direction]]]
-        degrees = np.zeros(len(self.node_keys), np.uint32)
-        for segment in transfers.segments:
-            self._get_index(segment.indexes[direction]).add_counts(degrees)
-            if segment.start < transfers.expired_count:
-                expired = endpoints[segment.start : transfers.expired_count]
-                build_row_index(expired, len(degrees)).add_counts(degrees, np.subtract)
-        return degrees
 
     def _get_index(self, layout: IndexLayout) -> RowIndex:
         nodes = None if layout.nodes is None else self.arrays[layout.nodes]

@@ -10,8 +10,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph.adjacency import Adjacency
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import average_neighbors, gather_columns
+from fedspectra.graph.gather import gather_columns
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.selection import NO_FANOUT
 from fedspectra.graph.snapshot import ENDPOINT_COLUMNS, Snapshot
@@ -25,7 +24,6 @@ from fedspectra.graph.transfers import (
 )
 
 _CHUNK_ROW_COUNT = 1 << 22
-_CHUNK_NODE_COUNT = 1 << 13
 
 
 class Graph:
@@ -69,7 +67,9 @@ class Graph:
     @cached_property
     def account_rows(self) -> NDArray[np.int32]:
         """Each node's account row, or -1 for an external node."""
-        return self._extend_to_added_nodes(self.storage.account_rows, -1)
+        rows = self.storage.account_rows
+        added_count = self.node_count - len(rows)
+        return np.pad(rows, (0, added_count), constant_values=-1) if added_count else rows
 
     @property
     def labels(self) -> NDArray[np.int16]:
@@ -78,11 +78,11 @@ class Graph:
 
     @cached_property
     def out_degree(self) -> NDArray[np.uint32]:
-        return self._count_degrees("outgoing")
+        return self._get_adjacency("outgoing").count_degrees(self.node_count)
 
     @cached_property
     def in_degree(self) -> NDArray[np.uint32]:
-        return self._count_degrees("incoming")
+        return self._get_adjacency("incoming").count_degrees(self.node_count)
 
     def read_account_ids(self) -> pl.Series:
         """Return `account_id` by account row, with the type that it had in the input."""
@@ -156,31 +156,6 @@ class Graph:
             raise ValueError(f"fanout is {fanout}, but must not be negative")
         return self._select_transfers(nodes, direction, fanout, seed, columns)
 
-    def aggregate_neighbors(
-        self, values: NDArray[np.float32], direction: Direction, nodes: NDArray[Any] | None = None
-    ) -> NDArray[np.float32]:
-        """Return the mean of `values[neighbor]` over each node's transfers, or 0 without any.
-
-        `values` has shape [node_count, width]. The result has a row for each of `nodes`, which
-        defaults to all nodes.
-        """
-        if values.ndim != 2 or len(values) != self.node_count:
-            raise ValueError(f"values has shape {values.shape}, not ({self.node_count}, width)")
-        values = np.require(values, np.float32, ["C", "W"])
-        if nodes is None:
-            nodes = np.arange(self.node_count, dtype=np.uint32)
-        nodes = _check_indices("nodes", nodes, self.node_count)
-        means = np.empty((len(nodes), values.shape[1]), np.float32)
-
-        def aggregate_chunk(start: int, stop: int) -> None:
-            gathered = self.gather_transfers(nodes[start:stop], direction, columns=())
-            transfers = gathered.transfers
-            neighbors = transfers.dst if direction == "outgoing" else transfers.src
-            average_neighbors(gathered.offsets, neighbors, values, means[start:stop])
-
-        run_in_parallel(aggregate_chunk, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
-        return means
-
     def _select_transfers(
         self,
         nodes: NDArray[Any],
@@ -218,22 +193,6 @@ class Graph:
                     source = self.overlay or self.storage
                     self._adjacencies[direction] = source.build_adjacency(direction)
         return self._adjacencies[direction]
-
-    def _count_degrees(self, direction: Direction) -> NDArray[np.uint32]:
-        degrees = self._extend_to_added_nodes(self.storage.count_degrees(direction), 0)
-        if self.overlay is not None:
-            adjacency = self._get_adjacency(direction)
-            if self.overlay.added_count:
-                adjacency.segments[-1].index.add_counts(degrees)
-            if adjacency.removal is not None:
-                adjacency.removal.add_counts(degrees, np.subtract)
-        return degrees
-
-    def _extend_to_added_nodes(self, values: NDArray[Any], fill_value: int) -> NDArray[Any]:
-        added_count = self.node_count - len(values)
-        return (
-            np.pad(values, (0, added_count), constant_values=fill_value) if added_count else values
-        )
 
 
 def _check_indices(name: str, indices: NDArray[Any], limit: int) -> NDArray[np.uint32]:

@@ -4,6 +4,7 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.gather import gather_values
 from fedspectra.graph.transfers import Overlay
 
 
@@ -13,4 +14,4 @@ def compile_graph_kernels() -> None:
     graph = build_graph(accounts, pl.DataFrame({"src": ["a", "b"], "dst": ["b", "a"]}))
     graph = graph.with_overlay(Overlay(np.array([0], np.uint32)))
     graph.sample_transfers(graph.account_nodes, "outgoing", fanout=1, seed=0)
-    graph.aggregate_neighbors(graph.features, "outgoing")
+    gather_values(graph.out_degree, graph.account_nodes)
