@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import secrets
 import shlex
 import shutil
 import signal
@@ -11,7 +12,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.consortium import create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
@@ -21,11 +22,23 @@ from tests.faults.checker import check_history
 from tests.faults.checker.record import Record, Violation
 from tests.faults.history import Genesis, HistoryWriter, Outage
 from tests.faults.load import LoadProcess, Workload
-from tests.faults.network import Network, find_socket_owner
+from tests.faults.network import Address, Network, find_socket_owner
 from tests.faults.observer import Observer, wait_until
 from tests.faults.processes import ControlledProcess
 from tests.faults.replica import Replica
 from tests.faults.workload import create_parameters
+
+FIRST_PORT = 21_300
+
+
+def create_addresses(replica_count: int) -> list[ReplicaAddress]:
+    """Return addresses on a loopback host of their own, with a spare port after each peer port.
+
+    A port of 127.0.0.1 could be taken by another test while its replica is down.
+    """
+    host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
+    ports = range(FIRST_PORT, FIRST_PORT + 3 * replica_count, 3)
+    return [ReplicaAddress(f"replica-{i}", host, p, p + 1) for i, p in enumerate(ports, start=1)]
 
 
 def create_account_counts(client_count: int) -> dict[str, int]:
@@ -76,7 +89,7 @@ class Cluster:
         self.directory = directory
         self.settings = settings
         self.addresses = read_kit(directory / "kits" / "operator").replicas
-        self.network = Network()
+        self.network = Network(self.addresses[0].host)
         self.history = HistoryWriter(directory / "history")
         self.observer = Observer(directory / "kits" / "operator", self.history)
         self.replicas: list[Replica] = []
@@ -185,8 +198,8 @@ class Cluster:
 
     async def _proxy_etcd(self, address: ReplicaAddress, etcd_binary: Path) -> Path:
         """Put a proxy on the advertised peer port; return an etcd that listens behind it."""
-        hidden_port = allocate_local_addresses(1)[0].port
-        find_source = functools.partial(self._find_etcd_source, address.peer_port)
+        hidden_port = address.peer_port + 1
+        find_source = functools.partial(self._find_etcd_source, (address.host, address.peer_port))
         await self.network.add_proxy(address.name, hidden_port, find_source, address.peer_port)
         script = self.directory / f"etcd-{address.name}"
         flag = f"--listen-peer-urls=https://{address.host}:{hidden_port}"
@@ -194,9 +207,9 @@ class Cluster:
         script.chmod(0o700)
         return script
 
-    def _find_etcd_source(self, target_port: int, source_port: int) -> str | None:
+    def _find_etcd_source(self, target: Address, source: Address) -> str | None:
         members = {r.name: child for r in self.replicas for child in r.list_processes()[1:]}
-        return find_socket_owner(source_port, target_port, members)
+        return find_socket_owner(source, target, members)
 
 
 @contextlib.asynccontextmanager
@@ -217,7 +230,7 @@ async def observe_cluster(directory: Path, settings: ClusterSettings) -> AsyncIt
 @contextlib.asynccontextmanager
 async def run_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterator[Cluster]:
     """Yield a new, ready cluster on this machine, without load."""
-    write_consortium(directory, settings, allocate_local_addresses(settings.replica_count))
+    write_consortium(directory, settings, create_addresses(settings.replica_count))
     async with observe_cluster(directory, settings) as cluster:
         await cluster.start_replicas()
         yield cluster

@@ -13,8 +13,6 @@ from pathlib import Path
 
 import psutil
 
-HOST = "127.0.0.1"
-
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
 _NLM_F_REQUEST = 1
@@ -23,6 +21,8 @@ _INODE_OFFSET = 84
 
 Link = tuple[str, str]
 """The names of a sender and a receiver."""
+Address = tuple[str, int]
+SourceFinder = Callable[[Address], str | None]
 
 
 class _Endpoint(asyncio.Protocol):
@@ -66,16 +66,17 @@ class _Endpoint(asyncio.Protocol):
 class Network:
     """The proxies between the replicas of one cluster."""
 
-    def __init__(self) -> None:
+    def __init__(self, host: str) -> None:
+        self._host = host
         self.blocked_links: set[Link] = set()
         self.endpoints: set[_Endpoint] = set()
         self._servers: list[asyncio.Server] = []
         self._tasks: set[asyncio.Task] = set()
 
     async def add_proxy(
-        self, target: str, target_port: int, find_source: Callable[[int], str | None], port: int = 0
+        self, target: str, target_port: int, find_source: SourceFinder, port: int = 0
     ) -> int:
-        """Forward `port` to `target_port` and return it. `find_source` names a source port."""
+        """Forward `port` to `target_port` and return it. `find_source` names the sender."""
 
         def accept_connection() -> _Endpoint:
             endpoint = _Endpoint(self)
@@ -84,7 +85,7 @@ class Network:
             task.add_done_callback(self._tasks.discard)
             return endpoint
 
-        server = await asyncio.get_running_loop().create_server(accept_connection, HOST, port)
+        server = await asyncio.get_running_loop().create_server(accept_connection, self._host, port)
         self._servers.append(server)
         return server.sockets[0].getsockname()[1]
 
@@ -109,15 +110,15 @@ class Network:
         await asyncio.sleep(0)
 
     async def _connect(
-        self, inbound: _Endpoint, target: str, port: int, find_source: Callable[[int], str | None]
+        self, inbound: _Endpoint, target: str, port: int, find_source: SourceFinder
     ) -> None:
         await inbound.connected
         source = outbound = None
         with contextlib.suppress(OSError):
-            source_port = inbound.transport.get_extra_info("peername", (HOST, 0))[1]
+            source_address = inbound.transport.get_extra_info("peername") or (self._host, 0)
             loop = asyncio.get_running_loop()
-            _, outbound = await loop.create_connection(lambda: _Endpoint(self), HOST, port)
-            source = find_source(source_port)
+            _, outbound = await loop.create_connection(lambda: _Endpoint(self), self._host, port)
+            source = find_source(source_address)
         endpoints = [inbound, outbound] if outbound else [inbound]
         if source is None:
             for endpoint in endpoints:
@@ -131,13 +132,13 @@ class Network:
 
 
 def find_socket_owner(
-    source_port: int, target_port: int, processes: dict[str, psutil.Process]
+    source: Address, target: Address, processes: dict[str, psutil.Process]
 ) -> str | None:
     """Return the name of the process that holds a loopback connection.
 
     All etcd members dial the same advertised port, so only the socket identifies the sender.
     """
-    expected = f"socket:[{_find_socket_inode(source_port, target_port)}]"
+    expected = f"socket:[{_find_socket_inode(source, target)}]"
     for name, process in processes.items():
         with contextlib.suppress(OSError):
             for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
@@ -147,16 +148,16 @@ def find_socket_owner(
     return None
 
 
-def _find_socket_inode(source_port: int, target_port: int) -> int | None:
+def _find_socket_inode(source: Address, target: Address) -> int | None:
     """Ask the kernel for one socket, as sock_diag(7) describes.
 
     /proc/net/tcp, which psutil reads, lists every socket of the machine. On a busy machine that
     takes so long that etcd's connections time out in the queue and it never elects a leader.
     """
-    address = socket.inet_aton(HOST).ljust(16, b"\0")
+    hosts = (socket.inet_aton(source[0]), socket.inet_aton(target[0]))
     request = (
         struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, _ANY)
-        + struct.pack("!HH16s16s", source_port, target_port, address, address)
+        + struct.pack("!HH16s16s", source[1], target[1], *hosts)
         + struct.pack("=Iq", 0, _ANY)
     )
     header = struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0)
