@@ -11,7 +11,7 @@ from fedspectra.graph.signature import compute_signature
 from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
 
 RATES = (0.05, 0.1, 0.2, 0.5)
-TIMINGS = ("from_start", "later", "recovering", "from_start", "later", "intermittent")
+TIMINGS = ("from_start", "later", "recovering", "fixed", "later", "intermittent")
 """A third of the faults have no clean history."""
 
 
@@ -61,10 +61,15 @@ def create_case(snapshots, seed, bank_index):
         np.random.default_rng(seed).permutation(len(plans))[bank_index % len(plans)]
     ]
     count = len(snapshots)
-    start = 0 if timing == "from_start" else int(rng.integers(1, max(count - 2, 2)))
-    if timing != "from_start" and any(snapshot.is_append for snapshot in snapshots):
-        timing = "later"  # Appended rows stay in the graph, so the fault cannot end.
-    indices = {"recovering": range(start, start + 1), "intermittent": range(start, count, 2)}
+    start = 0 if timing in ("from_start", "fixed") else int(rng.integers(1, max(count - 2, 2)))
+    if any(snapshot.is_append for snapshot in snapshots):
+        # Appended rows stay in the graph, so the fault cannot end.
+        timing = "later" if start else "from_start"
+    indices = {
+        "fixed": range(count // 2),
+        "recovering": range(start, start + 1),
+        "intermittent": range(start, count, 2),
+    }
     rates = [rate * (index in indices.get(timing, range(start, count))) for index in range(count)]
     inject = inject_variant if rng.random() < 0.5 else inject_fault
 

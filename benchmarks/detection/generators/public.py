@@ -16,7 +16,10 @@ _AMLSIM_COLUMNS = {
 
 
 def partition_public(data_directory, name, seed, snapshot_count):
-    """Return each bank's clean snapshots: cumulative windows from 60% of the rows to all."""
+    """Return each bank's clean snapshots.
+
+    An odd `seed` repeats the whole graph; an even one grows it from 60% of the rows.
+    """
     directory = data_directory / name
     if name == "amlsim_fanin":
         source = BankSource(
@@ -30,5 +33,9 @@ def partition_public(data_directory, name, seed, snapshot_count):
             accounts=directory / "accounts.parquet",
             transfers=directory / "transfers.parquet",
         )
-    settings = PartitionSettings(bank_count=BANK_COUNT, snapshot_count=snapshot_count, seed=seed)
-    return [bank.snapshots for bank in Partition(*read_tables(source), settings).export_banks()]
+    repeat_count = snapshot_count if seed % 2 else 1
+    settings = PartitionSettings(
+        bank_count=BANK_COUNT, snapshot_count=snapshot_count // repeat_count, seed=seed
+    )
+    banks = Partition(*read_tables(source), settings).export_banks()
+    return [bank.snapshots * repeat_count for bank in banks]

@@ -1,7 +1,7 @@
 """What a bank reports about its graph, and what the detector concludes from it."""
 
 import math
-from typing import Literal
+from typing import Literal, get_args
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, ProtocolError
@@ -10,39 +10,85 @@ Signature = dict[str, float]
 """Statistic name to finite value. A statistic that the bank's columns cannot give is absent."""
 
 FaultKind = Literal["duplicate", "phantom", "drop"]
+FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 
 MINIMUM_ACCOUNT_COUNT = 20
 """Statistics over fewer accounts describe individuals, so such a graph is not reported."""
 MAXIMUM_SCORE = 1e12
 
 NEW_PREFIX = "new."
-"""Prefix of a contrast: the statistic on the snapshot's new rows minus that on its older rows."""
+"""Prefix of a statistic of the rows that the snapshot appended."""
+CONTRAST_SUFFIX = ".contrast"
+"""Suffix of an affinity of all rows over that of repeated pairs, which phantoms rarely enter."""
 ERROR_SUFFIX = ".error"
 """Suffix of a statistic's standard error."""
 
-REDUNDANCY_NAMES = ("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts")
-AFFINITY_NAMES = (
-    "pair_recurrence",
-    "pair_collision",
+PROFILE_NAMES = (
+    "accounts",
+    "internal_share",
+    "inbound_share",
+    "repeat_depth",
+    "repeat_volume",
+    "time_resolution",
+)
+"""Statistics that describe the kind of bank, and that phantoms barely change."""
+CONTRASTED_NAMES = (
     "reciprocity",
     "feature_affinity",
+    "two_hop_affinity",
+    "sender_activity",
+    "receiver_activity",
+)
+AFFINITY_NAMES = (
+    *CONTRASTED_NAMES,
+    "pair_recurrence",
+    "pair_collision",
+    "triangles",
     "amount_affinity",
 )
-ROW_NAMES = (*REDUNDANCY_NAMES, *AFFINITY_NAMES, "volume", "sampled_rows")
-"""Statistics that are also reported as a contrast."""
-GRAPH_NAMES = (
-    "degree_laplacian",
-    "accounts",
-    "silent_senders",
+APPENDED_NAMES = (
+    *AFFINITY_NAMES,
+    "repeated_ids",
+    "identical_rows",
+    "near_copies",
+    "far_copies",
+    "equal_amounts",
+    "foreign_rows",
+    "volume",
     "degree_cap",
+    "silenced_senders",
     "time_gaps",
     "time_coverage",
     "id_gaps",
+    "sampled_rows",
 )
-STATISTIC_NAMES = (*GRAPH_NAMES, *ROW_NAMES, *(NEW_PREFIX + name for name in ROW_NAMES))
+"""Statistics that are reported for the whole graph and, after an append, for its new rows."""
+STATISTIC_NAMES = (
+    "degree_laplacian",
+    *PROFILE_NAMES,
+    "double_pairs",
+    "silent_senders",
+    "silent_excess",
+    "isolated_accounts",
+    "sending_hubs",
+    "receiving_hubs",
+    "lost_rows",
+    "late_rows",
+    "pair_retention",
+    "pair_persistence",
+    *(name + CONTRAST_SUFFIX for name in CONTRASTED_NAMES),
+    *APPENDED_NAMES,
+    *(NEW_PREFIX + name for name in APPENDED_NAMES),
+    NEW_PREFIX + "growth",
+)
+_NOISY_NAMES = (*AFFINITY_NAMES, "far_copies", "double_pairs", "silent_excess", "silenced_senders")
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,
-    *(prefix + name + ERROR_SUFFIX for prefix in ("", NEW_PREFIX) for name in AFFINITY_NAMES),
+    *(
+        name + ERROR_SUFFIX
+        for name in STATISTIC_NAMES
+        if name.removeprefix(NEW_PREFIX).removesuffix(CONTRAST_SUFFIX) in _NOISY_NAMES
+    ),
 )
 """Every name that a signature may contain. docs/detection.md defines them."""
 _KNOWN_NAMES = frozenset(SIGNATURE_NAMES)

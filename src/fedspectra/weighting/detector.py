@@ -9,14 +9,16 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.signature import Diagnosis
-from fedspectra.weighting.diagnosis import diagnose_bank
+from fedspectra.weighting.diagnosis import choose_tests, diagnose_bank
 from fedspectra.weighting.history import (
+    absorb_shift,
     accept_baselines,
     get_thresholds,
     record_snapshots,
     retire_snapshots,
 )
 from fedspectra.weighting.reference import Reference
+from fedspectra.weighting.scoring import score_signatures
 from fedspectra.weighting.state import DetectorState
 from fedspectra.weighting.statistics import stack_signatures
 
@@ -64,6 +66,7 @@ def judge_contributions(
     banks = state.select_banks(client_ids)
     banks.update_norm[:] = [each.update_norm for each in contributions]
     state.assign_banks(banks)
+    absorb_shift(state, reference, len(changed))
     return _decide(contributions, banks, reference, policy), state
 
 
@@ -73,19 +76,20 @@ def _decide(
     reference: Reference,
     policy: WeightingPolicy,
 ) -> list[Decision]:
-    evidence = reference.test_signatures(banks.latest, banks)
+    evidence = score_signatures(reference, banks.latest, banks)
     suspicions = np.maximum(evidence.scores.max(axis=0), 0)
     decisions = [Decision(suspicion, 1.0) for suspicion in suspicions.tolist()]
     flagged_indices = np.flatnonzero(suspicions >= get_thresholds(banks, policy)).tolist()
     repaired_ids = _find_repaired(
         [contributions[index] for index in flagged_indices], banks, reference, policy
     )
+    test_indices = choose_tests(evidence)
     for index in flagged_indices:
         is_repaired = contributions[index].client_id in repaired_ids
         decisions[index] = Decision(
             decisions[index].suspicion,
             policy.repaired_trust if is_repaired else policy.flagged_trust,
-            diagnose_bank(evidence, index, int(banks.first_snapshot[index])),
+            diagnose_bank(evidence, test_indices[index], index, int(banks.first_snapshot[index])),
         )
     return decisions
 
@@ -101,5 +105,5 @@ def _find_repaired(
     if not signatures:
         return set()
     repaired = banks.select_banks(list(signatures))
-    evidence = reference.test_signatures(stack_signatures(list(signatures.values())), repaired)
+    evidence = score_signatures(reference, stack_signatures(list(signatures.values())), repaired)
     return set(repaired.client_ids[evidence.scores.max(axis=0) < policy.release_threshold])

@@ -3,27 +3,46 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedspectra.protocol.signature import Diagnosis
-from fedspectra.weighting.reference import TESTS, Evidence
-from fedspectra.weighting.statistics import NAME_INDEX
+from fedspectra.protocol.signature import STATISTIC_NAMES, Diagnosis
+from fedspectra.weighting.hypotheses import TESTS
+from fedspectra.weighting.scoring import Evidence
 
 MAXIMUM_SIZE = 3.0
+SIGNIFICANT_SCORE = 4.0
+SIDE_EFFECT_SHARE = 0.5
+"""Wrong rows also remove true ones, so a drop is named only if it is much the larger effect."""
+_IS_DROP = np.array([[test.hypothesis.kind == "drop"] for test in TESTS])
 
 
-def diagnose_bank(evidence: Evidence, bank_index: int, first_snapshot: int) -> Diagnosis:
-    """Return the fault of the test with the highest score."""
-    test_index = int(evidence.scores[:, bank_index].argmax())
-    hypothesis, comparison = TESTS[test_index]
+def choose_tests(evidence: Evidence) -> NDArray[np.intp]:
+    """Return the index of the test that names each bank's fault."""
+    best = evidence.scores.argmax(axis=0)
+    best_size = np.take_along_axis(evidence.sizes, best[None], axis=0)
+    is_cause = (
+        ~_IS_DROP
+        & (evidence.scores >= SIGNIFICANT_SCORE)
+        & (evidence.sizes >= SIDE_EFFECT_SHARE * best_size)
+    )
+    return np.where(is_cause.any(axis=0), (evidence.scores * is_cause).argmax(axis=0), best)
+
+
+def diagnose_bank(
+    evidence: Evidence, test_index: int, bank_index: int, first_snapshot: int
+) -> Diagnosis:
+    """Return the fault that the test `test_index` describes."""
+    test = TESTS[test_index]
+    kind = test.hypothesis.kind
     size = min(float(evidence.sizes[test_index, bank_index]), MAXIMUM_SIZE)
-    deviations = evidence.deviations[comparison][:, bank_index]
+    deviations = evidence.deviations[test.comparison][:, bank_index]
     return Diagnosis(
-        kind=hypothesis.kind,
-        rate=round(-math.expm1(-size) if hypothesis.kind == "drop" else math.expm1(size), 3),
+        kind=kind,
+        rate=round(-math.expm1(-size) if kind == "drop" else math.expm1(size), 3),
         first_snapshot=first_snapshot,
         evidence={
-            name: round(float(deviations[NAME_INDEX[name]]), 1)
-            for name, loading in hypothesis.loadings.items()
-            if loading and not np.isnan(deviations[NAME_INDEX[name]])
+            STATISTIC_NAMES[index]: round(float(deviations[index]), 1)
+            for index, loading in zip(test.indices, test.loadings, strict=True)
+            if loading and not np.isnan(deviations[index])
         },
     )

@@ -6,15 +6,24 @@ import numpy as np
 
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
-from fedspectra.weighting.reference import TESTS, Reference
+from fedspectra.protocol.signature import FAULT_KINDS, NEW_PREFIX, STATISTIC_NAMES
+from fedspectra.weighting.diagnosis import choose_tests
+from fedspectra.weighting.hypotheses import TESTS
+from fedspectra.weighting.reference import Reference
+from fedspectra.weighting.scoring import score_signatures
 from fedspectra.weighting.state import DetectorState
 from fedspectra.weighting.statistics import NAME_INDEX, STATISTIC_COUNT, Floats, stack_signatures
 
 MINIMUM_GAIN = 0.2
+SUSPECT_SCORE = 2.5
+"""A snapshot with this suspicion does not move the baseline, which would absorb a slow ramp."""
+SHIFT_GAIN = 0.3
 OUTLIER_DEVIATIONS = 3.0
 MERGER_CHANGE = 0.1
 """Change of `accounts` from which the old baseline describes a different bank."""
-_IS_PEER_TEST = np.array([comparison == "peers" for _, comparison in TESTS])
+_IS_APPENDED = np.array([[name.startswith(NEW_PREFIX)] for name in STATISTIC_NAMES])
+_IS_PEER_TEST = np.array([test.comparison != "history" for test in TESTS])
+_KIND_INDICES = np.array([FAULT_KINDS.index(test.hypothesis.kind) for test in TESTS], np.float64)
 
 
 def get_thresholds(banks: DetectorState, policy: WeightingPolicy) -> Floats:
@@ -35,13 +44,14 @@ def record_snapshots(
 
 def retire_snapshots(banks: DetectorState, reference: Reference, policy: WeightingPolicy) -> None:
     """Judge the latest snapshots of `banks` for the last time, and add them to the history."""
-    evidence = reference.test_signatures(banks.latest, banks)
+    evidence = score_signatures(reference, banks.latest, banks)
     is_flagged = evidence.scores.max(axis=0) >= get_thresholds(banks, policy)
     is_lasting_shift = (banks.flag_count + 1 >= policy.rebaseline_snapshots) & (
         evidence.scores[_IS_PEER_TEST].max(axis=0) < policy.release_threshold
     )
     is_flagged &= ~is_lasting_shift
     banks.flag_count = np.where(is_flagged, banks.flag_count + 1, 0)
+    banks.flag_kind = np.where(is_flagged, _KIND_INDICES[choose_tests(evidence)], 0)
 
     values = banks.latest[:STATISTIC_COUNT] - reference.shift
     change = values - banks.baseline
@@ -52,23 +62,30 @@ def retire_snapshots(banks: DetectorState, reference: Reference, policy: Weighti
     is_outlier = np.abs(evidence.deviations["history"]) > OUTLIER_DEVIATIONS
     is_repeated = np.abs(values - banks.previous) < np.abs(change) / 2
     gain = np.where(is_outlier, is_repeated, np.maximum(1 / count, MINIMUM_GAIN))
+    gain = gain * (evidence.scores.max(axis=0) < SUSPECT_SCORE)
     baseline = np.where(
         is_restart | np.isnan(banks.baseline), values, banks.baseline + gain * np.nan_to_num(change)
     )
-    banks.baseline = _round_to_storage(np.where(is_flagged, banks.baseline, baseline))
-    banks.previous = _round_to_storage(np.where(is_flagged, banks.previous, values))
+    # The first append has no history to be an outlier against, but its size has a consortium.
+    is_first_spike = (
+        np.abs(evidence.deviations["consortium"][NAME_INDEX["new.growth"]]) > OUTLIER_DEVIATIONS
+    )
+    baseline[_IS_APPENDED & is_first_spike & np.isnan(banks.previous)] = np.nan
+    banks.baseline = np.where(is_flagged, banks.baseline, baseline)
+    banks.previous = np.where(is_flagged, banks.previous, values)
     banks.baseline_count = np.where(is_flagged, banks.baseline_count, count)
+
+
+def absorb_shift(state: DetectorState, reference: Reference, advanced_count: int) -> None:
+    """Move part of the common shift into every baseline, so that the shift stays a recent one."""
+    step = reference.shift * (SHIFT_GAIN * advanced_count / len(state.client_ids))
+    state.baseline, state.previous = state.baseline + step, state.previous + step
 
 
 def accept_baselines(banks: DetectorState, reference: Reference) -> None:
     """Make the latest snapshots of `banks` their baselines, and stop comparing them with peers."""
-    banks.baseline = _round_to_storage(banks.latest[:STATISTIC_COUNT] - reference.shift)
+    banks.baseline = banks.latest[:STATISTIC_COUNT] - reference.shift
     banks.previous = banks.baseline.copy()
     banks.baseline_count[:] = 1
     banks.flag_count[:] = 0
     banks.accepted[:] = 1
-
-
-def _round_to_storage(values: Floats) -> Floats:
-    """Return `values` as the stored state has them, so later rounds reach the same decision."""
-    return values.astype(np.float32).astype(np.float64)

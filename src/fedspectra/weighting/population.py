@@ -5,11 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.weighting.statistics import Floats, compute_quantiles
+from fedspectra.weighting.statistics import Floats, compute_center, compute_median, compute_spread
 
-SPREAD_LEVELS = (0.15, 0.5, 0.85)
-SPREAD_QUANTILE = 1.036
-"""The standard normal quantile at 0.85."""
 WINSOR_LIMIT = 3.0
 SHRINKAGE_BANKS = 20
 TAIL_DEGREES = 8
@@ -20,9 +17,8 @@ ABSENT_VARIANCE = 1e12
 
 @dataclass(frozen=True)
 class Population:
-    """Per statistic: the median, the robust variance, and the median sampling variance."""
+    """Per statistic: the robust variance and the median sampling variance."""
 
-    center: Floats
     variance: Floats
     sampling_variance: Floats
     bank_count: NDArray[np.int64]
@@ -40,16 +36,25 @@ class Estimate:
 
 def fit_population(values: Floats, sampling_variances: Floats) -> Population:
     """Return the population of `values`, which has one column per bank and NaN where absent."""
-    low, center, high = compute_quantiles(values, SPREAD_LEVELS)
-    variance = np.nan_to_num(np.square((high - low) / (2 * SPREAD_QUANTILE))) + VARIANCE_FLOOR
-    is_present = ~np.isnan(values)
-    (sampling,) = compute_quantiles(np.where(is_present, sampling_variances, np.nan), [0.5])
+    center = compute_center(values)
+    variance = np.square(compute_spread(values)) + VARIANCE_FLOOR
+    is_present = ~np.isnan(values - center[:, None])
+    sampling = compute_median(np.where(is_present, sampling_variances, np.nan))
     deviations = np.nan_to_num((values - center[:, None]) / np.sqrt(variance)[:, None])
     winsorized = np.clip(deviations, -WINSOR_LIMIT, WINSOR_LIMIT)
     length = np.sqrt(np.square(winsorized).sum(axis=1, keepdims=True) + VARIANCE_FLOOR)
     return Population(
-        center, variance, np.nan_to_num(sampling), is_present.sum(axis=1), winsorized / length
+        variance, np.nan_to_num(sampling), is_present.sum(axis=1), winsorized / length
     )
+
+
+def compute_bank_variances(population: Population, sampling_variances: Floats) -> Floats:
+    """Return each statistic's variance at each bank: larger at a bank with fewer rows."""
+    variance, typical = population.variance[:, None], population.sampling_variance[:, None]
+    # A graph that changes little between snapshots has less noise than independent samples.
+    noise_share = variance / np.maximum(typical, variance)
+    excess = noise_share * np.maximum(sampling_variances - typical, 0)
+    return np.maximum(variance + excess, sampling_variances / 4)
 
 
 def estimate_fault(
@@ -57,28 +62,21 @@ def estimate_fault(
     indices: list[int],
     loadings: Floats,
     residuals: Floats,
-    sampling_variances: Floats,
+    variances: Floats,
 ) -> Estimate:
     """Fit `residuals = size * loadings` for each bank by generalized least squares.
 
     `indices` are the rows of the population that the other arguments describe.
     """
     count, bank_count = residuals.shape
+    if count == 1:
+        return Estimate(residuals[0] / loadings[0], variances[0] / (loadings[0] * loadings[0]))
     is_present = ~np.isnan(residuals)
-    variance = population.variance[indices, None]
-    typical = population.sampling_variance[indices, None]
-    # A graph that changes little between snapshots has less noise than independent samples.
-    noise_share = variance / np.maximum(typical, variance)
-    own_variance = np.maximum(
-        variance + noise_share * np.maximum(sampling_variances - typical, 0),
-        sampling_variances / 4,
-    )
-
     # Eliminating the covariance block of this bordered matrix leaves the three quadratic forms
     # in its corner. LAPACK would do the same with results that depend on the CPU.
     matrix = np.zeros((count + 2, count + 2, bank_count))
     matrix[:count, :count] = _compute_covariance(population, indices)[:, :, None]
-    matrix[range(count), range(count)] = np.where(is_present, own_variance, ABSENT_VARIANCE)
+    matrix[range(count), range(count)] = np.where(is_present, variances, ABSENT_VARIANCE)
     matrix[:count, count] = np.where(is_present, loadings[:, None], 0)
     matrix[:count, count + 1] = np.where(is_present, residuals, 0)
     for pivot in range(count):

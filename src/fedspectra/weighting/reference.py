@@ -1,18 +1,15 @@
-"""The consortium reference of a parent state, and the suspicion of a signature under it."""
+"""The consortium reference: what a parent state expects of a signature, and how precisely."""
 
 from dataclasses import dataclass
-from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.protocol.signature import NEW_PREFIX
-from fedspectra.weighting.hypotheses import HYPOTHESES, Hypothesis
+from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
+from fedspectra.weighting.peers import PeerIndex
 from fedspectra.weighting.population import (
-    SPREAD_LEVELS,
-    SPREAD_QUANTILE,
     Estimate,
-    Population,
+    compute_bank_variances,
     estimate_fault,
     fit_population,
 )
@@ -21,123 +18,99 @@ from fedspectra.weighting.statistics import (
     NAME_INDEX,
     STATISTIC_COUNT,
     Floats,
-    compute_quantiles,
+    compute_center,
+    compute_median,
     compute_sampling_variances,
+    compute_spread,
+    count_present,
 )
 
-Comparison = Literal["peers", "history"]
-COMPARISONS: tuple[Comparison, ...] = ("peers", "history")
-TESTS = tuple((hypothesis, comparison) for hypothesis in HYPOTHESES for comparison in COMPARISONS)
-
-MINIMUM_PEER_COUNT = 5
+PRIOR_SHARE = 0.1
+"""Until banks have a history, a snapshot's variance is taken as this share of that among peers."""
+PRIOR_SAMPLING = 2
+PEER_MEDIAN = 0.8
+"""The median absolute score among a bank's peers from which its scores are scaled down."""
 SMALL_SAMPLE_BANKS = 10
-ACCOUNT_SENSITIVITY = 0.5
-"""Standard deviation of any estimate that a unit change of `accounts` (a merger) causes."""
 
 
 @dataclass(frozen=True)
-class Evidence:
-    """The results of all tests: one row per element of `TESTS`, one column per bank."""
+class Residuals:
+    """Some banks' statistics minus their expected values, under each comparison."""
 
-    scores: Floats
-    """Estimate over its standard deviation; 0 where the test does not apply."""
-    sizes: Floats
-    deviations: dict[Comparison, Floats]
-    """Per statistic: the residual over the population's standard deviation."""
+    values: dict[Comparison, Floats]
+    variances: dict[Comparison, Floats]
+    peers: NDArray[np.int64]
 
 
 class Reference:
     """How the banks of `state` differ from each other and from their own baselines."""
 
     def __init__(self, state: DetectorState) -> None:
+        self._state = state
+        self._peer_index = PeerIndex(state.latest)
         values = state.latest[:STATISTIC_COUNT]
-        variances = compute_sampling_variances(state.latest)
-        self.populations: dict[Comparison, Population] = {
-            "peers": fit_population(values, variances),
-            "history": fit_population(values - state.baseline, variances),
-        }
-        self.shift = np.nan_to_num(self.populations["history"].center)[:, None]
+        self._center = compute_center(values)[:, None]
+        self._center[NAME_INDEX["repeated_ids"]] = 0
+        self.shift = np.nan_to_num(compute_center(values - state.baseline))[:, None]
         """The median change from the baseline: what the whole consortium has in common."""
-        self._median_arrival = compute_quantiles(state.arrival[None], [0.5])[0]
-        estimates = self._estimate_faults(
-            state.latest, state, self._compute_residuals(state.latest, state)
-        )
-        scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
-        _, median, high = compute_quantiles(scores, SPREAD_LEVELS)
-        self._offsets = np.fmax(median, 0)
-        self._spreads = np.fmax((high - median) / SPREAD_QUANTILE, 1)
-        self._bank_counts = np.count_nonzero(~np.isnan(scores), axis=1)
+        self.median_arrival = compute_median(state.arrival)
 
-    def is_settled(self, banks: DetectorState) -> NDArray[np.bool_]:
-        """Return whether most peers have reported a new snapshot since each bank's previous one."""
-        return np.asarray(banks.previous_arrival < self._median_arrival)
+        peers = self._peer_index.find_peers(state.latest, np.arange(len(state.client_ids)))
+        differences = self._subtract_expected(state.latest, state, peers)
+        sampling = compute_sampling_variances(state.latest)
+        self._populations = {
+            comparison: fit_population(each, sampling) for comparison, each in differences.items()
+        }
+        residuals = Residuals(differences, self._compute_variances(sampling), peers)
+        estimates = [self.estimate_fault(test, residuals) for test in TESTS]
+        self._scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
 
-    def test_signatures(self, signatures: Floats, banks: DetectorState) -> Evidence:
-        """Test `signatures` against the peers, and against the baselines of `banks`."""
-        residuals = self._compute_residuals(signatures, banks)
-        estimates = self._estimate_faults(signatures, banks, residuals)
-        change = np.nan_to_num(residuals["history"])
-        is_provisional = ~self.is_settled(banks) & (banks.flag_count == 0)
-        scores = np.zeros((len(TESTS), len(banks.client_ids)))
-        for index, (hypothesis, comparison) in enumerate(TESTS):
-            estimate, bank_count = estimates[index], self._bank_counts[index]
-            if bank_count < MINIMUM_PEER_COUNT and not hypothesis.is_zero_when_healthy:
-                continue
-            floor = hypothesis.peer_floor if comparison == "peers" else hypothesis.history_floor
-            variance = (
-                estimate.variance
-                * np.square(self._spreads[index])
-                * (1 + SMALL_SAMPLE_BANKS / max(bank_count, MINIMUM_PEER_COUNT))
-                + floor * floor
-                + _compute_allowance(hypothesis, comparison, change)
-            )
-            size = estimate.size - self._offsets[index] * np.sqrt(estimate.variance)
-            is_skipped = is_provisional & hypothesis.needs_peer_confirmation
-            scores[index] = np.where(is_skipped, 0, np.nan_to_num(size / np.sqrt(variance)))
-        return Evidence(
-            scores,
-            np.array([estimate.size for estimate in estimates]),
-            {
-                comparison: residuals[comparison] / np.sqrt(population.variance)[:, None]
-                for comparison, population in self.populations.items()
-            },
+    def compute_residuals(self, signatures: Floats, banks: DetectorState) -> Residuals:
+        """Compare `signatures` with the other banks, and with the baselines of `banks`."""
+        peers = self._peer_index.find_peers(signatures, self._state.find_banks(banks.client_ids))
+        return Residuals(
+            self._subtract_expected(signatures, banks, peers),
+            self._compute_variances(compute_sampling_variances(signatures)),
+            peers,
         )
 
-    def _compute_residuals(
-        self, signatures: Floats, banks: DetectorState
+    def estimate_fault(
+        self, test: FaultTest, residuals: Residuals, extra_variances: Floats | float = 0.0
+    ) -> Estimate:
+        """Return the size of the fault of `test`. `extra_variances` has a row per statistic."""
+        return estimate_fault(
+            self._populations[test.comparison],
+            test.indices,
+            test.loadings,
+            residuals.values[test.comparison][test.indices],
+            residuals.variances[test.comparison][test.indices] + extra_variances,
+        )
+
+    def compute_calibrations(self, residuals: Residuals) -> Floats:
+        """Return, per test and bank, how much more other banks' scores vary than modelled."""
+        local = compute_median(np.abs(self._scores)[:, residuals.peers]) / PEER_MEDIAN
+        spread = np.fmax(local, np.maximum(compute_spread(self._scores), 1)[:, None])
+        bank_counts = np.maximum(count_present(self._scores), SMALL_SAMPLE_BANKS)[:, None]
+        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / bank_counts))
+
+    def _subtract_expected(
+        self, signatures: Floats, banks: DetectorState, peers: NDArray[np.int64]
     ) -> dict[Comparison, Floats]:
         values = signatures[:STATISTIC_COUNT]
-        center = np.nan_to_num(self.populations["peers"].center)[:, None]
+        compared = np.where(np.isnan(self._center) | (banks.accepted > 0), np.nan, values)
         return {
-            "peers": np.where(banks.accepted, np.nan, values - center),
+            "consortium": compared - self._center,
+            "peers": compared - compute_median(self._state.latest[:STATISTIC_COUNT, peers]),
             "history": values - banks.baseline - self.shift,
         }
 
-    def _estimate_faults(
-        self, signatures: Floats, banks: DetectorState, residuals: dict[Comparison, Floats]
-    ) -> list[Estimate]:
-        variances = compute_sampling_variances(signatures)
-        estimates = []
-        for hypothesis, comparison in TESTS:
-            indices = [NAME_INDEX[name] for name in hypothesis.loadings]
-            estimates.append(
-                estimate_fault(
-                    self.populations[comparison],
-                    indices,
-                    np.array(list(hypothesis.loadings.values()), np.float64),
-                    residuals[comparison][indices],
-                    variances[indices],
-                )
-            )
-        return estimates
-
-
-def _compute_allowance(hypothesis: Hypothesis, comparison: Comparison, change: Floats) -> Floats:
-    """Return the variance that a change of the bank's size explains without a fault."""
-    prefix = NEW_PREFIX if next(iter(hypothesis.loadings)).startswith(NEW_PREFIX) else ""
-    allowance: Floats = np.square(
-        hypothesis.volume_sensitivity * change[NAME_INDEX[prefix + "volume"]]
-    )
-    if comparison == "history":
-        allowance += np.square(ACCOUNT_SENSITIVITY * change[NAME_INDEX["accounts"]])
-    return allowance
+    def _compute_variances(self, sampling: Floats) -> dict[Comparison, Floats]:
+        variances = {
+            comparison: compute_bank_variances(population, sampling)
+            for comparison, population in self._populations.items()
+        }
+        prior = (
+            PRIOR_SAMPLING * sampling + PRIOR_SHARE * self._populations["peers"].variance[:, None]
+        )
+        variances["history"] += prior / (1 + self._populations["history"].bank_count[:, None])
+        return variances

@@ -1,6 +1,6 @@
 """The detector's memory of each bank, and its stored format."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, Self
 
@@ -40,6 +40,8 @@ class DetectorState:
     """Number of snapshots that have entered the baseline."""
     flag_count: Floats
     """Number of consecutive flagged snapshots just before the latest."""
+    flag_kind: Floats
+    """If there are any, the index in `FAULT_KINDS` of the last one's diagnosis."""
     first_snapshot: Floats
     """Sequence number of the first of those, or of the latest snapshot if there are none."""
     arrival: Floats
@@ -59,12 +61,17 @@ class DetectorState:
             np.full(count, None, object),
             np.full((len(SIGNATURE_NAMES), count), np.nan),
             *np.full((2, STATISTIC_COUNT, count), np.nan),
-            *np.zeros((7, count)),
+            *np.zeros((8, count)),
         )
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
         """Return the arrays by field name."""
         return {field.name: getattr(self, field.name) for field in fields(self)}
+
+    def find_banks(self, client_ids: Iterable[ClientId]) -> NDArray[np.int64]:
+        """Return the index of each of `client_ids`, or -1 for an unknown bank."""
+        indices = {client_id: index for index, client_id in enumerate(self.client_ids)}
+        return np.array([indices.get(client_id, -1) for client_id in client_ids], np.int64)
 
     def select_banks(self, client_ids: Sequence[ClientId]) -> "DetectorState":
         """Return a copy of the records of `client_ids`, with empty records for unknown banks."""
@@ -74,8 +81,7 @@ class DetectorState:
 
     def assign_banks(self, source: "DetectorState") -> None:
         """Overwrite the record of each bank that `source` has too."""
-        source_index = {client_id: index for index, client_id in enumerate(source.client_ids)}
-        indices = np.array([source_index.get(name, -1) for name in self.client_ids], np.int64)
+        indices = source.find_banks(self.client_ids)
         known = np.flatnonzero(indices >= 0)
         for name, array in self.get_arrays().items():
             array[..., known] = getattr(source, name)[..., indices[known]]

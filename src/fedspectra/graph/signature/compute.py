@@ -4,80 +4,110 @@ import math
 
 import numpy as np
 
-from fedspectra.graph.signature.affinity import score_affinity
+from fedspectra.graph.signature.affinity import score_structure
+from fedspectra.graph.signature.continuity import compare_windows, measure_silenced
 from fedspectra.graph.signature.coverage import measure_coverage
-from fedspectra.graph.signature.degrees import compute_degree_laplacian, measure_degrees
-from fedspectra.graph.signature.grouping import Floats, Mask
+from fedspectra.graph.signature.degrees import (
+    compute_degree_laplacian,
+    measure_cap,
+    measure_degrees,
+)
+from fedspectra.graph.signature.energy import score_energies
+from fedspectra.graph.signature.grouping import Floats
+from fedspectra.graph.signature.profile import measure_profile
 from fedspectra.graph.signature.redundancy import score_redundancy
-from fedspectra.graph.signature.sampling import Sample, sample_graph, sample_new_rows
+from fedspectra.graph.signature.sampling import (
+    SAMPLE_ROW_COUNT,
+    Sample,
+    choose_nodes,
+    sample_graph,
+    sample_senders,
+)
+from fedspectra.graph.signature.summary import (
+    MINIMUM_ROW_COUNT,
+    contrast_repeated_pairs,
+    summarize_rows,
+)
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import AFFINITY_NAMES, ERROR_SUFFIX, NEW_PREFIX, Signature
+from fedspectra.protocol.signature import (
+    ERROR_SUFFIX,
+    NEW_PREFIX,
+    SIGNATURE_NAMES,
+    Signature,
+)
 
-MINIMUM_ROW_COUNT = 20
-"""A mean over fewer rows is noise, and describes individual transfers."""
 DECIMALS = 4
 
 
 def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
-    """Return the signature of `graph`. `previous` is the ingested snapshot before it, if any."""
-    scores: Signature = {"accounts": math.log(graph.account_count + 1)}
+    """Return the signature of `graph`. `previous` is the ingested snapshot before it, if any.
+
+    Apart from a few passes over the degrees and the appended rows, the cost is bounded.
+    """
+    scores = {"accounts": math.log(graph.account_count + 1)}
     scores["volume"] = math.log(graph.transfer_count + 1) - scores["accounts"]
-    sample = sample_graph(graph)
-    if len(sample.transfers) >= MINIMUM_ROW_COUNT:
-        row_scores = _score_rows(sample)
-        scores |= measure_degrees(graph) | measure_coverage(sample)
-        scores |= _summarize_rows(sample, row_scores, np.ones(len(sample.transfers), np.bool_))
-        if graph.new_row_start:
-            scores |= _contrast_new_rows(sample, row_scores)
+    if graph.transfer_count >= MINIMUM_ROW_COUNT:
+        scores |= measure_degrees(graph) | _measure_rows(graph)
+        if previous is not None and previous.transfer_count and not graph.new_row_start:
+            scores |= compare_windows(graph, previous)
     rounded = {name: round(float(value), DECIMALS) + 0.0 for name, value in scores.items()}
-    return {"degree_laplacian": compute_degree_laplacian(graph), **rounded}
+    rounded["degree_laplacian"] = compute_degree_laplacian(graph)
+    return {name: rounded[name] for name in SIGNATURE_NAMES if name in rounded}
 
 
-def _contrast_new_rows(sample: Sample, row_scores: dict[str, Floats]) -> Signature:
-    """Return each row statistic on the appended rows minus its value on the older rows."""
-    graph = sample.graph
-    chunks = [chunk.src for chunk in graph.iter_transfers(graph.new_row_start, ())]
-    new_count = sum(len(chunk) for chunk in chunks)
-    if new_count == 0:
+def _measure_rows(graph: Graph) -> Signature:
+    sample = sample_graph(graph)
+    if len(sample.transfers) < MINIMUM_ROW_COUNT:
         return {}
-    old = _summarize_rows(sample, row_scores, sample.transfers.row < graph.new_row_start)
-    if len(sample.transfers) < graph.transfer_count:
-        sample = sample_new_rows(graph, np.concatenate(chunks))
-        row_scores = _score_rows(sample)
-    new = _summarize_rows(sample, row_scores, sample.transfers.row >= graph.new_row_start)
-    contrasts = {
+    row_scores = _score_rows(sample, 0)
+    scores = (
+        measure_profile(sample)
+        | measure_coverage(sample.transfers, graph.transfer_count)
+        | summarize_rows(sample, row_scores, sample.multiplicity > 0)
+        | contrast_repeated_pairs(sample, row_scores)
+    )
+    if graph.new_row_start:
+        old = summarize_rows(sample, row_scores, sample.transfers.row < graph.new_row_start)
+        scores |= {
+            NEW_PREFIX + name: value for name, value in _measure_new_rows(graph, old).items()
+        }
+    return scores
+
+
+def _measure_new_rows(graph: Graph, old: Signature) -> Signature:
+    chunks = list(graph.iter_transfers(graph.new_row_start, ()))
+    rows = np.concatenate([np.zeros(0, np.uint32), *(chunk.row for chunk in chunks)])
+    if len(rows) < MINIMUM_ROW_COUNT:
+        return {}
+    senders, out_degree = np.unique(np.concatenate([c.src for c in chunks]), return_counts=True)
+    _, in_degree = np.unique(np.concatenate([c.dst for c in chunks]), return_counts=True)
+    scores = {
+        "volume": math.log(len(rows) / (graph.account_count + 1)),
+        "growth": math.log(len(rows) / max(graph.transfer_count - len(rows), 1)),
+        "degree_cap": measure_cap(len(rows), out_degree, in_degree),
+    }
+    scores |= measure_coverage(
+        graph.read_transfers(rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]), len(rows)
+    )
+    nodes = choose_nodes(graph, 1)
+    degrees = np.zeros(len(nodes), np.int64)
+    degrees[senders] = out_degree
+    scores |= measure_silenced(degrees, graph.out_degree - degrees)
+    sample = sample_senders(graph, senders)
+    if len(sample.transfers) < MINIMUM_ROW_COUNT:
+        return scores
+    new = summarize_rows(
+        sample,
+        _score_rows(sample, graph.new_row_start),
+        sample.transfers.row >= graph.new_row_start,
+    )
+    scores |= {
         name: math.hypot(value, old[name]) if name.endswith(ERROR_SUFFIX) else value - old[name]
         for name, value in new.items()
         if name in old
     }
-    contrasts["sampled_rows"] = new.get("sampled_rows", 0)
-    contrasts["volume"] = math.log(new_count / max(graph.transfer_count - new_count, 1))
-    return {NEW_PREFIX + name: value for name, value in contrasts.items()}
+    return scores | {"sampled_rows": new["sampled_rows"]}
 
 
-def _score_rows(sample: Sample) -> dict[str, Floats]:
-    if len(sample.transfers) < MINIMUM_ROW_COUNT:
-        return {}
-    return score_redundancy(sample) | score_affinity(sample)
-
-
-def _summarize_rows(sample: Sample, row_scores: dict[str, Floats], is_included: Mask) -> Signature:
-    """Return the statistics of the included rows, on the scale of `ln(1 + fault rate)`."""
-    scores: Signature = {}
-    for name, values in row_scores.items():
-        rows = np.flatnonzero(is_included & ~np.isnan(values))
-        if len(rows) < MINIMUM_ROW_COUNT:
-            continue
-        weights = sample.weights[rows] / sample.weights[rows].sum()
-        mean = float((weights * values[rows]).sum())
-        if name not in AFFINITY_NAMES:
-            scores[name] = -math.log1p(-min(mean, 0.99))
-            continue
-        by_sender = np.bincount(sample.senders.index[rows], weights * (values[rows] - mean))
-        error = math.sqrt(np.square(by_sender).sum() + 1 / len(rows) ** 2)
-        # An affinity that noise hides gets a relative error of 1, and so no weight.
-        level = math.hypot(max(mean, 0), error)
-        scores[name], scores[name + ERROR_SUFFIX] = math.log(level), error / level
-    if scores:
-        scores["sampled_rows"] = int(np.count_nonzero(is_included))
-    return scores
+def _score_rows(sample: Sample, first_row: int) -> dict[str, Floats]:
+    return score_redundancy(sample) | score_structure(sample) | score_energies(sample, first_row)

@@ -2,28 +2,31 @@
 
 import numpy as np
 
-from fedspectra.graph.signature.sampling import Sample
+from fedspectra.graph.transfers import Transfers
 from fedspectra.protocol.signature import Signature
 
 MINIMUM_ID_DENSITY = 0.25
 """Sparser ids are not one bank's counter, and their gaps say nothing."""
+TIME_BIN_COUNT = 50
 
 
-def measure_coverage(sample: Sample) -> Signature:
-    """Return the statistics that the sample's columns allow."""
+def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
+    """Return the statistics that the columns allow. `transfers` is a sample of `row_count` rows."""
     scores: Signature = {}
-    timestamps, ids = sample.transfers.timestamp, sample.transfers.transfer_key
-    if timestamps is not None:
-        times = np.sort(timestamps[np.isfinite(timestamps)])
+    if transfers.timestamp is not None:
+        times = np.sort(transfers.timestamp[np.isfinite(transfers.timestamp)])
         trim = len(times) // 500
         gaps = np.sort(np.diff(np.unique(times[trim : len(times) - trim])))
         if len(gaps) >= 3:
             span = gaps.sum()
+            bin_width = max(gaps[0], span / TIME_BIN_COUNT)
+            scores["time_resolution"] = gaps[0] / bin_width
             # Nights and weekends recur, so only the excess over the next gap is a hole.
-            scores["time_gaps"] = -np.log1p(-(gaps[-1] - gaps[-2]) / span)
-            scores["time_coverage"] = np.log(np.minimum(gaps, max(gaps[0], span / 50)).sum())
-    if ids is not None:
-        density = sample.graph.transfer_count / (int(ids.max()) - int(ids.min()) + 1)
+            scores["time_gaps"] = -np.log1p(-min((gaps[-1] - gaps[-2]) / span, 0.99))
+            scores["time_coverage"] = np.log(np.minimum(gaps, bin_width).sum())
+    if transfers.transfer_key is not None and transfers.transfer_key.any():
+        ids = transfers.transfer_key[transfers.transfer_key != 0]
+        density = row_count / (int(ids.max()) - int(ids.min()) + 1)
         if density >= MINIMUM_ID_DENSITY:
             scores["id_gaps"] = max(-np.log(density), 0.0)
     return scores

@@ -1,5 +1,7 @@
 """Statistics of the degree sequence."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -7,8 +9,9 @@ from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 
-EXACT_ROW_COUNT = 1 << 25
-SAMPLE_ROW_COUNT = 1 << 21
+EXACT_ROW_COUNT = 1 << 24
+SAMPLE_ROW_COUNT = 1 << 19
+ACCOUNTS_PER_HUB = 100
 
 
 def compute_degree_laplacian(graph: Graph) -> float:
@@ -28,8 +31,8 @@ def compute_degree_laplacian(graph: Graph) -> float:
             energy += float(np.square(differences).sum())
         return energy / squares
     rows = np.linspace(0, graph.snapshot_row_count - 1, SAMPLE_ROW_COUNT).astype(np.uint32)
-    if graph.overlay is not None:
-        rows = rows[~np.isin(rows, graph.overlay.removed_rows)]
+    if graph.overlay is not None and len(removed := graph.overlay.removed_rows):
+        rows = rows[removed.take(removed.searchsorted(rows), mode="clip") != rows]
     sample = graph.read_transfers(rows, ())
     product = float(
         np.mean(_read_degrees(degrees, sample.src) * _read_degrees(degrees, sample.dst))
@@ -40,21 +43,45 @@ def compute_degree_laplacian(graph: Graph) -> float:
 
 def measure_degrees(graph: Graph) -> Signature:
     """Return the traces that dropped partitions and truncated hubs leave in the degrees."""
-    out_degree = gather_values(graph.out_degree, graph.account_nodes)
+    own_out, own_in = (
+        gather_values(degrees, graph.account_nodes)
+        for degrees in (graph.out_degree, graph.in_degree)
+    )
+    account_count = graph.account_count + 1
+    zeros, ones, twos = (int(np.count_nonzero(own_out == degree)) for degree in range(3))
+    # Poisson counts at any mixture of rates have at least this many zeros.
+    expected_zeros = min(ones * ones / (2 * twos + 2), account_count)
+    variance = zeros + expected_zeros**2 * (4 / (ones + 1) + 1 / (twos + 1))
+    active_count = account_count - zeros + expected_zeros
     return {
-        "silent_senders": -np.log((np.count_nonzero(out_degree) + 1) / (graph.account_count + 1)),
-        "degree_cap": max(
-            _measure_cap(degrees) / graph.transfer_count
-            for degrees in (graph.out_degree, graph.in_degree)
+        "degree_cap": measure_cap(
+            graph.transfer_count, graph.out_degree, graph.in_degree, own_out, own_in
         ),
+        "sending_hubs": _measure_hubs(graph, graph.out_degree),
+        "receiving_hubs": _measure_hubs(graph, graph.in_degree),
+        "isolated_accounts": math.log(account_count / (np.count_nonzero(own_out | own_in) + 1)),
+        "silent_senders": math.log(account_count / (account_count - zeros)),
+        "silent_excess": math.log(account_count / active_count),
+        "silent_excess.error": math.sqrt(variance + 1) / active_count,
     }
 
 
-def _measure_cap(degrees: NDArray[np.uint32]) -> float:
-    """Return the rows of the nodes that tie at the largest degree, beyond the ties just below."""
-    largest = int(degrees.max())
-    excess = np.count_nonzero(degrees == largest) - np.count_nonzero(degrees == largest - 1) - 1
-    return float(max(int(excess), 0) * largest)
+def measure_cap(row_count: int, *degree_sequences: NDArray[np.uint32]) -> float:
+    """Return the largest share of `row_count` rows that belongs to nodes at a common limit."""
+    return max(map(_count_capped_rows, degree_sequences)) / row_count
+
+
+def _measure_hubs(graph: Graph, degrees: NDArray[np.uint32]) -> float:
+    hub_count = graph.account_count // ACCOUNTS_PER_HUB + 1
+    hub_row_count = int(np.partition(degrees, -hub_count)[-hub_count:].sum())
+    return -math.log1p(-hub_row_count / (graph.transfer_count + 1))
+
+
+def _count_capped_rows(degrees: NDArray[np.uint32]) -> int:
+    """Return the rows of the nodes that tie at the largest degree, beyond chance ties."""
+    largest = int(degrees.max(initial=0))
+    tie_count = int(np.count_nonzero(degrees == largest))
+    return max(tie_count - int(np.count_nonzero(degrees == max(largest - 1, 0))) - 2, 0) * largest
 
 
 def _read_degrees(degrees: NDArray[np.uint32], nodes: NDArray[np.uint32]) -> NDArray[np.float64]:

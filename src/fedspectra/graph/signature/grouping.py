@@ -64,3 +64,14 @@ def find_members(keys: Keys, candidates: Keys) -> Mask:
     """Return whether each of `keys` is among `candidates`."""
     groups = group_rows(np.concatenate([candidates, keys]))
     return groups.first_rows[groups.index[len(candidates) :]] < len(candidates)
+
+
+def compute_delays(keys: Keys, times: Floats) -> Floats:
+    """Return the time since the previous row with the same key: infinity if none, NaN if unknown."""
+    order = np.lexsort((times, keys))
+    ordered_keys = keys[order]
+    delays = np.full(len(order), np.inf)
+    delays[order[1:]] = np.where(
+        ordered_keys[1:] == ordered_keys[:-1], np.diff(times[order]), np.inf
+    )
+    return delays

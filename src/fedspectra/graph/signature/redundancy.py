@@ -2,11 +2,19 @@
 
 import numpy as np
 
-from fedspectra.graph.signature.grouping import Floats, Keys, group_rows, hash_columns
+from fedspectra.graph.signature.grouping import (
+    Floats,
+    Keys,
+    compute_delays,
+    group_rows,
+    hash_columns,
+)
 from fedspectra.graph.signature.sampling import Sample
 
 COPY_WINDOWS = {"identical_rows": 0.0, "near_copies": 1 / 500, "far_copies": 1 / 20}
 """The largest delay of a copy, as a share of the time span."""
+MAXIMUM_CHANCE = 0.25
+"""Rows whose equal rows are so frequent that one follows within the window are not scored."""
 
 
 def score_redundancy(sample: Sample) -> dict[str, Floats]:
@@ -14,34 +22,35 @@ def score_redundancy(sample: Sample) -> dict[str, Floats]:
     transfers = sample.transfers
     scores: dict[str, Floats] = {}
     if transfers.transfer_key is not None:
-        repeats = group_rows(hash_columns(sample.pair_keys, transfers.transfer_key)).find_repeats()
-        scores["repeated_ids"] = repeats.astype(np.float64)
-    content_keys = sample.pair_keys
+        ids = group_rows(hash_columns(sample.pair_keys, transfers.transfer_key))
+        scores["repeated_ids"] = np.where(transfers.transfer_key == 0, np.nan, ids.find_repeats())
+    content_keys, equal_counts = sample.pair_keys, sample.multiplicity
     if transfers.amount is not None:
         content_keys = hash_columns(content_keys, transfers.amount)
-        scores["equal_amounts"] = 1 - 1 / group_rows(content_keys).get_row_sizes()
+        equal_counts = group_rows(content_keys).get_row_sizes()
+        scores["equal_amounts"] = 1 - 1 / equal_counts
     if transfers.timestamp is not None:
-        scores |= _score_delays(content_keys, transfers.timestamp)
+        scores |= _score_delays(content_keys, equal_counts - 1.0, transfers.timestamp)
     return scores
 
 
-def _score_delays(content_keys: Keys, timestamps: Floats) -> dict[str, Floats]:
+def _score_delays(
+    content_keys: Keys, other_counts: Floats, timestamps: Floats
+) -> dict[str, Floats]:
     """Score the rows that follow an equal row sooner than the bank's own repeats do.
 
-    Legitimate repeats are as likely in one window of delay as in the next, so the second window
-    is the null model of the first. Copies fall into the first.
+    Legitimate repeats are about as likely in one window of delay as in the next, so the second
+    window is the null model of the first. Copies fall into the first.
     """
     times = np.unique(timestamps[np.isfinite(timestamps)])
     if len(times) < 2:
         return {}
     resolution = float(np.diff(times).min())
-    span = float(np.ptp(np.quantile(times, [0.01, 0.99])))
-    order = np.lexsort((timestamps, content_keys))
-    ordered_keys = content_keys[order]
-    delays = np.full(len(order), np.inf)
-    delays[order[1:]] = np.where(
-        ordered_keys[1:] == ordered_keys[:-1], np.diff(timestamps[order]), np.inf
-    )
+    trim = len(times) // 100
+    span = float(times[-1 - trim] - times[trim])
+    repeated = np.flatnonzero(other_counts)
+    delays = np.full(len(timestamps), np.inf)
+    delays[repeated] = compute_delays(content_keys[repeated], timestamps[repeated])
     scores = {}
     for name, share in COPY_WINDOWS.items():
         ticks = np.floor(share * span / resolution)
@@ -49,5 +58,7 @@ def _score_delays(content_keys: Keys, timestamps: Floats) -> dict[str, Floats]:
         first_end, second_end = (ticks + 0.5) * resolution, (2 * ticks + 1.5) * resolution
         is_first = delays < first_end
         is_second = ~is_first & (delays < second_end)
-        scores[name] = is_first - is_second * (ticks + 0.5) / (ticks + 1)
+        chance = (other_counts - 1) * first_end / span
+        excess = is_first - is_second * (ticks + 0.5) / (ticks + 1) * np.exp(np.clip(chance, 0, 1))
+        scores[name] = np.where(chance <= MAXIMUM_CHANCE, excess, np.nan)
     return scores

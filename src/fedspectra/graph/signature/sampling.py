@@ -4,83 +4,83 @@ Senders are chosen by key, so consecutive snapshots, and an append and its rebui
 ones. Copies of a row share its sender, so a sample has all of them or none.
 """
 
-from dataclasses import dataclass
-from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.grouping import Floats, Groups, Keys, group_rows, hash_columns
+from fedspectra.graph.signature.grouping import Floats, Keys, group_rows, hash_columns
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 
-SAMPLE_ROW_COUNT = 1 << 18
-HUB_DEGREE = 1 << 15
-"""Gathering a node with more transfers would exceed the sample's budget."""
+SAMPLE_ROW_COUNT = 1 << 17
 WEIGHT_CAP_MULTIPLE = 4
+"""No sender weighs more than one with this multiple of the mean out-degree."""
+MINIMUM_WEIGHT = 1 / 16
+"""A sender whose rows would weigh less is a hub, which is left out."""
 
 
-@dataclass(frozen=True)
 class Sample:
-    """All transfers of some senders, each sender's in row order."""
+    """All transfers of `senders`, each sender's in row order, with a weight per row."""
 
-    graph: Graph
-    transfers: Transfers
-    reverse_keys: Keys
-    """The pair keys of the senders' incoming transfers, with the endpoints swapped."""
+    def __init__(self, graph: Graph, senders: NDArray[Any], sender_weights: Floats) -> None:
+        order = np.argsort(graph.node_keys[senders])
+        senders = senders[order]
+        outgoing = graph.gather_transfers(senders, "outgoing")
+        self.graph = graph
+        self.transfers = outgoing.transfers
+        self.weights = np.repeat(sender_weights[order], np.diff(outgoing.offsets))
+        self.pair_keys = hash_pairs(graph, self.transfers.src, self.transfers.dst)
+        self.pairs = group_rows(self.pair_keys)
+        self.multiplicity = self.pairs.get_row_sizes()
+        """The number of rows of each row's pair."""
+        self.senders = group_rows(graph.node_keys[self.transfers.src])
+        incoming = _gather_incoming(graph, senders)
+        self.reverse_keys = hash_pairs(graph, incoming.dst, incoming.src)
+        """The pair keys of the senders' incoming transfers, with the endpoints swapped."""
 
-    @cached_property
-    def pair_keys(self) -> Keys:
-        keys = self.graph.node_keys
-        return hash_columns(keys[self.transfers.src], keys[self.transfers.dst])
 
-    @cached_property
-    def pairs(self) -> Groups:
-        return group_rows(self.pair_keys)
+def hash_pairs(graph: Graph, src: NDArray[Any], dst: NDArray[Any]) -> Keys:
+    """Return a key per directed pair of nodes that is the same in every snapshot."""
+    return hash_columns(graph.node_keys[src], graph.node_keys[dst])
 
-    @cached_property
-    def senders(self) -> Groups:
-        return group_rows(self.graph.node_keys[self.transfers.src])
 
-    @cached_property
-    def receivers(self) -> Groups:
-        return group_rows(self.graph.node_keys[self.transfers.dst])
-
-    @cached_property
-    def weights(self) -> Floats:
-        """Row weights that cap each sender, so that a payroll or a fraud ring cannot dominate."""
-        out_degree = self.graph.out_degree
-        mean_degree = self.graph.transfer_count / max(int(np.count_nonzero(out_degree)), 1)
-        cap = WEIGHT_CAP_MULTIPLE * mean_degree
-        return np.asarray(np.minimum(cap / out_degree[self.transfers.src], 1.0))
+def choose_nodes(graph: Graph, share: float) -> NDArray[np.intp]:
+    """Return about `share` of the nodes. A smaller share chooses a subset."""
+    return np.flatnonzero(graph.node_keys <= np.uint64(min(int(share * 2**64), 2**64 - 1)))
 
 
 def sample_graph(graph: Graph) -> Sample:
-    """Return about `SAMPLE_ROW_COUNT` rows at most; every row of a graph within that size."""
-    limit = _compute_key_limit(graph.transfer_count)
-    return _gather_senders(graph, np.flatnonzero(graph.node_keys <= limit))
+    """Return a sample of the whole graph."""
+    share = SAMPLE_ROW_COUNT / max(graph.transfer_count, 1)
+    senders, weights = _weigh_senders(graph, choose_nodes(graph, share))
+    return _draw_senders(graph, senders, weights, share)
 
 
-def sample_new_rows(graph: Graph, senders: NDArray[np.uint32]) -> Sample:
-    """Return a sample of the `senders` of new rows, with their older rows as context."""
-    senders = np.flatnonzero(np.bincount(senders, minlength=graph.node_count)).astype(np.uint32)
-    degrees = graph.out_degree[senders]
-    limit = _compute_key_limit(int(degrees[degrees <= HUB_DEGREE].sum()))
-    return _gather_senders(graph, np.asarray(senders[graph.node_keys[senders] <= limit], np.intp))
+def sample_senders(graph: Graph, candidates: NDArray[np.uint32]) -> Sample:
+    """Return a sample of the distinct nodes `candidates`."""
+    senders, weights = _weigh_senders(graph, candidates)
+    row_count = np.sort(weights * graph.out_degree[senders]).sum()
+    return _draw_senders(graph, senders, weights, SAMPLE_ROW_COUNT / max(row_count, 1))
 
 
-def _compute_key_limit(row_count: int) -> np.uint64:
-    """Return the largest key to sample. Halving keeps the sample stable as a graph grows."""
-    halvings = (max(row_count - 1, 0) // SAMPLE_ROW_COUNT).bit_length()
-    return np.uint64((1 << (64 - halvings)) - 1)
+def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Floats]:
+    """Return the senders among `nodes`, with row weights that keep a payroll from dominating."""
+    mean_degree = graph.transfer_count / max(int(np.count_nonzero(graph.out_degree)), 1)
+    degrees = graph.out_degree[nodes]
+    weights = np.minimum(WEIGHT_CAP_MULTIPLE * mean_degree / np.maximum(degrees, 1), 1.0)
+    is_kept = (degrees > 0) & (degrees <= SAMPLE_ROW_COUNT) & (weights >= MINIMUM_WEIGHT)
+    return nodes[is_kept], weights[is_kept]
 
 
-def _gather_senders(graph: Graph, nodes: NDArray[np.intp]) -> Sample:
-    nodes = nodes[np.argsort(graph.node_keys[nodes])]
-    limit = HUB_DEGREE if graph.transfer_count > SAMPLE_ROW_COUNT else SAMPLE_ROW_COUNT
-    senders = nodes[graph.out_degree[nodes] <= limit]
-    transfers = graph.gather_transfers(senders, "outgoing").transfers
-    receivers = senders[(graph.in_degree[senders] <= limit) & (graph.out_degree[senders] > 0)]
-    incoming = graph.gather_transfers(receivers, "incoming", ()).transfers
-    keys = graph.node_keys
-    return Sample(graph, transfers, hash_columns(keys[incoming.dst], keys[incoming.src]))
+def _draw_senders(graph: Graph, senders: NDArray[Any], weights: Floats, share: float) -> Sample:
+    """Keep every sender if `share` is at least 1, else each with probability `share * weight`."""
+    if share >= 1:
+        return Sample(graph, senders, weights)
+    chosen = senders[graph.node_keys[senders] <= share * weights * 2.0**64]
+    return Sample(graph, chosen, np.ones(len(chosen)))
+
+
+def _gather_incoming(graph: Graph, nodes: NDArray[Any]) -> Transfers:
+    nodes = nodes[graph.in_degree[nodes] <= SAMPLE_ROW_COUNT]
+    return graph.gather_transfers(nodes, "incoming", ()).transfers

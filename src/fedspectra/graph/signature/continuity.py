@@ -1,0 +1,85 @@
+"""What a snapshot has kept of the one before it."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.signature.grouping import group_rows
+from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, hash_pairs
+from fedspectra.graph.signature.summary import MINIMUM_ROW_COUNT
+from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.signature import Signature
+
+MINIMUM_EXPECTED_ROWS = 2.0
+MAXIMUM_SENDER_SHARE = 1 / 16
+"""A sender with a larger share of the sample's budget is not compared."""
+
+
+def compare_windows(graph: Graph, previous: Graph) -> Signature:
+    """Return the statistics that compare the full window `graph` with `previous`."""
+    share = SAMPLE_ROW_COUNT / max(graph.transfer_count, previous.transfer_count)
+    keys = np.union1d(*(each.node_keys[choose_nodes(each, share)] for each in (graph, previous)))
+    nodes, previous_nodes = graph.find_nodes(keys), previous.find_nodes(keys)
+    degrees = np.where(nodes >= 0, graph.out_degree[nodes], 0)
+    previous_degrees = np.where(previous_nodes >= 0, previous.out_degree[previous_nodes], 0)
+    scores = measure_silenced(degrees, previous_degrees)
+
+    is_small = np.maximum(degrees, previous_degrees) <= SAMPLE_ROW_COUNT * MAXIMUM_SENDER_SHARE
+    rows, previous_rows = (
+        graph.gather_transfers(
+            nodes[is_small & (degrees > 0)], "outgoing", ["timestamp"]
+        ).transfers,
+        previous.gather_transfers(
+            previous_nodes[is_small & (previous_degrees > 0)], "outgoing", ["timestamp"]
+        ).transfers,
+    )
+    overlap = _restrict_to_overlap(rows, previous_rows)
+    rows, previous_rows = overlap or (rows, previous_rows)
+    if min(len(rows), len(previous_rows)) < MINIMUM_ROW_COUNT:
+        return scores
+    pair_keys = hash_pairs(graph, rows.src, rows.dst)
+    pairs = group_rows(
+        np.append(pair_keys, hash_pairs(previous, previous_rows.src, previous_rows.dst))
+    )
+    counts = np.bincount(pairs.index[: len(rows)], minlength=len(pairs.sizes))
+    previous_counts = pairs.sizes - counts
+    retention = math.log((np.minimum(counts, previous_counts).sum() + 1) / (len(previous_rows) + 1))
+    persistence = math.log((counts[previous_counts > 0].sum() + 1) / (len(rows) + 1))
+    if overlap:
+        return scores | {"lost_rows": -retention, "late_rows": -persistence}
+    return scores | {"pair_retention": retention, "pair_persistence": persistence}
+
+
+def measure_silenced(degrees: NDArray[Any], earlier_degrees: NDArray[Any]) -> Signature:
+    """Return the share of formerly busy senders that are silent, beyond a uniform slowdown."""
+    expected = earlier_degrees * (degrees.sum() / max(earlier_degrees.sum(), 1))
+    is_busy = np.minimum(expected, earlier_degrees) >= MINIMUM_EXPECTED_ROWS
+    if np.count_nonzero(is_busy) < MINIMUM_ROW_COUNT:
+        return {}
+    chance = np.exp(-expected[is_busy])
+    weights = np.minimum(expected[is_busy] - 1, 2 * MINIMUM_EXPECTED_ROWS)
+    excess = np.average((degrees[is_busy] == 0) - chance, weights=weights)
+    variance = (np.count_nonzero(degrees[is_busy] == 0) + 2) / len(weights) ** 2
+    return {
+        "silenced_senders": -math.log1p(-min(excess, 0.99)),
+        "silenced_senders.error": math.sqrt(variance),
+    }
+
+
+def _restrict_to_overlap(
+    rows: Transfers, previous_rows: Transfers
+) -> tuple[Transfers, Transfers] | None:
+    """Return the rows of the time range that both windows cover, or None if it is short."""
+    if rows.timestamp is None or previous_rows.timestamp is None:
+        return None
+    times, previous_times = rows.timestamp, previous_rows.timestamp
+    start = np.fmax(*(np.fmin.reduce(each, initial=np.nan) for each in (times, previous_times)))
+    end = np.fmin(*(np.fmax.reduce(each, initial=np.nan) for each in (times, previous_times)))
+    # With dates, the first and the last day can be incomplete.
+    is_shared, was_shared = ((each > start) & (each < end) for each in (times, previous_times))
+    if np.count_nonzero(is_shared) < len(rows) / 10:
+        return None
+    return rows.select_rows(is_shared), previous_rows.select_rows(was_shared)

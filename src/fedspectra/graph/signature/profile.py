@@ -1,0 +1,29 @@
+"""What kind of bank a graph belongs to, and the shape of its pair multiplicities."""
+
+import numpy as np
+
+from fedspectra.graph.signature.sampling import Sample
+from fedspectra.protocol.signature import Signature
+
+ONE_OFF_WEIGHT = 0.05
+"""Phantoms form one-off pairs, so those count only in a graph that has few others."""
+
+
+def measure_profile(sample: Sample) -> Signature:
+    """Return the profile statistics, and `double_pairs`."""
+    graph, transfers = sample.graph, sample.transfers
+    weights = sample.weights * np.where(sample.multiplicity > 1, 1, ONE_OFF_WEIGHT)
+    is_inbound = graph.account_rows[transfers.src] < 0
+    is_internal = ~is_inbound & (graph.account_rows[transfers.dst] >= 0)
+    repeated_count = graph.transfer_count * weights.sum() / sample.weights.sum()
+    _, ones, twos, threes = np.bincount(sample.pairs.sizes, minlength=4)[:4].astype(np.float64)
+    return {
+        "internal_share": np.average(is_internal, weights=weights),
+        "inbound_share": np.average(is_inbound, weights=weights),
+        "repeat_depth": -np.log(np.average(1 / sample.multiplicity, weights=weights)),
+        "repeat_volume": np.log(repeated_count / (graph.account_count + 1)),
+        # Copies turn one-off pairs into doubles, beyond what the neighbouring counts predict.
+        "double_pairs": (twos - np.sqrt(ones * threes)) / (ones + twos + 1),
+        "double_pairs.error": np.sqrt(twos + (ones * (threes > 0) + threes) / 4 + 1)
+        / (ones + twos + 1),
+    }

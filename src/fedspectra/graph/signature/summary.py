@@ -1,0 +1,92 @@
+"""From per-row scores to statistics on the scale of `ln(1 + fault rate)`."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedspectra.graph.signature.grouping import Floats, Mask
+from fedspectra.graph.signature.sampling import Sample
+from fedspectra.protocol.signature import (
+    AFFINITY_NAMES,
+    CONTRAST_SUFFIX,
+    CONTRASTED_NAMES,
+    ERROR_SUFFIX,
+    Signature,
+)
+
+MINIMUM_ROW_COUNT = 20
+"""A mean over fewer rows is noise, and describes individual transfers."""
+AFFINITY_FLOOR = 0.005
+"""The null models are approximate, so a smaller affinity is not evidence of structure."""
+
+
+@dataclass(frozen=True)
+class _LogAffinity:
+    value: float
+    influences: Floats
+    """Each sender's share in the error of `value`."""
+    floor_error: float
+
+
+def summarize_rows(sample: Sample, row_scores: dict[str, Floats], is_included: Mask) -> Signature:
+    """Return the statistics of the included rows, and the standard error of each affinity."""
+    scores: Signature = {"sampled_rows": int(np.count_nonzero(is_included))}
+    for name, values in row_scores.items():
+        if name in AFFINITY_NAMES:
+            if affinity := _estimate_affinity(sample, values, is_included):
+                scores |= _format_affinity(name, affinity)
+        elif (weights := _weigh_rows(sample, values, is_included)) is not None:
+            mean, influences = _estimate_mean(sample, values, weights)
+            scores[name] = -math.log1p(-min(mean, 0.99))
+            scores[name + ERROR_SUFFIX] = float(np.linalg.norm(influences))
+    return scores
+
+
+def contrast_repeated_pairs(sample: Sample, row_scores: dict[str, Floats]) -> Signature:
+    """Return each affinity of all rows over that of repeated pairs, as a logarithm."""
+    scores: Signature = {}
+    for name in row_scores.keys() & CONTRASTED_NAMES:
+        overall = _estimate_affinity(sample, row_scores[name], sample.multiplicity > 0)
+        repeated = _estimate_affinity(sample, row_scores[name], sample.multiplicity > 1)
+        if overall and repeated:
+            contrast = _LogAffinity(
+                overall.value - repeated.value,
+                overall.influences - repeated.influences,
+                max(overall.floor_error, repeated.floor_error),
+            )
+            scores |= _format_affinity(name + CONTRAST_SUFFIX, contrast)
+    return scores
+
+
+def _weigh_rows(sample: Sample, values: Floats, is_included: Mask) -> Floats | None:
+    """Return weights that sum to 1 over the included, scored rows; None if they are too few."""
+    is_scored = is_included & ~np.isnan(values)
+    if np.count_nonzero(is_scored) < MINIMUM_ROW_COUNT:
+        return None
+    weights = sample.weights * is_scored
+    return np.asarray(weights / weights.sum())
+
+
+def _estimate_mean(sample: Sample, values: Floats, weights: Floats) -> tuple[float, Floats]:
+    """Return the weighted mean, and each sender's share in its error."""
+    values = np.where(weights > 0, values, 0)
+    mean = float((weights * values).sum())
+    influences = np.bincount(sample.senders.index, weights * (values - mean))
+    return mean, np.asarray(influences, np.float64)
+
+
+def _estimate_affinity(sample: Sample, values: Floats, is_included: Mask) -> _LogAffinity | None:
+    weights = _weigh_rows(sample, values, is_included)
+    if weights is None:
+        return None
+    mean, influences = _estimate_mean(sample, values, weights)
+    floor = math.hypot(np.linalg.norm(influences), AFFINITY_FLOOR)
+    # An affinity that noise hides gets a relative error near 1, and so no weight.
+    level = math.hypot(max(mean, 0), floor)
+    return _LogAffinity(math.log(level), influences / level, (floor / level) ** 2)
+
+
+def _format_affinity(name: str, affinity: _LogAffinity) -> Signature:
+    error = math.hypot(np.linalg.norm(affinity.influences), affinity.floor_error)
+    return {name: affinity.value, name + ERROR_SUFFIX: error}

@@ -1,0 +1,80 @@
+"""The score of each fault test: a fault's size over all that could explain it without a fault."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedspectra.protocol.signature import FAULT_KINDS
+from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
+from fedspectra.weighting.reference import Reference, Residuals
+from fedspectra.weighting.state import DetectorState
+from fedspectra.weighting.statistics import NAME_INDEX, Floats
+
+NOISE_SHARES: dict[Comparison, float] = {"consortium": 0.6, "peers": 0.6, "history": 0.3}
+"""The part of a hypothesis's `relative_noise` that remains once the peers have reported."""
+ACCOUNT_SENSITIVITY = 0.5
+"""Standard deviation of a size that a unit change of `accounts` (a merger) causes."""
+FIX_SCORE = -3.0
+FIX_MULTIPLE = 2.0
+_IS_HISTORY = np.array([test.comparison == "history" for test in TESTS])
+_SHOWS_FIX = _IS_HISTORY & [test.hypothesis.is_specific for test in TESTS]
+_FOLLOWS_FIX = np.array([[test.hypothesis.follows_fix] for test in TESTS])
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """The results of all tests: one row per element of `TESTS`, one column per bank."""
+
+    scores: Floats
+    """Size over its standard deviation; 0 where the test does not apply."""
+    sizes: Floats
+    deviations: dict[Comparison, Floats]
+    """Per statistic: the residual over its standard deviation."""
+
+
+def score_signatures(reference: Reference, signatures: Floats, banks: DetectorState) -> Evidence:
+    """Run every test on `signatures`, whose histories are the records of `banks`."""
+    residuals = reference.compute_residuals(signatures, banks)
+    calibrations = reference.compute_calibrations(residuals)
+    # Most peers have reported nothing since this bank's previous snapshot, so the reference
+    # cannot yet show an event that is common to all.
+    is_early = (banks.previous_arrival >= reference.median_arrival) & (banks.flag_count == 0)
+    scores, sizes = np.zeros((2, len(TESTS), len(banks.client_ids)))
+    for index, test in enumerate(TESTS):
+        hypothesis = test.hypothesis
+        expected = signatures[test.indices] - residuals.values[test.comparison][test.indices]
+        if np.isnan(expected).all():
+            continue
+        relative = np.square(hypothesis.relative_noise * np.nan_to_num(expected))
+        unseen = (
+            np.square(reference.shift[test.indices]) + np.square(hypothesis.unseen_shift) + relative
+        )
+        extra = is_early * unseen + np.square(NOISE_SHARES[test.comparison]) * relative
+        estimate = reference.estimate_fault(test, residuals, extra / calibrations[index])
+        variance = calibrations[index] * estimate.variance + _compute_allowance(test, residuals)
+        invalid_kinds = [FAULT_KINDS.index(kind) for kind in hypothesis.invalid_after]
+        is_valid = (banks.flag_count == 0) | ~np.isin(banks.flag_kind, invalid_kinds)
+        if test.comparison == "peers":
+            is_valid &= ~is_early
+        sizes[index] = np.nan_to_num(estimate.size)
+        scores[index] = np.nan_to_num(is_valid * estimate.size / np.sqrt(variance))
+
+    # Removing duplicates or phantoms that were never detected also removes rows.
+    fixed_size = np.where(scores[_SHOWS_FIX] <= FIX_SCORE, -sizes[_SHOWS_FIX], 0).max(axis=0)
+    scores[_FOLLOWS_FIX & (sizes < FIX_MULTIPLE * fixed_size)] = 0
+    deviations = {
+        comparison: values / np.sqrt(residuals.variances[comparison])
+        for comparison, values in residuals.values.items()
+    }
+    return Evidence(scores, sizes, deviations)
+
+
+def _compute_allowance(test: FaultTest, residuals: Residuals) -> Floats:
+    """Return the variance of the floor, and of what a change of the bank's size explains."""
+    volume, accounts = np.nan_to_num(
+        residuals.values["history"][[NAME_INDEX[test.prefix + "volume"], NAME_INDEX["accounts"]]]
+    )
+    allowance = np.square(test.floor) + np.square(test.hypothesis.volume_sensitivity * volume)
+    if test.comparison == "history" or test.hypothesis.invalid_after or test.prefix:
+        allowance += np.square(ACCOUNT_SENSITIVITY * accounts)
+    return np.asarray(allowance)
