@@ -58,6 +58,7 @@ APPENDED_NAMES = (
     "degree_cap",
     "silenced_senders",
     "time_gaps",
+    "time_span",
     "time_coverage",
     "id_gaps",
     "sampled_rows",

@@ -25,7 +25,8 @@ def choose_tests(evidence: Evidence) -> NDArray[np.intp]:
         & (evidence.scores >= SIGNIFICANT_SCORE)
         & (evidence.sizes >= SIDE_EFFECT_SHARE * best_size)
     )
-    return np.where(is_cause.any(axis=0), (evidence.scores * is_cause).argmax(axis=0), best)
+    cause = (evidence.scores * is_cause).argmax(axis=0)
+    return np.asarray(np.where(is_cause.any(axis=0), cause, best))
 
 
 def diagnose_bank(

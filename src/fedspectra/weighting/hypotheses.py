@@ -101,6 +101,7 @@ HYPOTHESES = (
         "phantom",
         {"pair_persistence": -1},
         "consortium",
+        volume_sensitivity=0.1,
         relative_noise=0.3,
         invalid_after=FAULT_KINDS,
     ),
@@ -123,7 +124,7 @@ HYPOTHESES = (
     Hypothesis("drop", {"volume": -1}, "consortium", 0.05, 0.01, unseen_shift=1, follows_fix=True),
     Hypothesis("drop", {"new.growth": -1}, "consortium", 0.01, 1, unseen_shift=1, follows_fix=True),
     Hypothesis(
-        "drop", {"isolated_accounts": 0.3}, "consortium", relative_noise=0.3, follows_fix=True
+        "drop", {"isolated_accounts": 0.3}, "consortium", relative_noise=20, follows_fix=True
     ),
     Hypothesis(
         "drop",
@@ -143,7 +144,8 @@ HYPOTHESES = (
     Hypothesis("drop", {"sending_hubs": -1}, None, relative_noise=0.15, follows_fix=True),
     Hypothesis("drop", {"receiving_hubs": -1}, None, relative_noise=0.15, follows_fix=True),
     Hypothesis("drop", {"time_gaps": 1}, "consortium", unseen_shift=0.012),
-    Hypothesis("drop", {"time_coverage": -1}, "consortium", 0.02, unseen_shift=0.02),
+    Hypothesis("drop", {"time_coverage": -1}, None, unseen_shift=0.02),
+    Hypothesis("drop", {"time_span": -1}, "consortium", 0.015, unseen_shift=0.018),
     Hypothesis("drop", {"id_gaps": 1}, "consortium"),
 )
 

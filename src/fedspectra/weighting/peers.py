@@ -1,6 +1,7 @@
 """Each bank's most similar banks. Healthy banks form several kinds, so one median fits none."""
 
 import math
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +17,15 @@ _PROFILE_INDICES = [NAME_INDEX[name] for name in PROFILE_NAMES]
 _COLUMN_INDICES = [NAME_INDEX["equal_amounts"], NAME_INDEX["time_resolution"]]
 
 
+@dataclass(frozen=True)
+class Peers:
+    """Per signature: a row with the indices of the nearest banks, and how far they are."""
+
+    indices: NDArray[np.int64]
+    distances: Floats
+    """The mean squared distance of their profiles."""
+
+
 class PeerIndex:
     """The profiles of the banks whose signatures are the columns of `signatures`."""
 
@@ -24,8 +34,8 @@ class PeerIndex:
         self._scale = compute_spread(signatures[_PROFILE_INDICES])[:, None] + SPREAD_FLOOR
         self._profiles = self._round_profiles(signatures)
 
-    def find_peers(self, signatures: Floats, own_indices: NDArray[np.int64]) -> NDArray[np.int64]:
-        """Return the indices of each signature's nearest banks, one row per signature.
+    def find_peers(self, signatures: Floats, own_indices: NDArray[np.int64]) -> Peers:
+        """Return the nearest banks of each signature.
 
         `own_indices` has each signature's own bank, which is left out, or -1.
         """
@@ -38,9 +48,10 @@ class PeerIndex:
         keys[known, own_indices[known]] = np.iinfo(np.int64).max
         count = min(math.isqrt(bank_count) + 3, MAXIMUM_PEER_COUNT, bank_count - 1)
         keys.partition(count, axis=1)
-        return keys[:, :count] % bank_count
+        nearest, indices = np.divmod(keys[:, :count], bank_count)
+        return Peers(indices, nearest.sum(axis=1) / max(count, 1) + np.square(profiles).sum(axis=0))
 
     def _round_profiles(self, signatures: Floats) -> Floats:
         profiles = np.nan_to_num((signatures[_PROFILE_INDICES] - self._center) / self._scale)
         is_missing = np.isnan(signatures[_COLUMN_INDICES])
-        return np.rint(GRID_STEPS * np.vstack([np.clip(profiles, -4, 4), is_missing]))
+        return np.asarray(np.rint(GRID_STEPS * np.vstack([np.clip(profiles, -4, 4), is_missing])))

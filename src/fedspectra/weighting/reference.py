@@ -3,10 +3,9 @@
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
-from fedspectra.weighting.peers import PeerIndex
+from fedspectra.weighting.peers import PeerIndex, Peers
 from fedspectra.weighting.population import (
     Estimate,
     compute_bank_variances,
@@ -31,6 +30,11 @@ PRIOR_SAMPLING = 2
 PEER_MEDIAN = 0.8
 """The median absolute score among a bank's peers from which its scores are scaled down."""
 SMALL_SAMPLE_BANKS = 10
+SMALL_H = 10
+SMALL_O = 10
+REMOTE = 1
+_IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
+_IS_PEERS = np.array([[test.comparison == "peers"] for test in TESTS])
 
 
 @dataclass(frozen=True)
@@ -39,7 +43,7 @@ class Residuals:
 
     values: dict[Comparison, Floats]
     variances: dict[Comparison, Floats]
-    peers: NDArray[np.int64]
+    peers: Peers
 
 
 class Reference:
@@ -56,6 +60,7 @@ class Reference:
         self.median_arrival = compute_median(state.arrival)
 
         peers = self._peer_index.find_peers(state.latest, np.arange(len(state.client_ids)))
+        self._peer_distance = compute_median(peers.distances) + 1
         differences = self._subtract_expected(state.latest, state, peers)
         sampling = compute_sampling_variances(state.latest)
         self._populations = {
@@ -88,19 +93,24 @@ class Reference:
 
     def compute_calibrations(self, residuals: Residuals) -> Floats:
         """Return, per test and bank, how much more other banks' scores vary than modelled."""
-        local = compute_median(np.abs(self._scores)[:, residuals.peers]) / PEER_MEDIAN
+        local = compute_median(np.abs(self._scores)[:, residuals.peers.indices]) / PEER_MEDIAN
         spread = np.fmax(local, np.maximum(compute_spread(self._scores), 1)[:, None])
         bank_counts = np.maximum(count_present(self._scores), SMALL_SAMPLE_BANKS)[:, None]
-        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / bank_counts))
+        remoteness = np.maximum(residuals.peers.distances / (REMOTE * self._peer_distance), 1)
+        return np.asarray(
+            np.square(spread)
+            * (1 + np.where(_IS_HISTORY, SMALL_H, SMALL_O) / bank_counts)
+            * np.where(_IS_PEERS, remoteness, 1)
+        )
 
     def _subtract_expected(
-        self, signatures: Floats, banks: DetectorState, peers: NDArray[np.int64]
+        self, signatures: Floats, banks: DetectorState, peers: Peers
     ) -> dict[Comparison, Floats]:
         values = signatures[:STATISTIC_COUNT]
         compared = np.where(np.isnan(self._center) | (banks.accepted > 0), np.nan, values)
         return {
             "consortium": compared - self._center,
-            "peers": compared - compute_median(self._state.latest[:STATISTIC_COUNT, peers]),
+            "peers": compared - compute_median(self._state.latest[:STATISTIC_COUNT, peers.indices]),
             "history": values - banks.baseline - self.shift,
         }
 

@@ -8,34 +8,41 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.signature.grouping import Floats, find_members
-from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, Sample
+from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, Sample, WeightedSample
 
 
-def score_structure(sample: Sample) -> dict[str, Floats]:
+def score_structure(sample: WeightedSample) -> dict[str, Floats]:
     """Return a score per row for each statistic. NaN excludes a row."""
     graph, src, dst = sample.graph, sample.transfers.src, sample.transfers.dst
     multiplicity = sample.multiplicity
-    other_count = sample.senders.get_row_sizes() - 1.0
+    other_count = graph.out_degree[src] - 1.0
     other_count[other_count == 0] = np.nan
     popularity = graph.in_degree[dst] / graph.transfer_count
-    other_popularity = sample.senders.sum_by_row(popularity) - popularity
-    partner_popularity = sample.senders.sum_by_row(popularity / multiplicity)
+    other_popularity = sample.sum_by_sender(popularity)[sample.sender_indices] - popularity
+    partner_popularity = sample.sum_by_sender(popularity / multiplicity)[sample.sender_indices]
     partner_popularity -= popularity * (multiplicity == 1)
     expected_reverse = graph.in_degree[src] / graph.transfer_count * graph.out_degree[dst]
     is_reciprocated = find_members(sample.pair_keys, sample.reverse_keys)
-    is_foreign = (graph.account_rows[src] < 0) & (graph.account_rows[dst] < 0)
     return {
         "pair_recurrence": (multiplicity > 1) - partner_popularity,
         "pair_collision": (multiplicity - 1 - other_popularity) / other_count,
         "reciprocity": is_reciprocated - expected_reverse / (1 + expected_reverse),
         "sender_activity": _score_activity(sample, src, graph.out_degree),
         "receiver_activity": _score_activity(sample, dst, graph.in_degree),
-        "foreign_rows": is_foreign.astype(np.float64),
+        "foreign_rows": score_foreign_rows(sample),
     }
 
 
+def score_foreign_rows(sample: Sample) -> Floats:
+    """Score the rows without an own endpoint, which a wrong join makes of two cross-bank rows."""
+    account_rows, transfers = sample.graph.account_rows, sample.transfers
+    return np.asarray(
+        (account_rows[transfers.src] < 0) & (account_rows[transfers.dst] < 0), np.float64
+    )
+
+
 def _score_activity(
-    sample: Sample, nodes: NDArray[np.uint32], degrees: NDArray[np.uint32]
+    sample: WeightedSample, nodes: NDArray[np.uint32], degrees: NDArray[np.uint32]
 ) -> Floats:
     """Score how much busier an own endpoint is, apart from this pair, than a uniform account."""
     graph = sample.graph

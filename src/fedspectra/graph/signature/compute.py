@@ -18,10 +18,10 @@ from fedspectra.graph.signature.profile import measure_profile
 from fedspectra.graph.signature.redundancy import score_redundancy
 from fedspectra.graph.signature.sampling import (
     SAMPLE_ROW_COUNT,
-    Sample,
+    WeightedSample,
     choose_nodes,
-    sample_graph,
-    sample_senders,
+    draw_graph_sample,
+    draw_sender_sample,
 )
 from fedspectra.graph.signature.summary import (
     MINIMUM_ROW_COUNT,
@@ -56,7 +56,7 @@ def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
 
 
 def _measure_rows(graph: Graph) -> Signature:
-    sample = sample_graph(graph)
+    sample = draw_graph_sample(graph)
     if len(sample.transfers) < MINIMUM_ROW_COUNT:
         return {}
     row_scores = _score_rows(sample, 0)
@@ -93,7 +93,7 @@ def _measure_new_rows(graph: Graph, old: Signature) -> Signature:
     degrees = np.zeros(len(nodes), np.int64)
     degrees[senders] = out_degree
     scores |= measure_silenced(degrees, graph.out_degree - degrees)
-    sample = sample_senders(graph, senders)
+    sample = draw_sender_sample(graph, senders)
     if len(sample.transfers) < MINIMUM_ROW_COUNT:
         return scores
     new = summarize_rows(
@@ -109,5 +109,5 @@ def _measure_new_rows(graph: Graph, old: Signature) -> Signature:
     return scores | {"sampled_rows": new["sampled_rows"]}
 
 
-def _score_rows(sample: Sample, first_row: int) -> dict[str, Floats]:
+def _score_rows(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     return score_redundancy(sample) | score_structure(sample) | score_energies(sample, first_row)

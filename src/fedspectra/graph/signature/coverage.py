@@ -23,6 +23,7 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
             scores["time_resolution"] = gaps[0] / bin_width
             # Nights and weekends recur, so only the excess over the next gap is a hole.
             scores["time_gaps"] = -np.log1p(-min((gaps[-1] - gaps[-2]) / span, 0.99))
+            scores["time_span"] = np.log(span)
             scores["time_coverage"] = np.log(np.minimum(gaps, bin_width).sum())
     if transfers.transfer_key is not None and transfers.transfer_key.any():
         ids = transfers.transfer_key[transfers.transfer_key != 0]

@@ -1,6 +1,7 @@
 """Statistics of the degree sequence."""
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -66,7 +67,7 @@ def measure_degrees(graph: Graph) -> Signature:
     }
 
 
-def measure_cap(row_count: int, *degree_sequences: NDArray[np.uint32]) -> float:
+def measure_cap(row_count: int, *degree_sequences: NDArray[Any]) -> float:
     """Return the largest share of `row_count` rows that belongs to nodes at a common limit."""
     return max(map(_count_capped_rows, degree_sequences)) / row_count
 
@@ -77,7 +78,7 @@ def _measure_hubs(graph: Graph, degrees: NDArray[np.uint32]) -> float:
     return -math.log1p(-hub_row_count / (graph.transfer_count + 1))
 
 
-def _count_capped_rows(degrees: NDArray[np.uint32]) -> int:
+def _count_capped_rows(degrees: NDArray[Any]) -> int:
     """Return the rows of the nodes that tie at the largest degree, beyond chance ties."""
     largest = int(degrees.max(initial=0))
     tie_count = int(np.count_nonzero(degrees == largest))

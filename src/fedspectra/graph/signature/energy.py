@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.signature.grouping import Floats, Mask, find_members, group_rows
-from fedspectra.graph.signature.sampling import Sample, hash_pairs
+from fedspectra.graph.signature.sampling import WeightedSample, hash_pairs
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
 
@@ -23,7 +23,7 @@ SIGNAL_WIDTH = 64
 CLIP_DEVIATIONS = 3.0
 
 
-def score_energies(sample: Sample, first_row: int) -> dict[str, Floats]:
+def score_energies(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     """Return a score per row, NaN outside `PAIR_COUNT` pairs. Rows from `first_row` go first."""
     graph, pairs, transfers = sample.graph, sample.pairs, sample.transfers
     has_priority = np.bincount(pairs.index, transfers.row >= first_row) > 0
@@ -79,7 +79,7 @@ class _Neighbors:
         self.is_valid = (slots < stops) & (self.nodes != excluded) & (self.nodes != centers)
 
 
-def _score_triangles(sample: Sample, src: Nodes, co_senders: _Neighbors) -> Floats:
+def _score_triangles(sample: WeightedSample, src: Nodes, co_senders: _Neighbors) -> Floats:
     """Score the share of the receiver's other senders that are partners of the sender."""
     graph = sample.graph
     indices = np.nonzero(co_senders.is_valid)[1]

@@ -27,10 +27,6 @@ class Groups:
         """Return the size of each row's group."""
         return self.sizes[self.index]
 
-    def sum_by_row(self, values: NDArray[Any]) -> Floats:
-        """Return the sum of `values` over each row's group."""
-        return np.asarray(np.bincount(self.index, values)[self.index], np.float64)
-
     def find_repeats(self) -> Mask:
         """Return whether each row has an earlier row in its group."""
         return np.asarray(self.first_rows[self.index] != np.arange(len(self.index)))
@@ -67,7 +63,7 @@ def find_members(keys: Keys, candidates: Keys) -> Mask:
 
 
 def compute_delays(keys: Keys, times: Floats) -> Floats:
-    """Return the time since the previous row with the same key: infinity if none, NaN if unknown."""
+    """Return the time since the previous row with the same key; infinity if there is none."""
     order = np.lexsort((times, keys))
     ordered_keys = keys[order]
     delays = np.full(len(order), np.inf)

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from fedspectra.graph.signature.sampling import Sample
+from fedspectra.graph.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import Signature
 
 ONE_OFF_WEIGHT = 0.05
 """Phantoms form one-off pairs, so those count only in a graph that has few others."""
 
 
-def measure_profile(sample: Sample) -> Signature:
+def measure_profile(sample: WeightedSample) -> Signature:
     """Return the profile statistics, and `double_pairs`."""
     graph, transfers = sample.graph, sample.transfers
     weights = sample.weights * np.where(sample.multiplicity > 1, 1, ONE_OFF_WEIGHT)

@@ -1,6 +1,7 @@
 """Per-row scores whose mean is the share of rows that are copies of another row."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedspectra.graph.signature.grouping import (
     Floats,
@@ -30,12 +31,12 @@ def score_redundancy(sample: Sample) -> dict[str, Floats]:
         equal_counts = group_rows(content_keys).get_row_sizes()
         scores["equal_amounts"] = 1 - 1 / equal_counts
     if transfers.timestamp is not None:
-        scores |= _score_delays(content_keys, equal_counts - 1.0, transfers.timestamp)
+        scores |= _score_delays(content_keys, equal_counts - 1, transfers.timestamp)
     return scores
 
 
 def _score_delays(
-    content_keys: Keys, other_counts: Floats, timestamps: Floats
+    content_keys: Keys, other_counts: NDArray[np.intp], timestamps: Floats
 ) -> dict[str, Floats]:
     """Score the rows that follow an equal row sooner than the bank's own repeats do.
 

@@ -4,12 +4,13 @@ Senders are chosen by key, so consecutive snapshots, and an append and its rebui
 ones. Copies of a row share its sender, so a sample has all of them or none.
 """
 
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.grouping import Floats, Keys, group_rows, hash_columns
+from fedspectra.graph.signature.grouping import Floats, Groups, Keys, group_rows, hash_columns
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 
@@ -21,23 +22,43 @@ MINIMUM_WEIGHT = 1 / 16
 
 
 class Sample:
-    """All transfers of `senders`, each sender's in row order, with a weight per row."""
+    """All transfers of some senders, each sender's in row order."""
+
+    def __init__(self, graph: Graph, transfers: Transfers) -> None:
+        self.graph = graph
+        self.transfers = transfers
+
+    @cached_property
+    def pair_keys(self) -> Keys:
+        return hash_pairs(self.graph, self.transfers.src, self.transfers.dst)
+
+    @cached_property
+    def pairs(self) -> Groups:
+        return group_rows(self.pair_keys)
+
+    @cached_property
+    def multiplicity(self) -> NDArray[np.intp]:
+        """The number of rows of each row's pair."""
+        return self.pairs.get_row_sizes()
+
+
+class WeightedSample(Sample):
+    """A sample without hubs, with a weight per row that keeps a payroll from dominating."""
 
     def __init__(self, graph: Graph, senders: NDArray[Any], sender_weights: Floats) -> None:
         order = np.argsort(graph.node_keys[senders])
-        senders = senders[order]
-        outgoing = graph.gather_transfers(senders, "outgoing")
-        self.graph = graph
-        self.transfers = outgoing.transfers
-        self.weights = np.repeat(sender_weights[order], np.diff(outgoing.offsets))
-        self.pair_keys = hash_pairs(graph, self.transfers.src, self.transfers.dst)
-        self.pairs = group_rows(self.pair_keys)
-        self.multiplicity = self.pairs.get_row_sizes()
-        """The number of rows of each row's pair."""
-        self.senders = group_rows(graph.node_keys[self.transfers.src])
-        incoming = _gather_incoming(graph, senders)
+        outgoing = graph.gather_transfers(senders[order], "outgoing")
+        super().__init__(graph, outgoing.transfers)
+        self.sender_indices = np.repeat(np.arange(len(senders)), np.diff(outgoing.offsets))
+        self.weights = sender_weights[order][self.sender_indices]
+        receivers = senders[graph.in_degree[senders] <= SAMPLE_ROW_COUNT]
+        incoming = graph.gather_transfers(receivers, "incoming", ()).transfers
         self.reverse_keys = hash_pairs(graph, incoming.dst, incoming.src)
         """The pair keys of the senders' incoming transfers, with the endpoints swapped."""
+
+    def sum_by_sender(self, values: Floats) -> Floats:
+        """Return the sum of `values` over each sender's rows."""
+        return np.asarray(np.bincount(self.sender_indices, values), np.float64)
 
 
 def hash_pairs(graph: Graph, src: NDArray[Any], dst: NDArray[Any]) -> Keys:
@@ -50,22 +71,29 @@ def choose_nodes(graph: Graph, share: float) -> NDArray[np.intp]:
     return np.flatnonzero(graph.node_keys <= np.uint64(min(int(share * 2**64), 2**64 - 1)))
 
 
-def sample_graph(graph: Graph) -> Sample:
-    """Return a sample of the whole graph."""
+def sample_graph(graph: Graph, row_count: int = 2 * SAMPLE_ROW_COUNT) -> Sample:
+    """Return about `row_count` rows from one range of sender keys; all rows if there are fewer."""
+    nodes = choose_nodes(graph, row_count / max(graph.transfer_count, 1))
+    senders = nodes[graph.out_degree[nodes] <= row_count]
+    return Sample(graph, graph.gather_transfers(senders, "outgoing").transfers)
+
+
+def draw_graph_sample(graph: Graph) -> WeightedSample:
+    """Return a weighted sample of the whole graph."""
     share = SAMPLE_ROW_COUNT / max(graph.transfer_count, 1)
     senders, weights = _weigh_senders(graph, choose_nodes(graph, share))
     return _draw_senders(graph, senders, weights, share)
 
 
-def sample_senders(graph: Graph, candidates: NDArray[np.uint32]) -> Sample:
-    """Return a sample of the distinct nodes `candidates`."""
+def draw_sender_sample(graph: Graph, candidates: NDArray[np.uint32]) -> WeightedSample:
+    """Return a weighted sample of the distinct nodes `candidates`."""
     senders, weights = _weigh_senders(graph, candidates)
     row_count = np.sort(weights * graph.out_degree[senders]).sum()
     return _draw_senders(graph, senders, weights, SAMPLE_ROW_COUNT / max(row_count, 1))
 
 
 def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Floats]:
-    """Return the senders among `nodes`, with row weights that keep a payroll from dominating."""
+    """Return the senders among `nodes`, and the weight of each one's rows."""
     mean_degree = graph.transfer_count / max(int(np.count_nonzero(graph.out_degree)), 1)
     degrees = graph.out_degree[nodes]
     weights = np.minimum(WEIGHT_CAP_MULTIPLE * mean_degree / np.maximum(degrees, 1), 1.0)
@@ -73,14 +101,11 @@ def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Flo
     return nodes[is_kept], weights[is_kept]
 
 
-def _draw_senders(graph: Graph, senders: NDArray[Any], weights: Floats, share: float) -> Sample:
+def _draw_senders(
+    graph: Graph, senders: NDArray[Any], weights: Floats, share: float
+) -> WeightedSample:
     """Keep every sender if `share` is at least 1, else each with probability `share * weight`."""
     if share >= 1:
-        return Sample(graph, senders, weights)
+        return WeightedSample(graph, senders, weights)
     chosen = senders[graph.node_keys[senders] <= share * weights * 2.0**64]
-    return Sample(graph, chosen, np.ones(len(chosen)))
-
-
-def _gather_incoming(graph: Graph, nodes: NDArray[Any]) -> Transfers:
-    nodes = nodes[graph.in_degree[nodes] <= SAMPLE_ROW_COUNT]
-    return graph.gather_transfers(nodes, "incoming", ()).transfers
+    return WeightedSample(graph, chosen, np.ones(len(chosen)))

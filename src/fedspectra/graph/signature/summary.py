@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedspectra.graph.signature.grouping import Floats, Mask
-from fedspectra.graph.signature.sampling import Sample
+from fedspectra.graph.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import (
     AFFINITY_NAMES,
     CONTRAST_SUFFIX,
@@ -29,7 +29,9 @@ class _LogAffinity:
     floor_error: float
 
 
-def summarize_rows(sample: Sample, row_scores: dict[str, Floats], is_included: Mask) -> Signature:
+def summarize_rows(
+    sample: WeightedSample, row_scores: dict[str, Floats], is_included: Mask
+) -> Signature:
     """Return the statistics of the included rows, and the standard error of each affinity."""
     scores: Signature = {"sampled_rows": int(np.count_nonzero(is_included))}
     for name, values in row_scores.items():
@@ -43,7 +45,7 @@ def summarize_rows(sample: Sample, row_scores: dict[str, Floats], is_included: M
     return scores
 
 
-def contrast_repeated_pairs(sample: Sample, row_scores: dict[str, Floats]) -> Signature:
+def contrast_repeated_pairs(sample: WeightedSample, row_scores: dict[str, Floats]) -> Signature:
     """Return each affinity of all rows over that of repeated pairs, as a logarithm."""
     scores: Signature = {}
     for name in row_scores.keys() & CONTRASTED_NAMES:
@@ -59,7 +61,7 @@ def contrast_repeated_pairs(sample: Sample, row_scores: dict[str, Floats]) -> Si
     return scores
 
 
-def _weigh_rows(sample: Sample, values: Floats, is_included: Mask) -> Floats | None:
+def _weigh_rows(sample: WeightedSample, values: Floats, is_included: Mask) -> Floats | None:
     """Return weights that sum to 1 over the included, scored rows; None if they are too few."""
     is_scored = is_included & ~np.isnan(values)
     if np.count_nonzero(is_scored) < MINIMUM_ROW_COUNT:
@@ -68,15 +70,16 @@ def _weigh_rows(sample: Sample, values: Floats, is_included: Mask) -> Floats | N
     return np.asarray(weights / weights.sum())
 
 
-def _estimate_mean(sample: Sample, values: Floats, weights: Floats) -> tuple[float, Floats]:
+def _estimate_mean(sample: WeightedSample, values: Floats, weights: Floats) -> tuple[float, Floats]:
     """Return the weighted mean, and each sender's share in its error."""
     values = np.where(weights > 0, values, 0)
     mean = float((weights * values).sum())
-    influences = np.bincount(sample.senders.index, weights * (values - mean))
-    return mean, np.asarray(influences, np.float64)
+    return mean, sample.sum_by_sender(weights * (values - mean))
 
 
-def _estimate_affinity(sample: Sample, values: Floats, is_included: Mask) -> _LogAffinity | None:
+def _estimate_affinity(
+    sample: WeightedSample, values: Floats, is_included: Mask
+) -> _LogAffinity | None:
     weights = _weigh_rows(sample, values, is_included)
     if weights is None:
         return None

@@ -111,7 +111,7 @@ def _select_common_senders(*samples: Sample) -> list[Sample]:
     keys = [sample.graph.node_keys[sample.transfers.src] for sample in samples]
     limit = min(sender_keys.max(initial=0) for sender_keys in keys)
     return [
-        Sample(sample.graph, sample.transfers.select_rows(sender_keys <= limit), np.empty(0, "u8"))
+        Sample(sample.graph, sample.transfers.select_rows(sender_keys <= limit))
         for sample, sender_keys in zip(samples, keys, strict=True)
     ]
 
