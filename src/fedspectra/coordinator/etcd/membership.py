@@ -37,6 +37,8 @@ async def add_learner(gateway: EtcdGateway, address: ReplicaAddress) -> list[Clu
     for member in members:
         if member.peer_url == address.peer_url:
             await gateway.call("cluster/member/remove", {"ID": member.member_id})
+            # The leader silently drops a membership change until it has applied the previous one.
+            await gateway.write_barrier()
     await gateway.call("cluster/member/add", {"peerURLs": [address.peer_url], "isLearner": True})
     return await list_members(gateway)
 

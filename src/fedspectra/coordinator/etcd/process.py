@@ -26,7 +26,7 @@ HEARTBEAT_INTERVAL_MS = 50
 ELECTION_TIMEOUT_MS = 500
 
 _PR_SET_PDEATHSIG = 1
-_OUTPUT_TAIL_BYTES = 16_384
+_OUTPUT_TAIL_BYTES = 2**18
 _RESOURCE_ERRORS = (
     "address already in use",
     "disk quota exceeded",
@@ -43,7 +43,8 @@ class EtcdExitedError(EtcdUnavailableError):
 
     def __init__(self, output: str) -> None:
         lines = output.splitlines() or ["no output"]
-        summary = next((line for line in lines if line.startswith("panic:")), lines[-1])
+        crash_lines = (line for line in lines if line.startswith(("panic:", "fatal error:")))
+        summary = next(crash_lines, lines[-1])
         super().__init__("etcd exited: " + summary.partition(',"stacktrace"')[0][:400])
         self.lacks_resource = any(text in output for text in _RESOURCE_ERRORS)
         """Whether the machine is at fault, in which case new data would not help."""
