@@ -1,13 +1,15 @@
 """Time from starting a replica's process to its readiness, after each kind of loss.
 
 Three `fedspectra coordinator` processes run on loopback while banks submit random updates back to
-back. Each trial sends SIGKILL, changes the disk, and starts the process again.
+back. Each trial sends SIGKILL, changes the disk, and starts the process again. The history's files
+are about 1 KB each, so the times show the cost per version and not that of copying bytes.
 """
 
 import argparse
 import asyncio
 import contextlib
 import json
+import os
 import shutil
 import statistics
 import subprocess
@@ -16,24 +18,31 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import uvloop
 
 from fedspectra.client.operator import OperatorClient
 from fedspectra.client.participant import Participant
+from fedspectra.coordinator.config import GENESIS_FILE, read_genesis
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.coordinator.publication import VersionContent, create_publication
+from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import ScoreReport
+from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.weighting import create_initial_state
 
 BANK_COUNT = 20
-PARAMETER_COUNT = 16_384
+PARAMETER_COUNT = 256
 TRAINING_SECONDS = 0.02
-TRIAL_TIMEOUT = 120
+TRIAL_TIMEOUT = 3600
+VERSIONS_PER_MONTH = 8640
 
 
 class ReplicaProcesses:
@@ -81,6 +90,35 @@ class ReplicaProcesses:
                 await asyncio.sleep(0.02)
 
 
+def write_history(replicas: ReplicaProcesses, version_count: int) -> None:
+    """Make the replicas start as a restore of `version_count` versions with distinct models."""
+    data_directories = [replicas.get_data_directory(index) for index in range(3)]
+    blob_directory = data_directories[0] / "blobs"
+    blob_directory.mkdir(parents=True)
+    genesis = read_genesis(data_directories[0].parent)
+    seal = Seal(account_counts={}, accepted_baselines=(), revoked_clients=())
+    detector_state, head = create_initial_state(), None
+    for version in range(version_count):
+        content = VersionContent(
+            version=version,
+            round=version,
+            origin="training",
+            policy=genesis.policy,
+            model=encode_tensors({"weight": np.full(PARAMETER_COUNT, version, np.float32)}),
+            detector_state=detector_state,
+            seal=seal,
+        )
+        publication = create_publication(content, head)
+        for digest, blob in publication.blobs.items():
+            (blob_directory / digest).write_bytes(blob)
+        head = Head(header=publication.header, header_digest=publication.header_digest)
+    genesis = msgspec.structs.replace(genesis, restored_header_digest=publication.header_digest)
+    for directory in data_directories:
+        (directory.parent / GENESIS_FILE).write_bytes(msgspec.json.encode(genesis))
+    for directory in data_directories[1:]:
+        shutil.copytree(blob_directory, directory / "blobs", copy_function=os.link)
+
+
 async def run_bank(directory: Path, client_id: str, seed: int) -> None:
     generator = np.random.default_rng(seed)
     scores = {"degree_laplacian": 1.0}
@@ -101,7 +139,8 @@ async def measure_trial(replicas: ReplicaProcesses, index: int) -> dict[str, flo
     data_directory, saved_directory = replicas.get_data_directory(index), replicas.directory / "old"
     seconds = {}
     replicas.kill(index)
-    shutil.copytree(data_directory, saved_directory, ignore=shutil.ignore_patterns("*.sock:0"))
+    shutil.copytree(data_directory / "blobs", saved_directory / "blobs", copy_function=os.link)
+    shutil.copytree(data_directory / "etcd" / "current", saved_directory / "etcd" / "current")
     seconds["intact_disk"] = await replicas.start(index)
     replicas.kill(index)
     shutil.rmtree(data_directory)
@@ -121,20 +160,20 @@ async def measure_recovery(directory: Path, version_count: int, trial_count: int
     banks = {f"bank-{index}": 1000 for index in range(BANK_COUNT)}
     parameters = {"weight": np.zeros(PARAMETER_COUNT, np.float32)}
     create_consortium(directory, policy, parameters, replicas.addresses, banks)
+    write_history(replicas, version_count)
     with contextlib.closing(replicas):
-        first_start_seconds = await replicas.start(0, 1, 2)
+        await replicas.start(0, 1, 2)
         async with OperatorClient(directory / "operator") as operator, asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(run_bank(directory, client_id, seed))
                 for seed, client_id in enumerate(banks)
             ]
-            await operator.wait_for_version(version_count)
+            await operator.wait_for_version(version_count + 20)
             trials = [await measure_trial(replicas, trial % 3) for trial in range(trial_count)]
             final_version = (await operator.get_status()).head.version
             for task in tasks:
                 task.cancel()
     result = {"versions": [version_count, final_version], "trial_count": trial_count}
-    result["first_start_seconds"] = round(first_start_seconds, 2)
     for scenario in trials[0]:
         values = [trial[scenario] for trial in trials]
         result[f"{scenario}_seconds"] = {
@@ -146,8 +185,11 @@ async def measure_recovery(directory: Path, version_count: int, trial_count: int
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--quick", action="store_true", help="20 versions and one trial")
-    version_count, trial_count = (20, 1) if parser.parse_args().quick else (1000, 9)
+    parser.add_argument("--quick", action="store_true", help="100 versions and one trial")
+    parser.add_argument("--versions", type=int, default=VERSIONS_PER_MONTH)
+    parser.add_argument("--trials", type=int, default=3)
+    options = parser.parse_args()
+    version_count, trial_count = (100, 1) if options.quick else (options.versions, options.trials)
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(uvloop.run(measure_recovery(Path(directory), version_count, trial_count))))
 

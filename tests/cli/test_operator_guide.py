@@ -2,19 +2,12 @@
 
 import contextlib
 import json
-import os
 import random
 import re
-import signal
 import socket
-import subprocess
-import sys
-from pathlib import Path
 
 from fedspectra.coordinator.consortium import LOCAL_PORTS
-from fedspectra.coordinator.etcd.binary import find_etcd_binary
-
-GUIDE = Path(__file__).parents[2] / "docs" / "operator-guide.md"
+from tests.guides import read_code_blocks, run_shell_script
 
 
 def find_free_port_pair():
@@ -27,27 +20,10 @@ def find_free_port_pair():
 
 
 def test_commands_take_a_consortium_from_init_to_restore(tmp_path):
-    script = "".join(re.findall(r"```sh\n(.*?)```", GUIDE.read_text(), re.DOTALL))
+    script = read_code_blocks("operator-guide.md", "sh")
     for address in set(re.findall(r"localhost:\d+", script)):
         script = script.replace(address, f"localhost:{find_free_port_pair()}")
-    directories = [Path(sys.executable).parent, find_etcd_binary(allow_install=True).parent]
-    path = os.pathsep.join([*map(str, directories), os.environ["PATH"]])
-    with (tmp_path / "output").open("w") as output_file:
-        shell = subprocess.Popen(
-            ["bash", "-eu", "-c", script],
-            cwd=tmp_path,
-            env={**os.environ, "PATH": path},
-            stdout=output_file,
-            stderr=subprocess.STDOUT,
-            start_new_session=True,
-        )
-    try:
-        shell.wait()
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(shell.pid, signal.SIGKILL)
-    output = (tmp_path / "output").read_text()
-    assert shell.returncode == 0, output
+    output = run_shell_script(script, tmp_path)
     actions = re.findall(r"Z  operator  (\S+)", output)
     assert actions == ["enroll", "accept-baseline", "rollback", *["renew"] * 5, "revoke"]
     status = json.loads(output.splitlines()[-1])
