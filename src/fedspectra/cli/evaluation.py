@@ -66,7 +66,7 @@ def verify_versions(
     ] = 0,
 ) -> None:
     """Check the hash chain, model digests, quorum and weights of every version."""
-    if "://" not in target:
+    if kit is None and "://" not in target:
         from fedspectra.simulation.run_verification import verify_run
 
         verifier = verify_run(Path(target), from_version)
