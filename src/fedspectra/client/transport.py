@@ -4,14 +4,14 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.connection import ConnectionPool, Response
 from fedspectra.protocol.errors import InputError, UnavailableError
-from fedspectra.protocol.kit import read_kit
+from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_message
 
@@ -24,11 +24,22 @@ _PROBE_INTERVAL = 5.0
 _WARNING_INTERVAL = 30.0
 
 
+def order_replicas(replicas: Sequence[ReplicaAddress], name: str) -> list[ReplicaAddress]:
+    """Return the order in which the client `name` tries `replicas`.
+
+    The orders spread the clients, also after a replica is lost. The first replica aggregates and
+    so receives every update, and gets half as many clients as each of the others.
+    """
+    generator = random.Random(name)
+    [first] = generator.choices(replicas, [0.5] + [1] * (len(replicas) - 1))
+    others = [replica for replica in replicas if replica != first]
+    return [first, *generator.sample(others, len(others))]
+
+
 class Transport:
     """Sends each request to one replica, and repeats it at the others until one answers.
 
-    Every request of the protocol is idempotent, so repeating one is safe. Each kit has its own
-    order of the replicas, which spreads the clients evenly, also after a replica is lost.
+    Every request of the protocol is idempotent, so repeating one is safe.
     """
 
     def __init__(self, kit_directory: Path, replica_url: str | None = None) -> None:
@@ -41,8 +52,10 @@ class Transport:
                 f"{replica_url} is not a replica of {kit_directory}. Use one of {urls}."
             )
         context = create_client_context(kit_directory)
-        self._pools = [ConnectionPool(address.host, address.port, context) for address in replicas]
-        random.Random(self.kit.name).shuffle(self._pools)
+        self._pools = [
+            ConnectionPool(address.host, address.port, context)
+            for address in order_replicas(replicas, self.kit.name)
+        ]
         self._pool_index = 0
         self._probe: asyncio.Task[None] | None = None
 

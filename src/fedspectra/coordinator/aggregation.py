@@ -1,6 +1,7 @@
 """The arithmetic of a round. Its order is fixed, so every replica computes the same bytes."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,25 @@ from fedspectra.protocol.tensors import TensorLayout
 
 BLOCK_LENGTH = 128
 """Contributors per partial sum. Blocks can be summed in parallel without changing the result."""
+
+_VALUES_PER_THREAD = 1 << 16
+"""With fewer values per NumPy call, threads lose more to handing over the GIL than they gain."""
+_MAX_THREAD_COUNT = 4
+
+
+def sum_updates(
+    contributors: Sequence[Contributor],
+    read_delta: Callable[[ClientId], NDArray[np.float32]],
+    value_count: int,
+) -> NDArray[np.float64]:
+    """Return the sum of weight x clip factor x delta over `contributors`."""
+    step = np.zeros(value_count)
+    thread_count = min(max(value_count // _VALUES_PER_THREAD, 1), _MAX_THREAD_COUNT)
+    with ThreadPoolExecutor(thread_count) as executor:
+        blocks = split_into_blocks(contributors)
+        for total in executor.map(lambda block: sum_block(block, read_delta, value_count), blocks):
+            step += total
+    return step
 
 
 def split_into_blocks(contributors: Sequence[Contributor]) -> list[list[Contributor]]:
@@ -47,16 +67,15 @@ def merge_update(
 def apply_step(
     model: bytes,
     optimizer_state: bytes | None,
-    block_sums: Iterable[NDArray[np.float64]],
+    step: NDArray[np.float64],
     training: TrainingSpec,
 ) -> tuple[bytes, bytes | None]:
     """Return the next model and optimizer state. Without momentum there is no state."""
     layout = TensorLayout.from_model(model)
-    momentum = np.zeros(layout.value_count)
-    for block_sum in block_sums:
-        momentum += block_sum
+    momentum = step
     if optimizer_state is not None:
-        momentum += training.server_momentum * layout.get_values(optimizer_state).astype(np.float64)
+        previous = layout.get_values(optimizer_state).astype(np.float64)
+        momentum = step + training.server_momentum * previous
     parameters = layout.get_values(model) + training.server_learning_rate * momentum
     next_state = layout.encode_values(momentum) if training.server_momentum else None
     return layout.encode_values(parameters), next_state

@@ -81,11 +81,8 @@ class Aggregator:
         )
         read_delta = functools.partial(self._read_delta, state, layout)
         try:
-            block_sums = await asyncio.gather(
-                *(
-                    asyncio.to_thread(aggregation.sum_block, block, read_delta, layout.value_count)
-                    for block in aggregation.split_into_blocks(weights.contributors)
-                )
+            step = await asyncio.to_thread(
+                aggregation.sum_updates, weights.contributors, read_delta, layout.value_count
             )
         except DamagedSegmentError:
             self._loaded_segments.clear()  # The next attempt verifies and repairs them again.
@@ -93,7 +90,7 @@ class Aggregator:
 
         def publish_result() -> Publication:
             model, next_optimizer_state = aggregation.apply_step(
-                parent.model, optimizer_state, block_sums, parent.policy.training
+                parent.model, optimizer_state, step, parent.policy.training
             )
             content = VersionContent(
                 version=header.version + 1,

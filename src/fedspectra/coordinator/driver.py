@@ -127,7 +127,9 @@ class RoundDriver:
     async def _preload_batches(self) -> None:
         while True:
             state = self._metadata.snapshot.state
-            if self._health.rank_replicas()[0] == self._name and state.head.seal is None:
+            is_aggregator = self._health.rank_replicas()[0] == self._name
+            self._metadata.follows_records = is_aggregator
+            if is_aggregator and state.head.seal is None:
                 try:
                     await self._aggregator.load_batches(state, self._chain.latest.layout)
                 except (StorageError, UnavailableError) as error:

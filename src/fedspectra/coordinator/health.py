@@ -52,6 +52,16 @@ class HealthMonitor:
         """Return the replicas in the order in which they take on the aggregation."""
         return sorted(self._replica_names, key=lambda name: not self.is_healthy(name))
 
+    def rank_peers(self) -> list[str]:
+        """Return the other replicas in the order in which this one asks them to store a copy.
+
+        The aggregator needs every segment. The order of the rest starts after this replica, which
+        spreads the copies.
+        """
+        index, aggregator = self._replica_names.index(self._name), self.rank_replicas()[0]
+        peers = [*self._replica_names[index + 1 :], *self._replica_names[:index]]
+        return sorted(peers, key=lambda name: (name != aggregator, not self.is_healthy(name)))
+
     async def run(self) -> None:
         """Send heartbeats and track the majority, until cancelled."""
         async with asyncio.TaskGroup() as tasks:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,6 +17,9 @@ from fedspectra.protocol.errors import ConfigurationError, FedspectraError
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
+_COLLECTION_THRESHOLD = 100_000
+"""Above the objects of a round's requests, which reference counting frees. At Python's default
+of 700, the cycle collector traverses every waiting request several times per round."""
 _CONNECTION_BACKLOG = 4096
 _SHUTDOWN_TIMEOUT = 0.1
 
@@ -36,6 +40,8 @@ def serve_replica(config: ReplicaConfig) -> None:
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve as one replica, with its etcd member, until cancelled."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    gc.freeze()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
     await serve_node(Node(config))
 
 

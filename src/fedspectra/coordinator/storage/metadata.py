@@ -79,6 +79,8 @@ class MetadataStore:
     def __init__(self, gateway: EtcdGateway) -> None:
         self.is_initialized = False
         self.changed = Signal()
+        self.follows_records = True
+        """If false, the other replicas' records arrive only with this replica's transactions."""
         self.success_count = 0
         """Transactions answered so far. While it grows, this replica is part of a majority."""
         self.write_barrier = CoalescedCall(self._write_barrier)
@@ -196,12 +198,16 @@ class MetadataStore:
             try:
                 async with contextlib.aclosing(self._gateway.watch(_STATE_PREFIX, 0)) as watch:
                     async for events in watch:
-                        if events[-1].item.mod_revision > self._revision:
+                        if any(self._needs_refresh(event.item) for event in events):
                             self._refresh_requested.set()
             except (EtcdUnavailableError, EtcdCompactedError) as error:
                 logger.debug("restarting the watch: %s", error)
             await asyncio.sleep(_RETRY_DELAY)
             self._refresh_requested.set()
+
+    def _needs_refresh(self, item: KeyValue) -> bool:
+        is_followed = self.follows_records or item.key in _GUARD_KEYS
+        return is_followed and item.mod_revision > self._revision
 
     async def _refresh_on_request(self) -> None:
         while True:

@@ -35,12 +35,12 @@ class ReplicatedStore:
         self,
         disk: DiskStore,
         pools: Mapping[str, ConnectionPool],
-        rank_replicas: Callable[[], Sequence[str]],
+        rank_peers: Callable[[], Sequence[str]],
     ) -> None:
-        """`rank_replicas` returns every replica's name: the aggregator first, unhealthy last."""
+        """`rank_peers` returns the keys of `pools`: the aggregator first, unhealthy peers last."""
         self.disk = disk
         self._pools = pools
-        self._rank_replicas = rank_replicas
+        self._rank_peers = rank_peers
         self._required_peer_count = (len(pools) + 1) // 2
         self._suspected_until = dict.fromkeys(pools, 0.0)
         self._requests: set[asyncio.Task[object]] = set()
@@ -113,7 +113,7 @@ class ReplicatedStore:
         hedge_delay: float,
     ) -> None:
         """Send to `initial_count` peers, and to one more whenever one fails or is slow."""
-        spare_peers = self._rank_peers()
+        spare_peers = self._order_peers()
         pending: dict[asyncio.Task[bool], str] = {}
         confirmed_count, start_count = 0, initial_count
         while confirmed_count < self._required_peer_count:
@@ -169,7 +169,7 @@ class ReplicatedStore:
                 unanswered_peers.discard(peer)
             return None
 
-        spare_peers = self._rank_peers()
+        spare_peers = self._order_peers()
         unanswered_peers = set(spare_peers)
         pending: set[asyncio.Task[bytes | None]] = set()
         while spare_peers or pending:
@@ -192,10 +192,9 @@ class ReplicatedStore:
         task.add_done_callback(self._requests.discard)
         return task
 
-    def _rank_peers(self) -> list[str]:
+    def _order_peers(self) -> list[str]:
         now = time.monotonic()
-        peers = [name for name in self._rank_replicas() if name in self._pools]
-        return sorted(peers, key=lambda peer: self._suspected_until[peer] > now)
+        return sorted(self._rank_peers(), key=lambda peer: self._suspected_until[peer] > now)
 
     def _suspect_peers(self, *peers: str) -> None:
         self._suspected_until |= dict.fromkeys(peers, time.monotonic() + _SUSPICION_PERIOD)
