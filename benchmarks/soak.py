@@ -25,6 +25,7 @@ from tests.faults.history import Fault
 from tests.faults.load import Workload
 
 WORKLOAD = Workload(training_time=0.03, delay_probability=0.005)
+ENDURANCE_WORKLOAD = Workload(training_time=0.01, delay_probability=0.001)
 FAULTS_WITHOUT_RESTART = [*FAULT_GROUPS["pause"], *FAULT_GROUPS["network"]]
 ROUNDS_PER_SAMPLE = 100
 MAXIMUM_GROWTH = 1.15
@@ -68,10 +69,11 @@ async def run_shard(
     settings = ClusterSettings(replica_count=replica_count, uses_proxies=True)
     result = {}
     async with run_cluster(directory, settings) as cluster:
-        await cluster.start_load(WORKLOAD)
         if isinstance(faults, int):
+            await cluster.start_load(ENDURANCE_WORKLOAD)
             result["resources"] = await run_endurance(cluster, random, faults)
         else:
+            await cluster.start_load(WORKLOAD)
             for name in faults:
                 await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()

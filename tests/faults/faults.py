@@ -5,18 +5,21 @@ recovers together with the faulty replica fails.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from random import Random
 
+from fedspectra.client.operator import OperatorClient
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.failpoints import ACCEPT_STEPS, CLIENT_STEPS, COMMIT_STEPS
 from tests.faults.manual_rounds import change_account_count
+from tests.faults.observer import TIMEOUT
 from tests.faults.processes import ControlledProcess
 from tests.faults.replica import Replica
 
@@ -174,12 +177,18 @@ async def lose_and_duplicate_messages(cluster: Cluster, random: Random) -> None:
         load.send_command("impair")
 
 
-async def lose_and_delay_transactions(cluster: Cluster, random: Random) -> None:
+@contextlib.contextmanager
+def impair_transactions(cluster: Cluster) -> Iterator[None]:
     for replica in cluster.replicas:
         replica.send_command("impair_transactions", probability=0.3)
-    await cluster.wait_for_commits(10)
+    yield
     for replica in cluster.replicas:
         replica.send_command("impair_transactions", probability=0)
+
+
+async def lose_and_delay_transactions(cluster: Cluster, random: Random) -> None:
+    with impair_transactions(cluster):
+        await cluster.wait_for_commits(10)
 
 
 async def skew_clocks(cluster: Cluster, random: Random) -> None:
@@ -271,14 +280,25 @@ async def change_enrolment(cluster: Cluster, random: Random) -> None:
     await change_account_count(cluster, client, random.randint(1_000_000, 40_000_000))
 
 
+async def roll_back_model(cluster: Cluster, random: Random) -> None:
+    """Publish an older model in the middle of a round, while etcd's replies are being lost."""
+    source_version = random.randint(0, cluster.observer.latest_version)
+    with impair_transactions(cluster):
+        async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
+            version = await operator.roll_back(source_version)
+    cluster.history.write_event(history.Rollback(source_version, version))
+
+
 async def overlap_faults(cluster: Cluster, random: Random) -> None:
-    """Inject faults without waiting for recovery in between. Only one replica loses its disk."""
-    victim = random.choice(cluster.replicas)
-    await victim.copy_disk()
-    disk_faults = [victim.roll_back_disk, victim.destroy]
+    """Inject faults without waiting for recovery in between. Only a minority loses disks."""
+    victims = split_replicas(cluster, random)[0]
+    for victim in victims:
+        await victim.copy_disk()
+    disk_faults = [each.roll_back_disk for each in victims] + [each.destroy for each in victims]
+    random.shuffle(disk_faults)
     for _ in range(16):
         replica, other = random.sample(cluster.replicas, 2)
-        match random.choice(["kill", "pause", "partition", "heal", "disk", "start", "start"]):
+        match random.choice(["kill", "pause", "partition", "heal", *2 * ["disk", "start"]]):
             case "kill":
                 await replica.kill()
             case "pause":
@@ -292,7 +312,8 @@ async def overlap_faults(cluster: Cluster, random: Random) -> None:
             case "start":
                 await cluster.start_processes()
         await asyncio.sleep(random.uniform(0, 1))
-    victim.discard_copy()
+    for victim in victims:
+        victim.discard_copy()
 
 
 def _name_faults(*faults: Callable | tuple) -> dict[str, Fault]:
@@ -345,11 +366,11 @@ FAULT_GROUPS = {
         wipe_then_destroy,
         *(
             (flip_bits, pattern)
-            for pattern in ("[bs]*/*", "etcd/current/**/*.wal", "etcd/current/**/db")
+            for pattern in ("[bs]*/*", "etcd/current/**/*.wal", "etcd/current/**/db", "**/*")
         ),
         *((fill_disks, is_everywhere) for is_everywhere in (False, True)),
     ),
-    "overlap": _name_faults(overlap_faults, change_enrolment),
+    "overlap": _name_faults(overlap_faults, change_enrolment, roll_back_model),
     "client": _name_faults(
         (crash_clients_at, "save_update", "before", False),
         *((crash_clients_at, step, "after", False) for step in CLIENT_STEPS),

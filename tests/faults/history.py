@@ -76,6 +76,13 @@ class EnrolmentChange(Event):
     end: float
 
 
+class Rollback(Event):
+    """An operator had the model of `source_version` published again as `version`."""
+
+    source_version: int
+    version: int
+
+
 class Fault(Event):
     name: str
     start: float
@@ -103,6 +110,7 @@ AnyEvent = (
     | Submission
     | Exchange
     | EnrolmentChange
+    | Rollback
     | Fault
     | Outage
     | FinalRead

@@ -1,91 +1,157 @@
-"""Each scenario passes on the real coordinator, and violates a promise with a seeded bug."""
+"""Each check must reject a real history in which one thing has been altered."""
 
 import asyncio
+import contextlib
+import json
 import subprocess
 import sys
-from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from tests.faults import history
+from tests.faults.checker import check_history
+from tests.faults.checker.record import Record
 from tests.faults.cluster import run_cluster
-from tests.faults.faults import OUTAGE_DURATION, kill_all
-from tests.faults.manual_rounds import create_banks, create_settings, read_waiting_round, run_round
+from tests.faults.load import Workload
+from tests.faults.manual_rounds import create_settings
 from tests.faults.processes import REPOSITORY_DIRECTORY
-from tests.faults.seeded_bugs import SEEDED_BUGS
-
-ACCOUNT_COUNTS = {"first": 5999, "second": 1, "absent": 4000}
 
 
-async def roll_back_acknowledged_version(cluster, banks):
-    behind, rolled_back, intact = cluster.replicas
-    await rolled_back.copy_disk()
-    await behind.kill()
-    await run_round(cluster, banks, 1, intact.name)
-    await kill_all([rolled_back, intact])
-    await rolled_back.roll_back_disk()
-    for replica in (behind, rolled_back):
-        await replica.start()
-        await cluster.observer.request(replica.name, "/healthz")
-    if cluster.settings.seeded_bug:
-        await cluster.observer.read_latest_version(behind.name)
-    else:
-        with cluster.expect_outage():
-            await asyncio.sleep(OUTAGE_DURATION)
-        await cluster.recover()
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    async def record_history():
+        settings = create_settings({"a": 1, "b": 1}, replica_count=1)
+        async with run_cluster(tmp_path_factory.mktemp("cluster"), settings) as cluster:
+            await cluster.start_load(Workload(), process_count=1)
+            await cluster.wait_for_commits(4)
+            assert await cluster.check() == []
+        return cluster
+
+    return asyncio.run(record_history())
 
 
-async def damage_old_model(cluster, banks):
-    for version in (1, 2):
-        await run_round(cluster, banks, version)
-    header = await cluster.observer.read_json("replica-1", "/v1/versions/1/header")
-    cluster.replicas[0].flip_bits(f"blobs/{header['model_digest']}", 1, Random(0))
+class Editor:
+    """A copy of a history's events."""
+
+    def __init__(self, cluster, writer):
+        self.record = cluster.record
+        self.events = list(history.read_events(cluster.directory / "history"))
+        self.writer = writer
+
+    def find_exchanges(self, path):
+        return [each for each in self.record.exchanges if path in each.path and each.status == 200]
+
+    def add_reply(self, exchange, status=200, **fields):
+        """Add a copy of `exchange` whose reply has other `fields`."""
+        reply = json.dumps(self.record.read_json(exchange.reply) | fields).encode()
+        self.events.append(replace(exchange, status=status, reply=self.writer.write_content(reply)))
+
+    def alter_entry(self, **fields):
+        """Change the first contributor of version 2, wherever that manifest was served."""
+        digest = self.record.digests[2, "manifest"]
+        manifest = self.record.read_json(digest)
+        manifest["contributors"][0] |= fields
+        altered = self.writer.write_content(json.dumps(manifest).encode())
+        self.events = [
+            replace(event, reply=altered) if getattr(event, "reply", None) == digest else event
+            for event in self.events
+            if getattr(event, "digest", None) != digest
+        ]
 
 
-async def retry_after_commit(cluster, banks):
-    bodies = [bank.create_body(0) for bank in banks]
-    for _ in range(2):
-        for bank, body in zip(banks, bodies, strict=True):
-            await bank.send_body(body)
-        await run_round(cluster, [], 1)
-    await run_round(cluster, banks, 2)
+def lose_version(editor):
+    editor.events = [e for e in editor.events if getattr(e, "path", "") != "/v1/versions/2/model"]
 
 
-async def report_below_the_quorum(cluster, banks):
-    await banks[0].send_update(0)
-    await read_waiting_round(cluster)
-    await run_round(cluster, banks[1:], 1)
+def serve_old_version_as_latest(editor):
+    first, time = editor.find_exchanges("/latest/")[0], editor.record.final_read.time
+    editor.events.append(replace(first, start=time, end=time))
 
 
-async def report_scores_of_another_graph(cluster, banks):
-    await banks[0].send_body(banks[0].create_body(0, graph_version="another"))
-    await run_round(cluster, banks, 1)
+def deny_version(editor):
+    editor.events.append(replace(editor.find_exchanges("/2/manifest")[-1], status=404))
 
 
-async def commit_one_round(cluster, banks):
-    await run_round(cluster, banks, 1)
+def train_on_older_version(editor):
+    first = min(editor.record.events[history.Training], key=lambda each: each.time)
+    editor.events.append(replace(first, time=editor.record.final_read.time))
 
 
-SCENARIOS = {
-    "start_without_admission": (roll_back_acknowledged_version, 3, "durable_versions"),
-    "skip_blob_verification": (damage_old_model, 3, "identical_bytes"),
-    "forget_high_water_mark": (retry_after_commit, 1, "exactly_once"),
-    "merge_half_of_the_updates": (commit_one_round, 1, "exactly_once"),
-    "round_quorum_share": (report_below_the_quorum, 1, "quorum"),
-    "skip_graph_version_check": (report_scores_of_another_graph, 1, "quorum"),
-    "publish_equal_weights": (commit_one_round, 1, "auditable_and_private"),
-}
+def answer_during_outage(editor):
+    editor.events.append(history.Outage(0, editor.record.final_read.time))
 
 
-@pytest.mark.parametrize("is_seeded", [False, True], ids=["correct", "seeded"])
-@pytest.mark.parametrize("bug", SEEDED_BUGS)
-async def test_checker_reports_a_violation_only_with_the_bug(tmp_path, bug, is_seeded):
-    run_scenario, replica_count, promise = SCENARIOS[bug]
-    seeded_bug = bug if is_seeded else None
-    settings = create_settings(ACCOUNT_COUNTS, replica_count=replica_count, seeded_bug=seeded_bug)
-    async with run_cluster(tmp_path, settings) as cluster:
-        await run_scenario(cluster, create_banks(cluster)[:2])
-        promises = {violation.promise for violation in await cluster.check()}
-    assert promise in promises if is_seeded else not promises
+def train_on_other_bytes(editor):
+    editor.events.append(replace(editor.record.events[history.Training][0], parameters="other"))
+
+
+def issue_second_receipt(editor):
+    editor.add_reply(editor.find_exchanges("/updates")[0], round=2)
+
+
+def count_refused_update(editor):
+    editor.add_reply(editor.find_exchanges("/updates")[0], status=409, code="stale")
+
+
+def count_unsent_update(editor):
+    editor.alter_entry(update_digest="unsent")
+
+
+def count_update_twice(editor):
+    editor.alter_entry(base_version=0)
+
+
+def inflate_account_count(editor):
+    editor.alter_entry(account_count=2)
+
+
+def ignore_enrolment(editor):
+    editor.events.append(history.EnrolmentChange("new", 1, 0, 0))
+
+
+def publish_other_scores(editor):
+    editor.alter_entry(repaired_scores={"degree_laplacian": 1.0})
+
+
+def publish_other_trust(editor):
+    editor.alter_entry(trust=0.5)
+
+
+def send_data_in_path(editor):
+    editor.events.append(replace(editor.record.exchanges[0], path="/v1/status?account=7"))
+
+
+@pytest.mark.parametrize(
+    ("alter_history", "promise", "text"),
+    [
+        (lose_version, "durable_versions", "does not serve the model of version 2"),
+        (serve_old_version_as_latest, "durable_versions", "as the latest version after"),
+        (deny_version, "durable_versions", "denied version 2"),
+        (train_on_older_version, "durable_versions", "trained on version 0 after"),
+        (answer_during_outage, "durable_versions", "/v1/updates without a majority"),
+        (publish_other_trust, "durable_versions", "parent_digest is"),
+        (train_on_other_bytes, "identical_bytes", "the model of version 0"),
+        (issue_second_receipt, "exactly_once", "two receipts"),
+        (count_refused_update, "exactly_once", "was refused"),
+        (count_unsent_update, "exactly_once", "never sent"),
+        (count_unsent_update, "exactly_once", "counts in round None"),
+        (count_update_twice, "exactly_once", "counts in versions 1 and 2"),
+        (inflate_account_count, "quorum", "has 2 accounts"),
+        (ignore_enrolment, "quorum", "expected one of {3}"),
+        (publish_other_scores, "quorum", "sent repaired_scores None"),
+        (publish_other_trust, "auditable_and_private", "is 0.5"),
+        (send_data_in_path, "auditable_and_private", "unexpected request"),
+    ],
+)
+def test_altered_history_violates_a_promise(original, tmp_path, alter_history, promise, text):
+    with contextlib.closing(history.HistoryWriter(tmp_path)) as writer:
+        editor = Editor(original, writer)
+        alter_history(editor)
+        for event in editor.events:
+            writer.write_event(event)
+    violations = check_history(Record(tmp_path))
+    assert any(each.promise == promise and text in each.message for each in violations), violations
 
 
 def test_checker_imports_nothing_of_the_product():

@@ -4,8 +4,9 @@ import signal
 import pytest
 
 from tests.faults.cluster import create_account_counts, create_policy, run_cluster
-from tests.faults.faults import find_aggregator
+from tests.faults.faults import OUTAGE_DURATION, find_aggregator
 from tests.faults.manual_rounds import create_banks, create_settings, read_contributors, run_round
+from tests.faults.recorder import UPDATES_PATH
 
 
 @pytest.mark.parametrize("action", ["crash", "pause"])
@@ -73,3 +74,21 @@ async def test_update_that_races_the_seal_counts_in_the_round_on_its_receipt(tmp
             await run_round(cluster, [large], version + 1)
             version += 2
         assert await cluster.check() == []
+
+
+async def test_cluster_halts_instead_of_forking_after_losing_a_majority_of_its_disks(tmp_path):
+    async with run_cluster(tmp_path, create_settings({"bank": 1})) as cluster:
+        (bank,) = create_banks(cluster)
+        await run_round(cluster, [bank], 1)
+        for replica in cluster.replicas[1:]:
+            await replica.destroy()
+        await cluster.start_processes()
+        for replica in cluster.replicas:
+            await cluster.observer.request(replica.name, "/healthz")
+        await asyncio.sleep(OUTAGE_DURATION)
+        for replica in cluster.replicas:
+            for path, body in (
+                (UPDATES_PATH, bank.create_body(1)),
+                ("/v1/versions/latest/model", b""),
+            ):
+                assert await bank.try_request(replica.name, path, body) is None

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from tests.faults.cluster import ClusterSettings, run_cluster
+from tests.faults.cluster import ClusterSettings, create_policy, run_cluster
 from tests.faults.faults import FAULT_GROUPS, inject_fault
 from tests.faults.load import Workload
 
@@ -10,11 +10,24 @@ from tests.faults.load import Workload
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize("group", FAULT_GROUPS)
 async def test_promises_hold_under_faults(tmp_path, group, replica_count):
-    settings = ClusterSettings(replica_count=replica_count, uses_proxies=group == "network")
+    settings = ClusterSettings(
+        replica_count=replica_count, uses_proxies=group in ("network", "overlap")
+    )
     random = Random(replica_count)
     async with run_cluster(tmp_path, settings) as cluster:
         await cluster.start_load(Workload())
         for name in FAULT_GROUPS[group]:
+            await inject_fault(cluster, name, random)
+        await cluster.wait_for_contributions()
+        assert await cluster.check() == []
+
+
+async def test_promises_hold_in_paced_rounds(tmp_path):
+    settings = ClusterSettings(policy=create_policy(round_interval=1.0, round_deadline=0.8))
+    random = Random(0)
+    async with run_cluster(tmp_path, settings) as cluster:
+        await cluster.start_load(Workload())
+        for name in ("skew_clocks", "crash_at commit_version after", "kill_all_replicas"):
             await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
         assert await cluster.check() == []

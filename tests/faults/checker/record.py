@@ -51,6 +51,9 @@ class Record:
         self._contents = {each.digest: each.compressed for each in self.events.pop(history.Content)}
         (self.genesis,) = self.events[history.Genesis]
         (self.final_read,) = self.events[history.FinalRead]
+        self.rollbacks = {
+            each.version: each.source_version for each in self.events[history.Rollback]
+        }
         self.exchanges: list[Exchange] = sorted(self.events[Exchange], key=lambda each: each.end)
         self.submissions: dict[str, history.Submission] = {}
         """The first submission of each body."""
@@ -103,7 +106,12 @@ class Record:
     def iter_manifests(self) -> Iterator[dict]:
         """Yield the manifests of the trained versions. They are too large to keep."""
         for version in range(1, self.last_version + 1):
-            yield self.read_json(self.digests[version, "manifest"])
+            if version not in self.rollbacks:
+                yield self.read_json(self.digests[version, "manifest"])
+
+    def get_round(self, version: int) -> int:
+        """Return the number of rounds up to `version`. A rollback is a version but no round."""
+        return version - sum(rollback <= version for rollback in self.rollbacks)
 
     def _parse_sighting(self, exchange: Exchange) -> Sighting | None:
         if exchange.status != 200 or not (match := _VERSION_PATH.match(exchange.path)):

@@ -23,7 +23,7 @@ def check_uniqueness(record: Record) -> Iterator[str]:
             key = entry["client_id"], entry["base_version"]
             if rounds.setdefault(key, version) != version:
                 yield f"update {key} counts in versions {rounds[key]} and {version}"
-            if not 0 <= version - 1 - entry["base_version"] <= limit:
+            if not 0 <= manifest["round"] - 1 - record.get_round(entry["base_version"]) <= limit:
                 yield f"update {key} counts in version {version}; staleness_limit is {limit}"
             submission = record.submissions.get(entry["update_digest"])
             if submission is None or submission.client != entry["client_id"]:
@@ -37,6 +37,7 @@ def check_receipts(record: Record) -> Iterator[str]:
         for manifest in record.iter_manifests()
         for entry in manifest["contributors"]
     }
+    open_round = record.get_round(record.last_version) + 1
     receipts: dict[str, dict] = {}
     for exchange in record.exchanges:
         if exchange.model and (entry := record.read_json(exchange.reply)["entry"]):
@@ -55,24 +56,28 @@ def check_receipts(record: Record) -> Iterator[str]:
             yield f"{exchange.client} sent {exchange.request} and received {reply}"
         if (first := receipts.setdefault(reply["update_id"], reply)) != reply:
             yield f"update {reply['update_id']} has two receipts: {first} and {reply}"
-        is_in_open_round = reply["round"] == record.last_version + 1 and counted_round is None
+        is_in_open_round = reply["round"] == open_round and counted_round is None
         if counted_round != reply["round"] and not is_in_open_round:
             yield f"the receipt {reply} was issued, but the update counts in round {counted_round}"
 
 
 def check_models(record: Record) -> Iterator[str]:
     """Each model is its parent plus the weighted sum of the payloads that the clients sent."""
-    parent = flatten_tensors(record.read_tensors(record.genesis.model))
-    momentum, momentum_error = np.zeros_like(parent), np.zeros_like(parent)
+
+    def read_model(version: int) -> np.ndarray:
+        return flatten_tensors(record.read_tensors(record.digests[version, "model"]))
+
     for manifest in record.iter_manifests():
-        training = manifest["policy"]["training"]
+        version, training = manifest["version"], manifest["policy"]["training"]
+        parent, model = read_model(version - 1), read_model(version)
+        if version == 1 or version - 1 in record.rollbacks:
+            momentum, momentum_error = np.zeros_like(parent), np.zeros_like(parent)
         momentum *= training["server_momentum"]
         for entry in manifest["contributors"]:
             if entry["update_digest"] in record.submissions:
                 delta = flatten_tensors(record.read_payload(entry["update_digest"]).tensors)
                 momentum += entry["weight"] * entry["clip_factor"] * delta
         expected = parent + training["server_learning_rate"] * momentum
-        model = flatten_tensors(record.read_tensors(record.digests[manifest["version"], "model"]))
         # The model and the momentum are stored as float32, which is the only permitted error.
         momentum_error = training["server_momentum"] * momentum_error
         momentum_error += FLOAT32_EPSILON * np.abs(momentum)
@@ -80,7 +85,6 @@ def check_models(record: Record) -> Iterator[str]:
         tolerance += training["server_learning_rate"] * momentum_error
         if not (np.abs(model - expected) <= tolerance).all():
             yield (
-                f"the model of version {manifest['version']} differs from its recomputation by "
+                f"the model of version {version} differs from its recomputation by "
                 f"{np.abs(model - expected).max():g}"
             )
-        parent = model

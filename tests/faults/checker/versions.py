@@ -25,12 +25,14 @@ def check_durability(record: Record) -> Iterator[str]:
                 yield f"{replica} does not serve the {part} of version {version}"
     if record.digests.get((0, "model")) != record.genesis.model:
         yield "version 0 is not the initial model"
-    for version, manifest in enumerate(record.iter_manifests(), start=1):
+    for version in range(1, record.last_version + 1):
+        manifest = record.read_json(record.digests[version, "manifest"])
         expected = {
             "version": version,
-            "round": version,
+            "round": record.get_round(version),
+            "origin": "rollback" if version in record.rollbacks else "training",
             "parent_digest": record.digests[version - 1, "manifest"],
-            "model_digest": record.digests[version, "model"],
+            "model_digest": record.digests[record.rollbacks.get(version, version), "model"],
         }
         for name, value in expected.items():
             if manifest[name] != value:
