@@ -16,6 +16,7 @@ class Batch:
     origin: str
     """The file or table, for error messages."""
     row_count: int
+    value_count: int
 
 
 @dataclass(frozen=True)
@@ -43,7 +44,13 @@ def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
     labels = np.full(len(frame), -1, np.int16)
     if "label" in frame.columns:
         labels = frame["label"].cast(pl.Int16).fill_null(-1).to_numpy()
-    return LabelBatch(origin, len(frame), _compute_keys(frame["account_id"], origin), labels)
+    return LabelBatch(
+        origin,
+        len(frame),
+        len(frame) * frame.width,
+        _compute_keys(frame["account_id"], origin),
+        labels,
+    )
 
 
 def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
@@ -54,6 +61,7 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
     return AccountBatch(
         origin,
         len(frame),
+        labelled.value_count,
         labelled.keys,
         labelled.labels,
         ids,
@@ -72,7 +80,7 @@ def convert_transfer_batch(frame: pl.DataFrame, origin: str) -> TransferBatch:
     if "transfer_id" in frame.columns:
         columns["transfer_key"] = encode_ids(frame["transfer_id"])
     src_keys, dst_keys = (_compute_keys(frame[name], origin) for name in ("src", "dst"))
-    return TransferBatch(origin, len(frame), src_keys, dst_keys, columns)
+    return TransferBatch(origin, len(frame), len(frame) * frame.width, src_keys, dst_keys, columns)
 
 
 def _compute_keys(ids: pl.Series, origin: str) -> NDArray[np.uint64]:

@@ -43,7 +43,8 @@ from fedspectra.graph.tables.parts import check_unchanged
 
 B = TypeVar("B", bound=Batch)
 
-_READER_COUNT = 4
+_MAX_READER_COUNT = 4
+_READ_AHEAD_VALUE_COUNT = 1 << 22
 _ACCOUNT_OVERHEAD_BYTES = 20
 """An account's node, node key and two index offsets."""
 _TRANSFER_OVERHEAD_BYTES = 16
@@ -113,28 +114,40 @@ def _read_table(
     """Add the batches in order, while other threads decode the following ones."""
     parts = list(change.kept)
     waiting = deque(change.added)
-    reading: deque[tuple[Part, Iterator[B], Future[B | None]]] = deque()
-    with ThreadPoolExecutor(_READER_COUNT, "reader") as pool:
+    reading: deque[tuple[Part, Iterator[B], Future[list[B]]]] = deque()
+    reader_count = min(_MAX_READER_COUNT, get_thread_count())
+    with ThreadPoolExecutor(reader_count + 1, "reader") as pool:
 
-        def start_readers(reader_count: int) -> None:
-            while waiting and len(reading) < reader_count:
+        def start_readers(count: int) -> None:
+            while waiting and len(reading) < count:
                 part = waiting.popleft()
                 batches = map(convert_frame, read_frames(part.path), repeat(str(part.path)))
-                reading.append((part, batches, pool.submit(next, batches, None)))
+                reading.append((part, batches, pool.submit(_read_ahead, batches)))
 
         start_readers(1)  # The first batch determines how the other parts are read.
         while reading:
             part, batches, future = reading.popleft()
             row_count = 0
-            while (batch := future.result()) is not None:
-                future = pool.submit(next, batches, None)
-                add_batch(batch)
-                start_readers(min(_READER_COUNT, get_thread_count()))
-                row_count += batch.row_count
-                progress.add_items(batch.row_count)
+            while group := future.result():
+                future = pool.submit(_read_ahead, batches)
+                for batch in group:
+                    add_batch(batch)
+                    start_readers(reader_count)
+                    row_count += batch.row_count
+                    progress.add_items(batch.row_count)
             check_unchanged(part)
             parts.append(record_part(part, row_count))
     return tuple(parts)
+
+
+def _read_ahead(batches: Iterator[B]) -> list[B]:
+    """Return the next batches, up to a size that bounds the memory of each reader."""
+    group: list[B] = []
+    for batch in batches:
+        group.append(batch)
+        if sum(member.value_count for member in group) >= _READ_AHEAD_VALUE_COUNT:
+            break
+    return group
 
 
 def _check_capacity(
