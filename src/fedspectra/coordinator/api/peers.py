@@ -37,6 +37,13 @@ async def get_blob(request: web.Request) -> web.Response:
     return _create_file_response(request, content)
 
 
+@ROUTES.get(f"/peer/headers/{{name:{DIGEST_PATTERN}}}/{{count:[0-9]{{1,4}}}}")
+async def get_headers(request: web.Request) -> web.Response:
+    disk, count = request.app[NODE_KEY].store.disk, int(request.match_info["count"])
+    headers = await asyncio.to_thread(disk.read_headers, request.match_info["name"], count)
+    return _create_file_response(request, b"\n".join(headers) or None)
+
+
 @ROUTES.get(_SEGMENT_PATH)
 async def get_segment(request: web.Request) -> web.Response:
     disk = request.app[NODE_KEY].store.disk

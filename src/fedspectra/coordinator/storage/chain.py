@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 from array import array
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -175,15 +176,19 @@ class VersionChain:
     async def _read_new_headers(self, head: Head) -> Sequence[tuple[Digest, VersionHeader]]:
         """Return the headers after the chain's end up to `head`, oldest first."""
         end_digest = self.find_header_digest(self.versions[-1]) if self.versions else None
+        end_version = self.versions[-1] if self.versions else -1
         headers = [(head.header_digest, head.header)]
+        contents: deque[bytes] = deque()
         while (digest := headers[-1][1].parent_header_digest) != end_digest:
             if digest is None:
                 raise VerificationError(
                     f"version {head.header.version} in etcd does not descend from committed "
                     f"version {self.versions[-1]}. Restore the cluster with a version floor."
                 )
-            content = await self._store.read_blob(digest)
-            headers.append((digest, decode_message(content, VersionHeader)))
+            if not contents:
+                max_count = max(headers[-1][1].version - end_version - 1, 1)
+                contents.extend(await self._store.read_headers(digest, max_count))
+            headers.append((digest, decode_message(contents.popleft(), VersionHeader)))
         return headers[::-1]
 
     async def _read_outline(self, header: VersionHeader) -> tuple[Policy, dict[ClientId, Entry]]:

@@ -19,6 +19,7 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.connection import Buffer
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
+from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
 
@@ -82,6 +83,15 @@ class DiskStore:
             logger.warning("%s does not match its digest", self._blob_directory / digest)
             return None
         return content
+
+    def read_headers(self, digest: Digest, max_count: int) -> list[bytes]:
+        """Return a version header and its ancestors, newest first, as far as they are intact."""
+        headers: list[bytes] = []
+        next_digest: Digest | None = digest
+        while next_digest and len(headers) < max_count and (content := self.read_blob(next_digest)):
+            headers.append(content)
+            next_digest = decode_message(content, VersionHeader).parent_header_digest
+        return headers
 
     def read_segment(self, name: str) -> bytes | None:
         """Return the segment unverified, or None if it is missing."""

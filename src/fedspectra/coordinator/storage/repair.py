@@ -10,16 +10,21 @@ from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
+from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
 
 ItemT = TypeVar("ItemT")
 
 _REPAIR_INTERVAL = 0.5
-_CONCURRENCY = 8
+_CONCURRENCY = 16
+_CHECK_BATCH_SIZE = 256
 _STARTUP_VERIFICATION_BYTES = 1 << 30
 """Older blobs are checked only for existence at start-up, and verified by the scrub."""
+_MIN_READ_COST_BYTES = 16 << 10
+"""Opening a file takes about as long as hashing this many bytes."""
 _SCRUB_BYTES = 2 << 20
 _SCRUB_VERSION_COUNT = 4
 _SEGMENT_COPY_DELAY = 10.0
@@ -96,10 +101,31 @@ class Repairer:
             self._segment_verified_at[batch.segment] = time.monotonic()
 
     async def _repair_new_versions(self) -> None:
-        versions = self._chain.versions[self._repaired_version_count :]
+        versions = self._chain.versions[self._repaired_version_count :][::-1]
         self._verified_bytes = 0
-        await _repair_all(self._repair_version, reversed(versions))
+        incomplete_versions = []
+        # One thread call per batch: per file, the switch to the thread costs more than the check.
+        for start in range(0, len(versions), _CHECK_BATCH_SIZE):
+            batch = versions[start : start + _CHECK_BATCH_SIZE]
+            incomplete_versions += await asyncio.to_thread(self._find_incomplete_versions, batch)
+        await _repair_all(self._repair_version, incomplete_versions)
         self._repaired_version_count += len(versions)
+
+    def _find_incomplete_versions(self, versions: Iterable[int]) -> list[int]:
+        return [version for version in versions if not self._has_version(version)]
+
+    def _has_version(self, version: int) -> bool:
+        header_digest = self._chain.find_header_digest(version)
+        if not (content := header_digest and self._store.disk.read_blob(header_digest)):
+            return False
+        return all(map(self._has_blob, decode_message(content, VersionHeader).blob_digests))
+
+    def _has_blob(self, digest: Digest) -> bool:
+        if self._verified_bytes >= _STARTUP_VERIFICATION_BYTES:
+            return self._store.disk.has_blob(digest)
+        content = self._store.disk.read_blob(digest)
+        self._verified_bytes += max(len(content or b""), _MIN_READ_COST_BYTES)
+        return content is not None
 
     async def _scrub_versions(self) -> None:
         """Verify a few more versions, so that damage is found before the other copies are lost."""
@@ -112,10 +138,8 @@ class Repairer:
     async def _repair_version(self, version: int) -> None:
         header = await self._chain.read_header(version)
         for digest in filter(None, (self._chain.find_header_digest(version), *header.blob_digests)):
-            is_verifying = self._verified_bytes < _STARTUP_VERIFICATION_BYTES
-            if is_verifying or not self._store.disk.has_blob(digest):
-                size = await self._store.repair_blob(digest)
-                self._verified_bytes += size
+            size = await self._store.repair_blob(digest)
+            self._verified_bytes += size
 
 
 async def _repair_all(repair: Callable[[ItemT], Awaitable[None]], items: Iterable[ItemT]) -> None:

@@ -13,11 +13,13 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.connection import Buffer, ConnectionPool
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
+from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
+_MAX_HEADER_COUNT = 1000
 _HEDGE_DELAY = 0.4
 _HEDGE_BYTES_PER_SECOND = 8 << 20
 _SUSPICION_PERIOD = 2.0
@@ -81,6 +83,19 @@ class ReplicatedStore:
         with contextlib.suppress(StorageError):
             await asyncio.to_thread(self.disk.write_blob, digest, [content])
         return content
+
+    async def read_headers(self, digest: Digest, max_count: int) -> list[bytes]:
+        """Return a version header and some of its ancestors, newest first, in one read.
+
+        Following a year of headers one at a time would take 100,000 round trips to a peer.
+        """
+        count = min(max_count, _MAX_HEADER_COUNT)
+        if headers := await asyncio.to_thread(self.disk.read_headers, digest, count):
+            return headers
+        content = await self._fetch_file(
+            f"/peer/headers/{digest}/{count}", lambda lines: _is_header_chain(digest, lines)
+        )
+        return content.split(b"\n")
 
     async def repair_blob(self, digest: Digest) -> int:
         """Ensure that this replica has an intact copy of a blob, and return its size."""
@@ -198,3 +213,11 @@ class ReplicatedStore:
 
     def _suspect_peers(self, *peers: str) -> None:
         self._suspected_until |= dict.fromkeys(peers, time.monotonic() + _SUSPICION_PERIOD)
+
+
+def _is_header_chain(digest: Digest | None, lines: bytes) -> bool:
+    for content in lines.split(b"\n"):
+        if compute_digest(content) != digest:
+            return False
+        digest = decode_message(content, VersionHeader).parent_header_digest
+    return True
