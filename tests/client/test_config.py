@@ -36,3 +36,16 @@ def test_invalid_file_is_reported_with_its_path_and_cause(tmp_path, content, cau
 
     with pytest.raises(ConfigurationError, match=f"bank.toml: .*{cause}"):
         load_client_config(path)
+
+
+def test_nothing_is_written_among_the_input_tables(tmp_path):
+    path = tmp_path / "bank.toml"
+    path.write_text(INPUT_SECTION)
+    config = load_client_config(path)
+
+    config.check_outside_input(tmp_path / "in" / "scores.csv", "--output")
+    with pytest.raises(ConfigurationError, match=r"--output .* would change the input table"):
+        config.check_outside_input(tmp_path / "state" / ".." / "in" / "accounts.csv", "--output")
+    path.write_text('state_directory = "/data/transfers/state"\n' + INPUT_SECTION)
+    with pytest.raises(ConfigurationError, match="input table /data/transfers"):
+        load_client_config(path)

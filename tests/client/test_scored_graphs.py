@@ -3,7 +3,7 @@ import pytest
 from fedspectra.client import scored_graphs
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.graph.signature import compute_signature
-from fedspectra.protocol.errors import InputError, StorageError
+from fedspectra.protocol.errors import InputError
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
 
 
@@ -85,8 +85,15 @@ def test_graph_too_small_to_be_anonymous_is_not_published(files, graphs):
     assert graphs.current is not first
 
 
-def test_damaged_record_names_the_fix(tmp_path, graphs):
-    (tmp_path / "scores.json").write_text('{"format_version": 2}')
+@pytest.mark.parametrize("pattern", ["scores.json", "graphs/snapshots/*", "graphs/arrays/*"])
+def test_damaged_state_is_rebuilt_from_the_input_files(tmp_path, files, pattern):
+    ScoredGraphs(tmp_path).ingest_snapshot(files.source)
+    for path in list(tmp_path.glob(pattern)):
+        path.unlink()
+        path.write_bytes(b"{")
 
-    with pytest.raises(StorageError, match="rebuilds it from the input files"):
-        ScoredGraphs(tmp_path)
+    graphs = ScoredGraphs.open_or_reset(tmp_path)
+    assert graphs.current is None
+    graphs.ingest_snapshot(files.source)
+
+    assert graphs.current.graph.transfer_count == files.row_count

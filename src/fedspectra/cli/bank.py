@@ -14,7 +14,9 @@ from fedspectra.protocol.errors import ConfigurationError
 if TYPE_CHECKING:
     from fedspectra.client.inspection import Inspection
 
-ConfigArgument = Annotated[Path, typer.Argument(help="The bank's TOML file.")]
+ConfigArgument = Annotated[
+    Path, typer.Argument(help="The bank's TOML file.", exists=True, dir_okay=False)
+]
 
 
 def inspect_files(
@@ -77,6 +79,7 @@ def predict_accounts(
     configure_logging(LogFormat.TEXT)
     prediction.check_output_path(output)
     client_config = load_client_config(config)
+    client_config.check_outside_input(output, "--output")
     model_version = prediction.fetch_model(client_config, version)
     graph = prediction.load_current_graph(client_config, model_version)
     prediction.write_scores(prediction.score_accounts(graph, model_version), output)

@@ -17,7 +17,7 @@ SeedOption = Annotated[int, typer.Option(min=0, help="Seed of every random choic
 
 def simulate_dataset(
     dataset: Annotated[Path, typer.Argument(help="Directory that contains banks/.")],
-    output: Annotated[Path, typer.Option(help="Directory for the results.")],
+    output: Annotated[Path, typer.Option(help="Directory for the results.", file_okay=False)],
     rounds_per_snapshot: Annotated[
         int | None,
         typer.Option(min=1, help=f"Default: enough for {CONVERGENCE_ROUND_COUNT} rounds in total."),
@@ -58,7 +58,9 @@ def simulate_dataset(
 def run_demo(
     output: Annotated[
         Path | None,
-        typer.Option(help="Directory for the dataset and the results. Default: a new one."),
+        typer.Option(
+            help="Directory for the dataset and the results. Default: a new one.", file_okay=False
+        ),
     ] = None,
     rounds: Annotated[int, typer.Option(min=1, help="Rounds in total.")] = CONVERGENCE_ROUND_COUNT,
     seed: SeedOption = 0,
@@ -70,8 +72,10 @@ def run_demo(
     from fedspectra.simulation.evaluation import evaluate_run
     from fedspectra.simulation.generation import generate_consortium
     from fedspectra.simulation.report import write_report
+    from fedspectra.simulation.run import check_output_directory
 
     output = output or Path("fedspectra-demo", time.strftime("%Y%m%d-%H%M%S"))
+    check_output_directory(output)
     dataset = output / "dataset"
     generation_settings, settings = plan_demo(rounds, seed)
     print(f"Generating {generation_settings.bank_count} banks in {dataset}", flush=True)

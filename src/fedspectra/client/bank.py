@@ -19,7 +19,7 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.graph.tables import BankSource
 from fedspectra.learning import train_update
-from fedspectra.protocol.errors import ConfigurationError, FedspectraError
+from fedspectra.protocol.errors import ConfigurationError, FedspectraError, StorageError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import Diagnosis
@@ -52,7 +52,7 @@ class Client:
     @cached_property
     def graphs(self) -> ScoredGraphs:
         """The bank's graph versions."""
-        return ScoredGraphs(self.config.state_directory)
+        return ScoredGraphs.open_or_reset(self.config.state_directory)
 
     async def run(self) -> NoReturn:
         """Take part in every round until cancelled."""
@@ -117,6 +117,10 @@ class Client:
         """Report a failed background step. The bank keeps training if it has a graph."""
         if self.graphs.current is None:
             raise error
+        if not self.graphs.store.directory.exists():
+            raise StorageError(
+                f"{self.graphs.store.directory} was deleted. Start the client again to rebuild it."
+            ) from error
         self.metrics.step_failures.labels(step).inc()
         logger.error(
             "%s: %s failed, so training continues on snapshot %d: %s",

@@ -23,6 +23,19 @@ class ClientConfig:
     metrics_port: int | None = None
     """Loopback port of the Prometheus metrics; None serves none."""
 
+    def __post_init__(self) -> None:
+        self.check_outside_input(self.state_directory, "state_directory")
+
+    def check_outside_input(self, path: Path, description: str) -> None:
+        """Raise `ConfigurationError` if writing `path` would change the input tables."""
+        for location in (self.source.accounts, self.source.transfers, self.source.labels or ()):
+            for input_path in location if isinstance(location, tuple) else (location,):
+                if path.resolve().is_relative_to(input_path.resolve()):
+                    raise ConfigurationError(
+                        f"{description} {path} would change the input table {input_path}. "
+                        "Choose a path outside the input tables."
+                    )
+
 
 class _InputSection(TableOptions, frozen=True, kw_only=True):
     accounts: str

@@ -8,6 +8,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, start_http_serv
 
 from fedspectra.pki.authority import read_certificate
 from fedspectra.pki.layout import CERTIFICATE
+from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.update import ModelVersion
 
 
@@ -56,7 +57,10 @@ class ClientMetrics:
     @contextmanager
     def serve_metrics(self, port: int) -> Iterator[None]:
         """Serve the metrics on loopback, because the endpoint has no authentication."""
-        server, _ = start_http_server(port, "127.0.0.1", self.registry)
+        try:
+            server, _ = start_http_server(port, "127.0.0.1", self.registry)
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on metrics_port {port}: {error}") from error
         try:
             yield
         finally:

@@ -18,6 +18,7 @@ from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.update import ModelVersion
 
+_FETCH_TIMEOUT = 20.0
 _FORMULA_PREFIX = r"^[=+\-@\t\r]"
 
 
@@ -26,7 +27,7 @@ def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersio
 
     async def fetch_version() -> ModelVersion:
         async with Participant(config.kit_directory, config.state_directory) as participant:
-            return await participant.fetch_version(version)
+            return await participant.fetch_version(version, _FETCH_TIMEOUT)
 
     return asyncio.run(fetch_version())
 
@@ -37,7 +38,8 @@ def load_current_graph(config: ClientConfig, model_version: ModelVersion) -> Gra
     The graph is repaired if the bank's entry in `model_version` has a diagnosis.
     """
     with try_lock_state(config.state_directory) as is_owner:
-        graphs = ScoredGraphs(config.state_directory)
+        open_graphs = ScoredGraphs.open_or_reset if is_owner else ScoredGraphs
+        graphs = open_graphs(config.state_directory)
         if is_owner:
             features = model_version.policy.model.feature_names
             graphs.ingest_snapshot(replace(config.source, features=features))

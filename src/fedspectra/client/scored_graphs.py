@@ -1,10 +1,11 @@
 """The bank's current graph version, together with the signatures that describe it."""
 
 import logging
+import shutil
 import threading
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair import repair_graph, write_repair_report
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.errors import InputError, StorageError
+from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.signature import (
     MINIMUM_ACCOUNT_COUNT,
@@ -26,6 +27,9 @@ from fedspectra.protocol.signature import (
 from fedspectra.protocol.update import ModelVersion
 
 logger = logging.getLogger(__name__)
+
+_STORE_NAME = "graphs"
+_RECORD_NAME = "scores.json"
 
 
 @dataclass(frozen=True)
@@ -52,9 +56,9 @@ class ScoredGraphs:
     """
 
     def __init__(self, state_directory: Path) -> None:
-        self.store = GraphStore(state_directory / "graphs")
+        self.store = GraphStore(state_directory / _STORE_NAME)
         self.current: ScoredGraph | None = None
-        self._record_path = state_directory / "scores.json"
+        self._record_path = state_directory / _RECORD_NAME
         self.repair_report_path = state_directory / "repair-report.parquet"
         self._record: _Record | None = None
         self._lock = threading.Lock()
@@ -62,6 +66,20 @@ class ScoredGraphs:
             self._record = record = self._read_record()
             graph = self.store.open_version(record.report.graph_version)
             self.current = ScoredGraph(graph, record.report)
+
+    @classmethod
+    def open_or_reset(cls, state_directory: Path) -> Self:
+        """Open the stored graphs, or discard them if they are damaged. The caller owns the lock.
+
+        Nothing is lost: the next ingest rebuilds the graph from the input files.
+        """
+        try:
+            return cls(state_directory)
+        except StorageError as error:
+            logger.warning("Rebuilding the graph store from the input files: %s", error)
+        (state_directory / _RECORD_NAME).unlink(missing_ok=True)
+        shutil.rmtree(state_directory / _STORE_NAME)
+        return cls(state_directory)
 
     def ingest_snapshot(self, source: BankSource, *, is_current_trusted: bool = False) -> None:
         """Publish the next snapshot, if the files of `source` have changed."""
@@ -79,7 +97,8 @@ class ScoredGraphs:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
         if snapshot.snapshot_id == previous_id:
             return
-        check_reportable(snapshot.account_count)
+        with locate_input_errors(source.accounts):
+            check_reportable(snapshot.account_count)
         report = ScoreReport(
             graph_version=snapshot.version,
             snapshot=snapshot.snapshot,
@@ -166,7 +185,4 @@ class ScoredGraphs:
         try:
             return msgspec.json.decode(self._record_path.read_bytes(), type=_Record)
         except msgspec.DecodeError as error:
-            raise StorageError(
-                f"{self._record_path}: {error}. Delete {self._record_path.parent}; "
-                "the client rebuilds it from the input files."
-            ) from error
+            raise StorageError(f"{self._record_path} is damaged: {error}") from error

@@ -1,5 +1,8 @@
 """The exception tree. A message names the value, where it is, and the fix."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class FedspectraError(Exception):
     """Base class of every expected error."""
@@ -31,3 +34,12 @@ class UnavailableError(FedspectraError):
 
 class VerificationError(FedspectraError):
     """A manifest, model or version header does not match its digest or its recomputation."""
+
+
+@contextmanager
+def locate_input_errors(location: object) -> Iterator[None]:
+    """Prefix the message of an `InputError` in the block with `location`."""
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{location}: {error}") from error

@@ -84,7 +84,7 @@ class LocalCluster:
         groups = [tuple(plans)[index::process_count] for index in range(process_count)]
         return [
             NodeSpec(
-                name=group[0],
+                name=group[0] if len(group) == 1 else f"group-{index}",
                 role="client",
                 target=partial(
                     run_banks,
@@ -95,7 +95,7 @@ class LocalCluster:
                 ),
                 bank_ids=group,
             )
-            for group in groups
+            for index, group in enumerate(groups)
         ]
 
 

@@ -32,14 +32,19 @@ def run_simulation(dataset: Path, output_directory: Path, settings: SimulationSe
 
     Progress goes to this module's logger. No process is left behind, whatever ends the call.
     """
+    check_output_directory(output_directory)
     simulation = _Simulation(dataset.absolute(), RunLayout(output_directory.absolute()), settings)
     simulation.run()
 
 
+def check_output_directory(directory: Path) -> None:
+    """Raise `InputError` if a simulation would overwrite the results in `directory`."""
+    if RunLayout(directory).list_versions():
+        raise InputError(f"{directory} already holds a run. Choose a new --output.")
+
+
 class _Simulation:
     def __init__(self, dataset: Path, layout: RunLayout, settings: SimulationSettings) -> None:
-        if layout.list_versions():
-            raise InputError(f"{layout.directory} already holds a run. Choose a new --output.")
         self._layout = layout
         self._settings = settings
         self._banks = list_banks(dataset)

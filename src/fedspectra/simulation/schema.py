@@ -5,10 +5,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from fedspectra.graph.tables import BankSource, iter_account_parts
-from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.errors import InputError, locate_input_errors
+from fedspectra.protocol.kit import validate_name
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import check_reportable
 from fedspectra.simulation.dataset import SnapshotFiles
+
+MAX_CLASS_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -20,6 +23,9 @@ class _AccountSummary:
 
 def infer_schema(banks: Mapping[str, list[SnapshotFiles]]) -> tuple[ModelSpec, dict[str, int]]:
     """Return the model that fits `banks`, and each bank's account count in its first snapshot."""
+    for bank_id, snapshots in banks.items():
+        with locate_input_errors(snapshots[0].accounts.parents[1]):
+            validate_name(bank_id)
     # Labels arrive late, so the last snapshot can have classes that the first lacks.
     files = [snapshots[index] for snapshots in banks.values() for index in (0, -1)]
     with ThreadPoolExecutor(4) as pool:
@@ -47,8 +53,10 @@ def _summarize_accounts(files: SnapshotFiles) -> _AccountSummary:
             class_count, int(batch["label"].fill_null(0).to_numpy().max(initial=0)) + 1
         )
         feature_names = tuple(batch.drop("account_id", "label").columns)
-    try:
+    with locate_input_errors(files.accounts):
         check_reportable(account_count)
-    except InputError as error:
-        raise InputError(f"{files.accounts}: {error}") from error
+        if class_count > MAX_CLASS_COUNT:
+            raise InputError(
+                f"label {class_count - 1} is not a class from 0 to {MAX_CLASS_COUNT - 1}."
+            )
     return _AccountSummary(account_count, class_count, feature_names)
