@@ -1,17 +1,15 @@
 """The changes that a repair proposes, and the overlay that they combine into."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.transfers import Overlay
 from fedspectra.graph.version import Graph
-
-Rows = NDArray[np.uint32]
+from fedspectra.learning.repair.history import History
+from fedspectra.learning.repair.rows import Rows
 
 Reason = Literal["repeated_id", "restored", "backdated", "copy", "phantom", "imputed"]
 ADDING_REASONS: tuple[Reason, ...] = ("restored", "imputed")
@@ -40,7 +38,7 @@ class Decision:
     row_count: int
     is_applied: bool
     evidence: float | None = None
-    """The guard's z-score. None for a lossless change, or with too few labels."""
+    """The guard's z-score. None for repeated ids, or with too few labels."""
 
 
 @dataclass(frozen=True)
@@ -55,28 +53,22 @@ class RepairResult:
     trusted: Graph | None
 
 
-def create_overlay(snapshot: Graph, trusted: Graph | None, changes: Sequence[Change]) -> Overlay:
+def create_overlay(snapshot: Graph, history: History | None, changes: Sequence[Change]) -> Overlay:
     """Return the overlay that applies `changes`, whose removed rows are disjoint."""
     removed = [change.rows for change in changes if not change.is_addition]
     removed_rows = np.concatenate([np.empty(0, np.uint32), *removed])
     if len(removed) > 1:
-        removed_rows.sort()
+        removed_rows.sort(kind="stable")
     additions = [change for change in changes if change.is_addition]
-    if trusted is None or not additions:
+    if history is None or not additions:
         return Overlay(removed_rows)
 
     rows = np.concatenate([change.rows for change in additions])
-    added = trusted.read_transfers(rows, snapshot.columns)
+    added = history.translate_endpoints(history.graph.read_transfers(rows, snapshot.columns))
     start = 0
     for change in additions:
         if added.timestamp is not None and change.time_shift:
             added.timestamp[start : start + len(change.rows)] += change.time_shift
         start += len(change.rows)
-    nodes = snapshot.find_nodes(trusted.node_keys)
-    # A dropped row often takes its external endpoint with it.
-    is_used = np.zeros(trusted.node_count, np.bool_)
-    is_used[added.src] = is_used[added.dst] = True
-    new_nodes = np.flatnonzero(is_used & (nodes < 0))
-    nodes[new_nodes] = snapshot.node_count + np.arange(len(new_nodes))
-    src, dst = (gather_values(nodes.view(np.uint32), side) for side in (added.src, added.dst))
-    return Overlay(removed_rows, replace(added, src=src, dst=dst), trusted.node_keys[new_nodes])
+    # A dropped row often takes its external endpoint with it. An unused node has no effect.
+    return Overlay(removed_rows, added, history.graph.node_keys[history.absent_nodes])

@@ -3,70 +3,75 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.signature.grouping import Floats, hash_columns
-from fedspectra.learning.repair.changes import Rows
+from fedspectra.graph.signature.grouping import Floats, Mask
 from fedspectra.learning.repair.delays import CLASS_COUNT, DelayScale
-from fedspectra.learning.repair.survey import Status, Survey, find_rows
+from fedspectra.learning.repair.keys import draw_uniform, extend_keys, hash_pairs
+from fedspectra.learning.repair.rows import Rows, Status, select_rows
+from fedspectra.learning.repair.survey import Survey
 
-_LAST_COPY_CLASS = CLASS_COUNT - 4
-"""A sixteenth of the window."""
-_MIN_COPY_PROBABILITY = 0.5
-_RATE_MARGIN = 1.25
-_CHUNK_SIZE = 1 << 20
+LAST_COPY_CLASS = CLASS_COUNT - 4
+"""Delays of up to an eighth of the window."""
+_MIN_COPY_PROBABILITY = 0.4
+_RATE_MARGIN = 1.1
 
 
 def select_copies(survey: Survey, rate: float) -> Rows:
-    """Return the unmatched rows that more probably than not are copies.
+    """Return the rows that are probably copies.
 
-    With a trusted snapshot, its delays say how many legitimate repeats each class has. Without
-    one, the classes are taken from the shortest delay on, until `rate` is reached.
+    Inside the overlap, these are all rows that repeat another and that the trusted snapshot
+    lacks. Outside it, each delay class loses only the rows beyond its legitimate repeats.
     """
-    rows = survey.sample.transfers.row
+    probabilities = _estimate_copy_probabilities(survey, rate)
+
+    def create_mask(rows: slice) -> Mask:
+        classes, statuses = survey.delay_classes[rows], survey.statuses[rows]
+        is_copy = (classes > 0) & (statuses <= Status.CONFLICTING.value)
+        indices = np.flatnonzero(is_copy & (statuses == Status.UNMATCHED.value)).astype(np.uint32)
+        is_copy[indices] = draw_uniform(indices + rows.start) < probabilities[classes[indices]]
+        return is_copy
+
+    return select_rows(len(survey.statuses), create_mask)
+
+
+def _estimate_copy_probabilities(survey: Survey, rate: float) -> Floats:
+    """Return, by delay class, the share of copies among the unmatched rows.
+
+    The trusted snapshot shows how many legitimate repeats a class has. Without one, the classes
+    are taken from the shortest delay on, until `rate` is reached.
+    """
+    rows, history = survey.sample.row, survey.history
     is_open = np.isin(survey.statuses[rows], (Status.UNMATCHED, Status.ONE_OFF))
-    if not is_open.any():
-        return np.empty(0, np.uint32)
-    shares = _compute_class_shares(survey.delay_classes[rows[is_open]])
-    trusted_sample = survey.trusted_sample
-    if trusted_sample is not None and trusted_sample.graph.columns == survey.snapshot.columns:
-        scale = DelayScale.from_sample(trusted_sample)
-        classes = scale.classify_rows(trusted_sample.transfers, trusted_sample.pair_keys)
-        excess = shares - _compute_class_shares(classes)
+    if history is not None and history.graph.columns == survey.snapshot.columns:
+        sample = history.sample
+        content_keys = extend_keys(hash_pairs(sample.src, sample.dst), sample, ("amount",))
+        scale = DelayScale(sample, history.graph.transfer_count)
+        legitimate_shares = _compute_shares(scale.classify_rows(sample, content_keys))
+        # Chance matches outside the overlap would bias the classes, so they count too.
+        is_new = ~history.overlap.current.contains(survey.sample)
+        is_new &= survey.statuses[rows] != Status.REPEATED_ID
+        is_reference = is_new if survey.delay_scale.is_temporal is False else is_open
+        counts = np.bincount(survey.delay_classes[rows[is_reference]], minlength=CLASS_COUNT)
+        excess = counts - legitimate_shares * _count_distant_rows(counts)
     else:
-        true_share = shares.sum() / (1 + rate)
-        excess = _limit_total(shares - _estimate_repeats(shares), _RATE_MARGIN * rate * true_share)
-    excess[0] = excess[_LAST_COPY_CLASS + 1 :] = 0
-    probabilities = np.clip(excess / np.maximum(shares, 1e-12), 0, 1)
+        counts = np.bincount(survey.delay_classes[rows[is_open]], minlength=CLASS_COUNT)
+        # Legitimate repeats are about uniform in delay, and each class is half as wide as the next.
+        halvings = LAST_COPY_CLASS + 1 - np.arange(CLASS_COUNT)
+        excess = np.maximum(counts - counts[LAST_COPY_CLASS + 1] / 2.0**halvings, 0)
+        excess[0] = 0
+        limit = _RATE_MARGIN * counts.sum() * rate / (1 + rate)
+        excess = np.diff(np.cumsum(excess).clip(max=limit), prepend=0)
+    open_counts = np.bincount(survey.delay_classes[rows[is_open]], minlength=CLASS_COUNT)
+    probabilities = np.clip(excess / np.maximum(open_counts, 1), 0, 1)
     probabilities[probabilities < _MIN_COPY_PROBABILITY] = 0
-
-    def mark_chunk(start: int, stop: int) -> None:
-        statuses = survey.statuses[start:stop]
-        indices = np.flatnonzero((statuses == 0) & (survey.delay_classes[start:stop] > 0))
-        limits = probabilities[survey.delay_classes[start:stop][indices]]
-        statuses[indices[draw_uniform(indices + start) < limits]] = Status.COPY
-
-    if probabilities.any():
-        run_in_parallel(mark_chunk, len(survey.statuses), chunk_size=_CHUNK_SIZE)
-    return find_rows(survey.statuses, Status.COPY)
+    probabilities[0] = probabilities[LAST_COPY_CLASS + 1 :] = 0
+    return np.asarray(probabilities)
 
 
-def draw_uniform(rows: NDArray[np.integer]) -> Floats:
-    """Return a number in [0, 1) for each row, the same in every repair of a snapshot."""
-    return np.asarray((hash_columns(rows.astype(np.uint64) + 1) >> 11) / 2.0**53)
+def _count_distant_rows(counts: NDArray[np.intp]) -> int:
+    """Return the number of rows without a short delay, which copies do not change."""
+    return int(counts[0] + counts[LAST_COPY_CLASS + 1 :].sum())
 
 
-def _compute_class_shares(classes: NDArray[np.uint8]) -> Floats:
-    """Return each class's rows per row without a short delay, which copies do not change."""
+def _compute_shares(classes: NDArray[np.uint8]) -> Floats:
     counts = np.bincount(classes, minlength=CLASS_COUNT)
-    return np.asarray(counts / max(counts[0] + counts[_LAST_COPY_CLASS + 1 :].sum(), 1))
-
-
-def _estimate_repeats(shares: Floats) -> Floats:
-    """Extrapolate the first class that is too late for copies: each class is half as wide."""
-    halvings = np.maximum(_LAST_COPY_CLASS + 1 - np.arange(CLASS_COUNT), 0)
-    repeats = shares[_LAST_COPY_CLASS + 1] / 2.0**halvings
-    return np.where((halvings > 0) & (np.arange(CLASS_COUNT) > 0), repeats, shares)
-
-
-def _limit_total(excess: Floats, total: float) -> Floats:
-    return np.asarray(np.diff(np.cumsum(np.maximum(excess, 0)).clip(max=total), prepend=0))
+    return np.asarray(counts / max(_count_distant_rows(counts), 1))

@@ -1,84 +1,114 @@
 """Selects invented rows by their similarity under the global model, amount and recurrence.
 
-No row is known to be invented. So a small classifier learns to tell the bank's one-off rows from
-rows with randomly paired endpoints, and its odds give the density ratio of the two. Times the
-phantom share, that ratio is a row's probability of being a phantom.
+No row is known to be invented. So a classifier learns to tell the bank's one-off rows from rows
+with randomly paired endpoints, which gives the density ratio of the two. Times the share of
+phantoms, that ratio is a row's probability of being one.
 """
 
 import numpy as np
-import torch
-from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.optimizer import Adam
-from fedspectra.learning.repair.changes import Rows
-from fedspectra.learning.repair.row_inputs import RowInputBuilder
-from fedspectra.learning.repair.survey import Status, Survey, find_rows
+from fedspectra.graph.version import Graph
+from fedspectra.learning.labels import resolve_labels, split_labelled_accounts
+from fedspectra.learning.repair.density_ratios import LinearRatio, NetworkRatio
+from fedspectra.learning.repair.row_inputs import Floats, RowInputBuilder
+from fedspectra.learning.repair.rows import Rows, Status, find_rows
+from fedspectra.learning.repair.survey import Survey
+from fedspectra.learning.sampling import FANOUT
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
-MIN_PHANTOM_PROBABILITY = 0.7
 _MIN_CANDIDATE_COUNT = 200
 _SAMPLE_SIZE = 1 << 16
-_HIDDEN_SIZE = 32
-_STEP_COUNT = 300
-_BATCH_SIZE = 1024
-_LEARNING_RATE = 0.01
+_FRAUD_ACCOUNT_COUNT = 1 << 12
 _BOUND_QUANTILE = 0.75
-_CHUNK_SIZE = 1 << 13
-
-Floats = NDArray[np.float32]
+_MAX_PROBABILITY = 0.85
+"""Higher estimates were no more often right."""
+_REQUIRED_ODDS = 1.5
+_CHUNK_SIZE = 1 << 15
 
 
 def select_phantoms(
     survey: Survey, row_count: float, parameters: Tensors, model: ModelSpec
 ) -> Rows:
-    """Return the one-off rows that are very probably among about `row_count` phantoms."""
+    """Return the one-off rows that are probably among about `row_count` phantoms.
+
+    A payment to a fraud account looks invented too, and losing one costs more than keeping a
+    phantom. So the more a row resembles those payments, the higher the odds that it needs.
+    """
     candidates = find_rows(survey.statuses, Status.ONE_OFF)
     if len(candidates) < _MIN_CANDIDATE_COUNT:
         return candidates[:0]
-    probabilities = estimate_probabilities(survey, candidates, row_count, parameters, model)
-    return candidates[probabilities > MIN_PHANTOM_PROBABILITY]
+    scorer = PhantomScorer(survey, candidates, row_count, parameters, model)
+
+    def select_chunk(start: int, stop: int) -> Rows:
+        probabilities, fraud_ratios = scorer.score_rows(candidates[start:stop])
+        required_odds = _REQUIRED_ODDS * np.square(fraud_ratios)
+        return candidates[start:stop][probabilities > required_odds * (1 - probabilities)]
+
+    return np.concatenate(run_in_parallel(select_chunk, len(candidates), chunk_size=_CHUNK_SIZE))
 
 
-def estimate_probabilities(
-    survey: Survey, candidates: Rows, row_count: float, parameters: Tensors, model: ModelSpec
-) -> NDArray[np.float16]:
-    """Return the probability that each of `candidates` is one of `row_count` phantoms."""
+class PhantomScorer:
+    """Fitted on a sample of the one-off rows `candidates`, of which `row_count` are phantoms."""
+
+    def __init__(
+        self,
+        survey: Survey,
+        candidates: Rows,
+        row_count: float,
+        parameters: Tensors,
+        model: ModelSpec,
+    ) -> None:
+        generator = np.random.default_rng(0)
+        self._snapshot = survey.snapshot
+        self._builder = RowInputBuilder(survey, parameters, model)
+        observed = self._build_inputs(generator.choice(candidates, _SAMPLE_SIZE))
+        null_samples = [
+            self._builder.build_inputs(transfers, is_in_graph=False)
+            for transfers in _draw_null_rows(survey.snapshot, generator)
+        ]
+        self._null_ratio = NetworkRatio(observed, null_samples)
+        fraud_rows = _sample_fraud_rows(survey, model, generator)
+        self._fraud_ratio = LinearRatio(observed, self._build_inputs(fraud_rows))
+
+        # A component of a mixture cannot be denser than the mixture, which bounds its share. So a
+        # healthy bank, or an overestimated rate, yields few phantoms.
+        remaining_share = min(row_count / len(candidates), 1.0)
+        self._shares = np.zeros(len(null_samples), np.float32)
+        for index, inputs in enumerate(null_samples):
+            ratio = np.quantile(self._null_ratio.compute_ratios(inputs)[:, index], _BOUND_QUANTILE)
+            self._shares[index] = min(remaining_share, 1 / float(ratio))
+            remaining_share -= self._shares[index]
+
+    def score_rows(self, rows: Rows) -> tuple[Floats, Floats]:
+        """Return each row's probability of being a phantom, and its density ratio for fraud."""
+        inputs = self._build_inputs(rows)
+        probabilities = self._null_ratio.compute_ratios(inputs) @ self._shares
+        return np.minimum(probabilities, _MAX_PROBABILITY), self._fraud_ratio.compute_ratios(inputs)
+
+    def _build_inputs(self, rows: Rows) -> Floats:
+        transfers = self._snapshot.read_transfers(rows, ("amount",))
+        return self._builder.build_inputs(transfers, is_in_graph=True)
+
+
+def _sample_fraud_rows(survey: Survey, model: ModelSpec, generator: np.random.Generator) -> Rows:
+    """Return one-off payments to fraud accounts. No held-out label is used."""
     snapshot = survey.snapshot
-    generator = np.random.default_rng(0)
-    builder = RowInputBuilder(survey, parameters, model)
-    observed = snapshot.read_transfers(generator.choice(candidates, _SAMPLE_SIZE), ("amount",))
-    uniform, shuffled = (builder.build_inputs(rows) for rows in _draw_null_rows(survey, generator))
-    classifier = _train_classifier([builder.build_inputs(observed, True), uniform, shuffled])
-
-    # A component of a mixture cannot be denser than the mixture, which bounds its share. So a
-    # healthy bank, or an overestimated rate, yields few phantoms.
-    remaining_share = min(row_count / len(candidates), 1.0)
-    shares = np.zeros(2, np.float32)
-    for index, inputs in enumerate((uniform, shuffled)):
-        bound = 1 / np.quantile(classifier.compute_ratios(inputs)[:, index], _BOUND_QUANTILE)
-        shares[index] = min(remaining_share, float(bound))
-        remaining_share -= shares[index]
-
-    probabilities = np.empty(len(candidates), np.float16)
-
-    def score_chunk(start: int, stop: int) -> None:
-        transfers = snapshot.read_transfers(candidates[start:stop], ("amount",))
-        ratios = classifier.compute_ratios(builder.build_inputs(transfers, True))
-        probabilities[start:stop] = np.minimum(ratios @ shares, 1)
-
-    run_in_parallel(score_chunk, len(candidates), chunk_size=_CHUNK_SIZE)
-    return probabilities
+    labels = resolve_labels(snapshot, model.class_count)
+    accounts, _ = split_labelled_accounts(snapshot, labels)
+    accounts = accounts[(labels[accounts] == 1) & (model.class_count == 2)]
+    nodes = snapshot.account_nodes[generator.permutation(accounts)[:_FRAUD_ACCOUNT_COUNT]]
+    rows = snapshot.sample_transfers(nodes, "incoming", FANOUT, 0, ()).transfers.row
+    return np.asarray(rows[survey.statuses[rows] == Status.ONE_OFF])
 
 
-def _draw_null_rows(survey: Survey, generator: np.random.Generator) -> list[Transfers]:
+def _draw_null_rows(snapshot: Graph, generator: np.random.Generator) -> list[Transfers]:
     """Return rows with uniformly drawn endpoints, and rows with degree-preserving ones.
 
     Each endpoint stays an account or an external node, as in the row that it replaces.
     """
-    snapshot = survey.snapshot
 
     def draw_rows() -> Transfers:
         rows = generator.integers(snapshot.transfer_count, size=_SAMPLE_SIZE)
@@ -103,40 +133,3 @@ def _draw_null_rows(survey: Survey, generator: np.random.Generator) -> list[Tran
     if amounts is not None and templates.amount is not None:
         amounts[::2] = templates.amount[::2]  # A wrong join keeps the sender's amount.
     return [uniform, Transfers(templates.row, templates.src, payees, amounts)]
-
-
-class _Classifier(torch.nn.Module):
-    """Its logits are those of the two null models against the observed rows."""
-
-    def __init__(self, inputs: torch.Tensor, generator: torch.Generator) -> None:
-        super().__init__()
-        self._center, self._scale = inputs.mean(0), inputs.std(0).clamp(min=1e-3)
-        sizes = [(inputs.shape[1], _HIDDEN_SIZE), (_HIDDEN_SIZE, 2)]
-        self.weights = torch.nn.ParameterList(
-            torch.randn(size, generator=generator) / size[0] ** 0.5 for size in sizes
-        )
-        self.biases = torch.nn.ParameterList(torch.zeros(size[1]) for size in sizes)
-
-    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        hidden = torch.addmm(self.biases[0], (inputs - self._center) / self._scale, self.weights[0])
-        return torch.addmm(self.biases[1], hidden.relu(), self.weights[1])
-
-    @torch.inference_mode()
-    def compute_ratios(self, inputs: Floats) -> Floats:
-        """Return [row, null model]: the model's density over that of the observed rows."""
-        ratios: Floats = self(torch.from_numpy(inputs)).clamp(max=20).exp().numpy()
-        return ratios
-
-
-def _train_classifier(class_inputs: list[Floats]) -> _Classifier:
-    generator = torch.Generator().manual_seed(0)
-    inputs = torch.from_numpy(np.concatenate(class_inputs))
-    classifier = _Classifier(inputs, generator)
-    for learning_rate in (_LEARNING_RATE, _LEARNING_RATE / 5):
-        optimizer = Adam(classifier.parameters(), learning_rate)
-        for _ in range(_STEP_COUNT // 2):
-            batch = torch.randint(len(inputs), (_BATCH_SIZE,), generator=generator)
-            logits = torch.nn.functional.pad(classifier(inputs[batch]), (1, 0))
-            classes = batch // len(class_inputs[0])
-            optimizer.minimize_loss(torch.nn.functional.cross_entropy(logits, classes))
-    return classifier

@@ -1,4 +1,4 @@
-"""The steps of a repair, and which of them the guard decides."""
+"""The steps of a repair, their sizes, and the evidence that each needs."""
 
 import logging
 
@@ -12,13 +12,10 @@ from fedspectra.learning.repair.changes import (
 )
 from fedspectra.learning.repair.copies import select_copies
 from fedspectra.learning.repair.guard import Guard, Precisions, compute_evidence
+from fedspectra.learning.repair.imputation import select_imputed_rows
 from fedspectra.learning.repair.phantoms import select_phantoms
-from fedspectra.learning.repair.restoration import (
-    MAX_ADDED_ROW_COUNT,
-    select_imputed_rows,
-    select_restored_rows,
-)
-from fedspectra.learning.repair.survey import Status, find_rows, survey_rows
+from fedspectra.learning.repair.rows import Rows, Status, find_rows, select_rows
+from fedspectra.learning.repair.survey import Survey
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import Tensors
@@ -26,13 +23,18 @@ from fedspectra.protocol.tensors import Tensors
 logger = logging.getLogger(__name__)
 
 REQUIRED_EVIDENCE: dict[Reason, float] = {
-    "backdated": -1.0,
+    "restored": -1.0,
     "copy": -1.0,
+    "backdated": 0.0,
     "phantom": 0.5,
     "imputed": 0.0,
 }
 """The guard's z-score that a change needs. It is lower where the rows themselves are evidence."""
-_MIN_CHANGED_SHARE = 0.005
+MAX_ADDED_ROW_COUNT = 1 << 27
+"""An added row takes up to 32 bytes of memory."""
+_MIN_CHANGED_SHARE = 0.002
+_MIN_UNEXPLAINED_SHARE = 0.2
+_MAX_DROP_RATE = 0.9
 
 
 def repair_graph(
@@ -51,90 +53,105 @@ def repair_graph(
         return RepairResult(None, (), (), trusted)
     if trusted is not None and (trusted.transfer_count == 0 or trusted.version == snapshot.version):
         trusted = None
-    survey = survey_rows(snapshot, trusted)
-    repair = _Repair(snapshot, trusted, parameters, model)
-    repair.apply_change(Change("repeated_id", find_rows(survey.statuses, Status.REPEATED_ID)))
-    restored = select_restored_rows(survey)
-    repair.apply_change(restored)
-    repair.try_change(Change("backdated", find_rows(survey.statuses, Status.CONFLICTING)))
+    survey = Survey(snapshot, trusted)
+    repair = _Repair(survey, diagnosis, Guard(snapshot, parameters, model))
+    history = survey.history
 
-    row_count = snapshot.transfer_count
-    rate = min(max(diagnosis.rate, 0.0), 0.9 if diagnosis.kind == "drop" else 10.0)
-    if snapshot.new_row_start > 0:
-        row_count -= trusted.transfer_count if trusted else 0
-    affected_count = row_count * rate / (1 - rate if diagnosis.kind == "drop" else 1 + rate)
-    remaining_count = affected_count - repair.count_rows(is_addition=diagnosis.kind == "drop")
-    copy_rate = max(remaining_count, 0) / max(row_count - affected_count, 1)
-    repair.try_change(Change("copy", select_copies(survey, copy_rate * (diagnosis.kind != "drop"))))
+    repair.try_change(Change("repeated_id", find_rows(survey.statuses, Status.REPEATED_ID)))
+    if history is not None:
+        rows = find_rows(history.statuses, Status.CONFLICTING)
+        repair.try_change(Change("restored", rows[-MAX_ADDED_ROW_COUNT:]))
+    copy_count = repair.count_unexplained_rows() * (diagnosis.kind == "duplicate")
+    copy_rate = copy_count / max(repair.count_remaining_rows() - copy_count, 1)
+    repair.try_change(Change("copy", select_copies(survey, copy_rate)))
+    repair.try_change(Change("backdated", _select_backdated_rows(survey)))
+    if not repair.guard.has_enough_labels:
+        return repair.create_result()
 
-    if diagnosis.kind == "phantom" and repair.guard.has_enough_labels:
-        phantom_count = affected_count - repair.count_rows(is_addition=False)
-        if phantom_count > _MIN_CHANGED_SHARE * snapshot.transfer_count:
-            rows = select_phantoms(survey, phantom_count, parameters, model)
-            repair.try_change(Change("phantom", rows))
+    # A wrong join replaces real rows, so each phantom can stand for a missing row too.
+    unexplained_count = repair.count_unexplained_rows() * (diagnosis.kind != "duplicate")
+    if diagnosis.kind == "phantom" and repair.is_significant(unexplained_count):
+        rows = select_phantoms(survey, unexplained_count, parameters, model)
+        repair.try_change(Change("phantom", rows))
+    if history is not None:
+        lost_count = history.graph.transfer_count - repair.count_remaining_rows()
+        capacity = MAX_ADDED_ROW_COUNT - repair.count_changed_rows(is_addition=True)
+        row_count = min(max(lost_count, unexplained_count), capacity)
+        if repair.is_significant(row_count):
+            repair.try_change(select_imputed_rows(survey, history, row_count))
+    return repair.create_result()
 
-    if trusted is not None and repair.guard.has_enough_labels:
-        missing_count = trusted.transfer_count - snapshot.transfer_count
-        missing_count += repair.count_rows(is_addition=False) - len(restored.rows)
-        if diagnosis.kind == "drop":
-            missing_count = max(missing_count, int(remaining_count))
-        missing_count = min(missing_count, MAX_ADDED_ROW_COUNT - len(restored.rows))
-        if missing_count > _MIN_CHANGED_SHARE * snapshot.transfer_count:
-            repair.try_change(select_imputed_rows(survey, missing_count, restored.rows))
-    return repair.get_result()
+
+def _select_backdated_rows(survey: Survey) -> Rows:
+    """Return the rows of the overlap that the trusted snapshot lacks and that are not copies."""
+    statuses, classes = survey.statuses, survey.delay_classes
+    return select_rows(
+        len(statuses),
+        lambda rows: (statuses[rows] == Status.CONFLICTING.value) & (classes[rows] == 0),
+    )
 
 
 class _Repair:
     """The changes that have been applied so far."""
 
-    def __init__(
-        self, snapshot: Graph, trusted: Graph | None, parameters: Tensors, model: ModelSpec
-    ) -> None:
-        self._snapshot, self._trusted = snapshot, trusted
-        self.guard = Guard(snapshot, parameters, model)
+    def __init__(self, survey: Survey, diagnosis: Diagnosis, guard: Guard) -> None:
+        self.guard = guard
+        self._snapshot, self._history = survey.snapshot, survey.history
+        self._diagnosis = diagnosis
         self._changes: list[Change] = []
         self._decisions: list[Decision] = []
         self._precisions: Precisions | None = None
 
-    def count_rows(self, *, is_addition: bool) -> int:
+    def is_significant(self, row_count: float) -> bool:
+        return row_count > _MIN_CHANGED_SHARE * self._snapshot.transfer_count
+
+    def count_changed_rows(self, *, is_addition: bool) -> int:
         return sum(len(c.rows) for c in self._changes if c.is_addition == is_addition)
 
-    def apply_change(self, change: Change) -> None:
-        """Apply a lossless change."""
-        if len(change.rows):
-            self._record_decision(change, True, None)
-            self._precisions = None
+    def count_remaining_rows(self) -> int:
+        added, removed = (self.count_changed_rows(is_addition=flag) for flag in (True, False))
+        return self._snapshot.transfer_count + added - removed
+
+    def count_unexplained_rows(self) -> float:
+        """Return the rows that the diagnosis calls affected and that no change accounts for."""
+        row_count, rate = self._snapshot.transfer_count, max(self._diagnosis.rate, 0.0)
+        if self._snapshot.new_row_start > 0 and self._history is not None:
+            row_count = max(row_count - self._history.graph.transfer_count, 0)
+        is_drop = self._diagnosis.kind == "drop"
+        true_count = row_count / (1 - min(rate, _MAX_DROP_RATE) if is_drop else 1 + rate)
+        affected_count = abs(row_count - true_count)
+        count = affected_count - self.count_changed_rows(is_addition=is_drop)
+        # The rate is an estimate, so a small remainder is its error.
+        return count if count > _MIN_UNEXPLAINED_SHARE * affected_count else 0.0
 
     def try_change(self, change: Change) -> None:
-        """Apply `change` if the guard accepts it."""
-        if len(change.rows) < _MIN_CHANGED_SHARE * self._snapshot.transfer_count:
+        """Apply `change` if the guard accepts it, or without a guard if it is lossless."""
+        is_testable = self.guard.has_enough_labels and self.is_significant(len(change.rows))
+        if is_testable and change.reason in REQUIRED_EVIDENCE:
+            if self._precisions is None:
+                self._precisions = self._measure_precisions(self._changes)
+            precisions = self._measure_precisions([*self._changes, change])
+            evidence = compute_evidence(self._precisions, precisions)
+            is_applied = evidence >= REQUIRED_EVIDENCE[change.reason]
+        else:
+            precisions = evidence = None
+            is_applied = change.reason in ("repeated_id", "restored")
+        if len(change.rows) == 0:
             return
-        if not self.guard.has_enough_labels:
-            self._record_decision(change, False, None)
-            return
-        if self._precisions is None:
-            self._precisions = self._measure_precisions(self._changes)
-        precisions = self._measure_precisions([*self._changes, change])
-        evidence = compute_evidence(self._precisions, precisions)
-        is_applied = evidence >= REQUIRED_EVIDENCE[change.reason]
-        self._record_decision(change, is_applied, evidence)
-        if is_applied:
-            self._precisions = precisions
-
-    def get_result(self) -> RepairResult:
-        changes = tuple(self._changes)
-        overlay = create_overlay(self._snapshot, self._trusted, changes) if changes else None
-        return RepairResult(overlay, changes, tuple(self._decisions), self._trusted)
-
-    def _measure_precisions(self, changes: list[Change]) -> Precisions:
-        graph = self._snapshot
-        if changes:
-            graph = graph.with_overlay(create_overlay(graph, self._trusted, changes))
-        return self.guard.measure_precisions(graph)
-
-    def _record_decision(self, change: Change, is_applied: bool, evidence: float | None) -> None:
         decision = Decision(change.reason, len(change.rows), is_applied, evidence)
         logger.info("Repair of snapshot %d: %s", self._snapshot.snapshot, decision)
         self._decisions.append(decision)
         if is_applied:
             self._changes.append(change)
+            self._precisions = precisions
+
+    def create_result(self) -> RepairResult:
+        changes, history = tuple(self._changes), self._history
+        overlay = create_overlay(self._snapshot, history, changes) if changes else None
+        return RepairResult(overlay, changes, tuple(self._decisions), history and history.graph)
+
+    def _measure_precisions(self, changes: list[Change]) -> Precisions:
+        graph = self._snapshot
+        if changes:
+            graph = graph.with_overlay(create_overlay(graph, self._history, changes))
+        return self.guard.measure_precisions(graph)

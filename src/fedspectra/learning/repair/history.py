@@ -1,0 +1,100 @@
+"""The trusted snapshot, aligned with the snapshot under repair."""
+
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.gather import gather_values
+from fedspectra.graph.signature.grouping import Keys, Mask
+from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.graph.version import Graph
+from fedspectra.learning.repair.keys import Nodes, extend_keys, hash_pairs, match_keys
+from fedspectra.learning.repair.overlap import find_overlap
+from fedspectra.learning.repair.rows import Status, Statuses, sample_senders
+
+
+class History:
+    """Relates the nodes and rows of the trusted snapshot to those of `snapshot`."""
+
+    def __init__(self, snapshot: Graph, sample: Transfers, trusted: Graph, share: float) -> None:
+        self.graph = trusted
+        self.sample = sample_senders(trusted, share)
+        nodes = snapshot.find_nodes(trusted.node_keys)
+        is_present = nodes >= 0
+        self.absent_nodes = np.flatnonzero(~is_present)
+        nodes[self.absent_nodes] = snapshot.node_count + np.arange(len(self.absent_nodes))
+        self.snapshot_nodes = nodes.view(np.uint32)
+        """Each trusted node's index in the snapshot. `absent_nodes` follow the snapshot's."""
+        self._trusted_nodes = np.full(snapshot.node_count, -1, np.int32)
+        self._trusted_nodes[nodes[is_present]] = np.flatnonzero(is_present)
+        self._is_new_account = _find_own_accounts(snapshot, trusted, self._trusted_nodes)
+
+        # An export can renumber its rows, so ids identify a row only if there are no timestamps.
+        shared = [name for name in snapshot.columns if name in trusted.columns]
+        self._identity_columns: list[Column] = [
+            name for name in shared if name != "transfer_key" or "timestamp" not in shared
+        ]
+        self.overlap = find_overlap(
+            sample,
+            extend_keys(hash_pairs(sample.src, sample.dst), sample, self._identity_columns),
+            self.sample,
+            extend_keys(self._hash_trusted_pairs(self.sample), self.sample, self._identity_columns),
+        )
+        self.statuses = self._create_statuses(
+            _find_own_accounts(trusted, snapshot, np.where(is_present, nodes, -1))
+        )
+
+    def translate_endpoints(self, transfers: Transfers) -> Transfers:
+        """Return trusted `transfers` with the snapshot's node indices."""
+        src, dst = (gather_values(self.snapshot_nodes, n) for n in (transfers.src, transfers.dst))
+        return replace(transfers, src=src, dst=dst)
+
+    def match_rows(
+        self, senders: Nodes, transfers: Transfers, pair_keys: Keys
+    ) -> tuple[Statuses, Keys]:
+        """Return the statuses of all `transfers` of `senders`, and the senders' trusted pairs.
+
+        It also records which trusted rows they match. Calls for other senders may run in parallel.
+        """
+        trusted_senders = self._trusted_nodes[senders]
+        candidates = self.graph.gather_transfers(
+            trusted_senders[trusted_senders >= 0], "outgoing", self._identity_columns
+        ).transfers
+        candidate_pairs = self._hash_trusted_pairs(candidates)
+        is_inside = self.overlap.current.contains(transfers)
+        # Adding the flag keeps a row of the overlap from matching one of another period.
+        matches = match_keys(
+            extend_keys(pair_keys, transfers, self._identity_columns) + is_inside,
+            extend_keys(candidate_pairs, candidates, self._identity_columns)
+            + self.overlap.trusted.contains(candidates),
+        )
+        is_matched = matches >= 0
+        self.statuses[candidates.row[matches[is_matched]]] = Status.MATCHED.value
+        statuses = is_matched * np.uint8(Status.MATCHED)
+        # The earlier rows that come with a new account, as in a merger, conflict with nothing.
+        indices = np.flatnonzero(is_inside & ~is_matched)
+        is_new = self._is_new_account
+        statuses[indices] = ~(is_new[transfers.src[indices]] | is_new[transfers.dst[indices]])
+        return statuses, candidate_pairs
+
+    def _hash_trusted_pairs(self, transfers: Transfers) -> Keys:
+        translated = self.translate_endpoints(transfers)
+        return hash_pairs(translated.src, translated.dst)
+
+    def _create_statuses(self, is_closed: Mask) -> Statuses:
+        """Return the status that each trusted row has unless it is matched."""
+        statuses = np.empty(self.graph.transfer_count, np.uint8)
+        has_closed_accounts = is_closed.any()
+        for chunk in self.graph.iter_transfers(columns=("timestamp",)):
+            output = statuses[chunk.row[0] :][: len(chunk)]
+            output[:] = self.overlap.trusted.contains(chunk)
+            if has_closed_accounts:
+                output[is_closed.take(chunk.src) | is_closed.take(chunk.dst)] = Status.CLOSED.value
+        return statuses
+
+
+def _find_own_accounts(graph: Graph, other: Graph, other_nodes: NDArray[np.int32]) -> Mask:
+    """Return whether each node is an account of `graph` but not of `other`."""
+    is_other_account = np.append(other.account_rows >= 0, False)
+    return np.asarray((graph.account_rows >= 0) & ~is_other_account[other_nodes])
