@@ -30,7 +30,15 @@ def create_source(tmp_path, **contents):
 
 def test_parts_are_in_natural_order_without_temporary_files(tmp_path):
     (tmp_path / "day=3").mkdir()
-    for name in ("p10.csv", "p2.csv", "day=3/p1", "_SUCCESS", ".p3.csv", "p4.parquet.tmp"):
+    for name in (
+        "p10.csv",
+        "p2.csv",
+        "day=3/p1",
+        "_SUCCESS",
+        "README.txt",
+        ".p3.csv",
+        "p4.parquet.tmp",
+    ):
         (tmp_path / name).touch()
     assert [part.path.name for part in list_parts(tmp_path)] == ["p1", "p2.csv", "p10.csv"]
 

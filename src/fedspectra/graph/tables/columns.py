@@ -1,6 +1,5 @@
 """Matches roles and feature names to a file's header."""
 
-import shlex
 import unicodedata
 from collections.abc import Sequence
 
@@ -63,9 +62,10 @@ class Header:
         for role in roles:
             name = options.columns.get(role, role)
             if role in REQUIRED_ROLES or options.columns.get(role):
-                unused = [other for other in self.names if other and other not in resolved.values()]
-                example = shlex.quote(f"{role}={unused[0][:40] if unused else 'NAME'}")
-                column = self.require_column(name, f"Map it with --column, as in {example}.")
+                fix = f"Map it with --column {role}=NAME, or under [input.columns] in a TOML file."
+                if len(self.names) == 1:
+                    fix += " If the file is not a table, start its name with _ or move it."
+                column = self.require_column(name, fix)
             elif normalize_name(name) in mapped or not (found := self.find_column(name)):
                 continue
             else:

@@ -4,7 +4,7 @@ import polars as pl
 
 from fedspectra.graph.tables.context import FileContext, is_text
 
-_REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
+_REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
 _TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
 _NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
 

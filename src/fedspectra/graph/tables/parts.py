@@ -11,6 +11,9 @@ from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _TEMPORARY_PREFIXES = (".", "_", "~$")
 _TEMPORARY_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".filepart", ".inprogress", ".crc")
+_DOCUMENT_NAME = re.compile(
+    r"(readme|license|sha\d+sums)(\..*)?|.*\.(md|md5|sha\d+)", re.IGNORECASE
+)
 
 
 class Part(NamedTuple):
@@ -61,7 +64,10 @@ def _walk_directory(directory: Path) -> Iterator[Path]:
     for path in sorted(directory.iterdir(), key=_compute_natural_key):
         if path.name.startswith(_TEMPORARY_PREFIXES) or path.suffix.lower() in _TEMPORARY_SUFFIXES:
             continue
-        yield from _walk_directory(path) if path.is_dir() else [path]
+        if path.is_dir():
+            yield from _walk_directory(path)
+        elif not _DOCUMENT_NAME.fullmatch(path.name):
+            yield path
 
 
 def _compute_natural_key(path: Path) -> tuple[str, str]:

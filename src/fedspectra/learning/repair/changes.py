@@ -38,7 +38,14 @@ class Decision:
     row_count: int
     is_applied: bool
     evidence: float | None = None
-    """The guard's z-score. None for repeated ids, or with too few labels."""
+    """The guard's z-score. None for repeated ids, or with too few labels or rows."""
+
+    def describe(self) -> str:
+        """Return a sentence for the bank's log."""
+        action = "add" if self.reason in ADDING_REASONS else "hide"
+        guard = "not tested" if self.evidence is None else f"guard z-score {self.evidence:+.1f}"
+        outcome = "applied" if self.is_applied else "rejected"
+        return f"{outcome} the change to {action} {self.row_count:,} {self.reason} rows ({guard})"
 
 
 @dataclass(frozen=True)

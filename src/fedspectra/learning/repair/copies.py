@@ -9,7 +9,7 @@ from fedspectra.learning.repair.keys import draw_uniform, extend_keys, hash_pair
 from fedspectra.learning.repair.rows import Rows, Status, select_rows
 from fedspectra.learning.repair.survey import Survey
 
-LAST_COPY_CLASS = CLASS_COUNT - 4
+_LAST_COPY_CLASS = CLASS_COUNT - 4
 """Delays of up to an eighth of the window."""
 _MIN_COPY_PROBABILITY = 0.4
 _RATE_MARGIN = 1.1
@@ -41,6 +41,7 @@ def _estimate_copy_probabilities(survey: Survey, rate: float) -> Floats:
     """
     rows, history = survey.sample.row, survey.history
     is_open = np.isin(survey.statuses[rows], (Status.UNMATCHED, Status.ONE_OFF))
+    open_counts = np.bincount(survey.delay_classes[rows[is_open]], minlength=CLASS_COUNT)
     if history is not None and history.graph.columns == survey.snapshot.columns:
         sample = history.sample
         content_keys = extend_keys(hash_pairs(sample.src, sample.dst), sample, ("amount",))
@@ -49,27 +50,25 @@ def _estimate_copy_probabilities(survey: Survey, rate: float) -> Floats:
         # Chance matches outside the overlap would bias the classes, so they count too.
         is_new = ~history.overlap.current.contains(survey.sample)
         is_new &= survey.statuses[rows] != Status.REPEATED_ID
-        is_reference = is_new if survey.delay_scale.is_temporal is False else is_open
-        counts = np.bincount(survey.delay_classes[rows[is_reference]], minlength=CLASS_COUNT)
+        counts = np.bincount(survey.delay_classes[rows[is_new]], minlength=CLASS_COUNT)
         excess = counts - legitimate_shares * _count_distant_rows(counts)
     else:
-        counts = np.bincount(survey.delay_classes[rows[is_open]], minlength=CLASS_COUNT)
+        counts = open_counts
         # Legitimate repeats are about uniform in delay, and each class is half as wide as the next.
-        halvings = LAST_COPY_CLASS + 1 - np.arange(CLASS_COUNT)
-        excess = np.maximum(counts - counts[LAST_COPY_CLASS + 1] / 2.0**halvings, 0)
+        halvings = _LAST_COPY_CLASS + 1 - np.arange(CLASS_COUNT)
+        excess = np.maximum(counts - counts[_LAST_COPY_CLASS + 1] / 2.0**halvings, 0)
         excess[0] = 0
         limit = _RATE_MARGIN * counts.sum() * rate / (1 + rate)
         excess = np.diff(np.cumsum(excess).clip(max=limit), prepend=0)
-    open_counts = np.bincount(survey.delay_classes[rows[is_open]], minlength=CLASS_COUNT)
     probabilities = np.clip(excess / np.maximum(open_counts, 1), 0, 1)
     probabilities[probabilities < _MIN_COPY_PROBABILITY] = 0
-    probabilities[0] = probabilities[LAST_COPY_CLASS + 1 :] = 0
+    probabilities[0] = probabilities[_LAST_COPY_CLASS + 1 :] = 0
     return np.asarray(probabilities)
 
 
 def _count_distant_rows(counts: NDArray[np.intp]) -> int:
     """Return the number of rows without a short delay, which copies do not change."""
-    return int(counts[0] + counts[LAST_COPY_CLASS + 1 :].sum())
+    return int(counts[0] + counts[_LAST_COPY_CLASS + 1 :].sum())
 
 
 def _compute_shares(classes: NDArray[np.uint8]) -> Floats:

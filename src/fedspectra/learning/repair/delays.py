@@ -17,12 +17,12 @@ class DelayScale:
 
     def __init__(self, sample: Transfers, row_count: int) -> None:
         time_range = measure_time_range(sample)
-        self.is_temporal = time_range is not None
+        self._is_temporal = time_range is not None
         self._span = row_count if time_range is None else time_range[1] - time_range[0]
 
     def classify_rows(self, transfers: Transfers, content_keys: Keys) -> NDArray[np.uint8]:
         """Return the delay class of each row."""
-        positions = transfers.timestamp if self.is_temporal else transfers.row.astype(np.float64)
+        positions = transfers.timestamp if self._is_temporal else transfers.row.astype(np.float64)
         assert positions is not None
         delays = compute_delays(content_keys, positions)
         _, exponents = np.frexp(delays / self._span)

@@ -41,8 +41,8 @@ class NetworkRatio:
                     torch.nn.functional.cross_entropy(logits, batch // len(observed))
                 )
         with torch.no_grad():  # The first layer absorbs the standardization.
-            self._weights[0] /= scale[:, None]
-            self._biases[0] -= center @ self._weights[0]
+            self._weights[0].div_(scale[:, None])
+            self._biases[0].sub_(center @ self._weights[0])
 
     @torch.inference_mode()
     def compute_ratios(self, inputs: Floats) -> Floats:

@@ -32,6 +32,7 @@ REQUIRED_EVIDENCE: dict[Reason, float] = {
 """The guard's z-score that a change needs. It is lower where the rows themselves are evidence."""
 MAX_ADDED_ROW_COUNT = 1 << 27
 """An added row takes up to 32 bytes of memory."""
+_LOSSLESS_REASONS = ("repeated_id", "restored")
 _MIN_CHANGED_SHARE = 0.002
 _MIN_UNEXPLAINED_SHARE = 0.2
 _MAX_DROP_RATE = 0.9
@@ -115,8 +116,10 @@ class _Repair:
     def count_unexplained_rows(self) -> float:
         """Return the rows that the diagnosis calls affected and that no change accounts for."""
         row_count, rate = self._snapshot.transfer_count, max(self._diagnosis.rate, 0.0)
-        if self._snapshot.new_row_start > 0 and self._history is not None:
-            row_count = max(row_count - self._history.graph.transfer_count, 0)
+        if any(name.startswith("new.") for name in self._diagnosis.evidence):
+            # The rate describes appended rows, and all appends since the trusted one are suspect.
+            start = self._history.graph.transfer_count if self._history else row_count
+            row_count -= min(start, self._snapshot.new_row_start)
         is_drop = self._diagnosis.kind == "drop"
         true_count = row_count / (1 - min(rate, _MAX_DROP_RATE) if is_drop else 1 + rate)
         affected_count = abs(row_count - true_count)
@@ -126,20 +129,19 @@ class _Repair:
 
     def try_change(self, change: Change) -> None:
         """Apply `change` if the guard accepts it, or without a guard if it is lossless."""
-        is_testable = self.guard.has_enough_labels and self.is_significant(len(change.rows))
-        if is_testable and change.reason in REQUIRED_EVIDENCE:
+        is_applied = change.reason in _LOSSLESS_REASONS
+        is_significant = self.is_significant(len(change.rows))
+        if len(change.rows) == 0 or not (is_applied or is_significant):
+            return
+        precisions, evidence = None, None
+        if is_significant and self.guard.has_enough_labels and change.reason in REQUIRED_EVIDENCE:
             if self._precisions is None:
                 self._precisions = self._measure_precisions(self._changes)
             precisions = self._measure_precisions([*self._changes, change])
             evidence = compute_evidence(self._precisions, precisions)
             is_applied = evidence >= REQUIRED_EVIDENCE[change.reason]
-        else:
-            precisions = evidence = None
-            is_applied = change.reason in ("repeated_id", "restored")
-        if len(change.rows) == 0:
-            return
         decision = Decision(change.reason, len(change.rows), is_applied, evidence)
-        logger.info("Repair of snapshot %d: %s", self._snapshot.snapshot, decision)
+        logger.info("Repair of snapshot %d: %s", self._snapshot.snapshot, decision.describe())
         self._decisions.append(decision)
         if is_applied:
             self._changes.append(change)
@@ -148,7 +150,8 @@ class _Repair:
     def create_result(self) -> RepairResult:
         changes, history = tuple(self._changes), self._history
         overlay = create_overlay(self._snapshot, history, changes) if changes else None
-        return RepairResult(overlay, changes, tuple(self._decisions), history and history.graph)
+        trusted = None if history is None else history.graph
+        return RepairResult(overlay, changes, tuple(self._decisions), trusted)
 
     def _measure_precisions(self, changes: list[Change]) -> Precisions:
         graph = self._snapshot

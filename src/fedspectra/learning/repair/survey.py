@@ -55,7 +55,9 @@ class Survey:
         repeated, content_keys = transfers.select_rows(indices), content_keys[indices]
         self.delay_classes[repeated.row] = self.delay_scale.classify_rows(repeated, content_keys)
         if repeated.transfer_key is not None:
-            is_copy = find_repeats(extend_keys(content_keys, repeated, ("timestamp", "transfer_key")))
+            is_copy = find_repeats(
+                extend_keys(content_keys, repeated, ("timestamp", "transfer_key"))
+            )
             is_copy &= (repeated.transfer_key != 0) & (statuses[indices] != Status.MATCHED.value)
             statuses[indices[is_copy]] = Status.REPEATED_ID.value
         self.statuses[transfers.row] = statuses
