@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import re
 import shutil
 import signal
 import time
@@ -116,6 +117,14 @@ async def kill_all_replicas(cluster: Cluster, random: Random) -> None:
     await kill_all(cluster.replicas)
 
 
+async def restart_required_replicas(cluster: Cluster, random: Random) -> None:
+    """Kill every replica, and start only a majority and one more: 3 of 3, or 4 of 5."""
+    await kill_all(cluster.replicas)
+    for replica in random.sample(cluster.replicas, len(cluster.replicas) // 2 + 2):
+        await replica.start()
+    await cluster.wait_for_commits()
+
+
 async def kill_etcd_member(cluster: Cluster, random: Random) -> None:
     for process in random.choice(cluster.replicas).list_processes()[1:]:
         process.kill()
@@ -209,6 +218,21 @@ async def flip_bits(pattern: str, cluster: Cluster, random: Random) -> None:
     replica = random.choice(cluster.replicas)
     await replica.kill()
     replica.flip_bits(pattern, 200, random)
+
+
+async def alter_account_counts(cluster: Cluster, random: Random) -> None:
+    """Flip a bit of each account count in etcd's database, which has no checksums.
+
+    A random flip nearly always hits a free page. These leave valid records with wrong values.
+    """
+    replica = await cluster.wait_until("a replica aggregates", lambda: find_aggregator(cluster))
+    await replica.kill()
+    (path,) = replica.data_directory.glob("etcd/current/**/db")
+    content, count = re.subn(
+        rb'(?<="account_count":\d)\d', lambda match: bytes([match[0][0] ^ 1]), path.read_bytes()
+    )
+    assert count, f"{path} has no account counts"
+    path.write_bytes(content)
 
 
 async def wipe_then_destroy(cluster: Cluster, random: Random) -> None:
@@ -357,6 +381,7 @@ FAULT_GROUPS = {
         kill_minority,
         kill_majority,
         kill_all_replicas,
+        restart_required_replicas,
         kill_etcd_member,
         *((reunite_outdated_majority, is_wiped) for is_wiped in (False, True)),
     ),
@@ -364,6 +389,7 @@ FAULT_GROUPS = {
         roll_back_disk,
         destroy_minority,
         wipe_then_destroy,
+        alter_account_counts,
         *(
             (flip_bits, pattern)
             for pattern in ("[bs]*/*", "etcd/current/**/*.wal", "etcd/current/**/db", "**/*")
