@@ -3,6 +3,7 @@
 from pathlib import Path
 from urllib.parse import quote
 
+from fedspectra.coordinator.dashboard.version_range import select_versions
 from fedspectra.coordinator.dashboard.views import (
     BankSummary,
     VersionSummary,
@@ -20,33 +21,40 @@ from fedspectra.simulation.run_layout import RunLayout
 from fedspectra.weighting import describe_baseline
 from fedspectra.weighting.verification import decode_manifest
 
+_SAMPLE_COUNT = 100
+"""Versions on a bank's page. It bounds the memory and the file size of a long run."""
+
 
 def write_report(run_directory: Path, evaluation: Evaluation | None = None) -> Path:
     """Write `report.html` and return its path. `evaluation` adds the ground truth."""
     layout = RunLayout(run_directory)
+    versions = layout.list_versions()
+    if not versions:
+        raise InputError(f"{run_directory}: no trained version to report on.")
+    shown_versions = select_versions([0, *versions], {"first": "0"}, _SAMPLE_COUNT).versions
     history = []
-    entries: dict[ClientId, dict[int, Contributor]] = {}
-    for version in layout.list_versions():
+    entries: dict[tuple[ClientId, int], Contributor] = {}
+    summaries: dict[ClientId, BankSummary] = {}
+    for version in versions:
         head = decode_manifest(version, layout.get_manifest_path(version).read_bytes())
         contributors = head.contributors
         flagged_count = sum(each.flagged for each in contributors)
         validation = summarize_validation(contributors)
         history.append(VersionSummary(version, len(contributors), flagged_count, validation))
         for each in contributors:
-            entries.setdefault(each.client_id, {})[version] = each
-    if not history:
-        raise InputError(f"{run_directory}: no trained version to report on.")
+            summaries[each.client_id] = BankSummary(
+                each.client_id, each.account_count, version, each
+            )
+        if version in shown_versions:
+            entries |= {(each.client_id, version): each for each in contributors}
 
-    banks = []
-    for client_id, by_version in sorted(entries.items()):
-        version, entry = next(reversed(by_version.items()))
-        banks.append(BankSummary(client_id, entry.account_count, version, entry))
+    banks = [summaries[client_id] for client_id in sorted(summaries)]
     state = layout.get_state_path(head.detector_state_digest).read_bytes()
     peer_bands = compute_peer_bands(head.contributors)
     bank_pages = {
         bank.client_id: render_bank(
             bank,
-            [(each.version, entries[bank.client_id].get(each.version)) for each in history],
+            [(version, entries.get((bank.client_id, version))) for version in shown_versions],
             describe_baseline(state, bank.client_id),
             peer_bands,
             head.policy,
