@@ -10,7 +10,7 @@ from typing import Self
 
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.connection import ConnectionPool, Response
-from fedspectra.protocol.errors import InputError, UnavailableError
+from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_message
@@ -131,7 +131,7 @@ class Transport:
                     continue
                 if response.status < 500:
                     return response
-                cause = response.body.decode(errors="replace")
+                cause = _describe_failure(response)
             failures[f"{pool.host}:{pool.port}"] = cause
             logger.debug("%s %s failed at %s:%d: %s", method, path, pool.host, pool.port, cause)
             self._select_next_replica(pool_index)
@@ -160,3 +160,10 @@ class Transport:
                 continue
             if response.status == 200:
                 self._pool_index = 0
+
+
+def _describe_failure(response: Response) -> str:
+    try:
+        return decode_message(response.body, ErrorReply).message
+    except ProtocolError:
+        return f"status {response.status}"

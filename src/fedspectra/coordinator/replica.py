@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import gc
+import resource
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
+from typing import cast
 
 import uvloop
 from aiohttp import web
@@ -14,13 +17,17 @@ from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.node import Node
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError
+from fedspectra.protocol.tls_transport import serve_connections
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
 _COLLECTION_THRESHOLD = 100_000
 """Above the objects of a round's requests, which reference counting frees. At Python's default
 of 700, the cycle collector traverses every waiting request several times per round."""
+_DESCRIPTOR_LIMIT = 1 << 16
 _CONNECTION_BACKLOG = 4096
+_READ_BUFFER_BYTES = 64 << 10
+"""A connection is not read further while twice this waits for its handler."""
 _SHUTDOWN_TIMEOUT = 0.1
 
 
@@ -40,6 +47,9 @@ def serve_replica(config: ReplicaConfig) -> None:
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve as one replica, with its etcd member, until cancelled."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, _DESCRIPTOR_LIMIT), hard_limit))
     gc.freeze()
     gc.set_threshold(_COLLECTION_THRESHOLD)
     await serve_node(Node(config))
@@ -52,25 +62,28 @@ async def serve_node(node: Node) -> None:
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,
+        read_bufsize=_READ_BUFFER_BYTES,
         shutdown_timeout=_SHUTDOWN_TIMEOUT,
     )
+    context = create_server_context(node.config.kit_directory)
     await runner.setup()
+    server = cast(web.Server, runner.server)
     try:
-        await _listen(runner, node.config)
-        await node.run()
+        with _listen(node.config) as listener:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(serve_connections(listener, context, server))
+                tasks.create_task(node.run())
     except ExceptionGroup as group:
         raise _find_expected_error(group) or group from None
     finally:
         await runner.cleanup()
 
 
-async def _listen(runner: web.AppRunner, config: ReplicaConfig) -> None:
+def _listen(config: ReplicaConfig) -> socket.socket:
     host, port = config.listen_host, config.address.port
-    context = create_server_context(config.kit_directory)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        await web.TCPSite(
-            runner, host, port, ssl_context=context, backlog=_CONNECTION_BACKLOG
-        ).start()
+        return socket.create_server((host, port), family=family, backlog=_CONNECTION_BACKLOG)
     except OSError as error:
         raise ConfigurationError(
             f"{config.name} cannot listen on {host}:{port}: {error}"

@@ -17,8 +17,6 @@ from fedspectra.protocol.wire import RejectedError, UpdateMetadata, decode_messa
 
 _MAX_ID_LENGTH = 128
 _MAX_SNAPSHOT = 1 << 31
-_NORM_BLOCK_LENGTH = 1 << 15
-"""The float64 copy of one block stays in the L2 cache."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,12 +69,8 @@ def check_graph_version(metadata: UpdateMetadata) -> None:
 
 def compute_norm(values: NDArray[np.float32]) -> float:
     """Return the L2 norm, which is NaN or infinite if any value is."""
-    total = 0.0
     with np.errstate(invalid="ignore"):
-        for start in range(0, len(values), _NORM_BLOCK_LENGTH):
-            block = values[start : start + _NORM_BLOCK_LENGTH].astype(np.float64)
-            total += float(np.einsum("i,i", block, block))
-    return math.sqrt(total)
+        return math.sqrt(np.einsum("i,i", values, values, dtype=np.float64))
 
 
 def _check_report(metadata: UpdateMetadata) -> None:

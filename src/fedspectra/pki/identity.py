@@ -48,10 +48,9 @@ def get_identity(certificate: x509.Certificate) -> Identity:
 
 def get_peer_identity(transport: asyncio.BaseTransport | None) -> Identity:
     """Return the identity that the peer of a TLS connection proved in the handshake."""
-    ssl_object = transport.get_extra_info("ssl_object") if transport else None
-    if ssl_object is None:
+    if transport is None or transport.is_closing():
         raise ConnectionResetError("the TLS connection is closed")
-    return _decode_identity(ssl_object.getpeercert(binary_form=True))
+    return _decode_identity(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
 
 @functools.lru_cache(maxsize=4096)

@@ -31,11 +31,18 @@ class _KitContext(ssl.SSLContext):
         self.loaded_certificate = certificate
 
     def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        self._refresh_certificate()
+        return super().wrap_bio(*arguments, **options)
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        self._refresh_certificate()
+        return super().wrap_socket(*arguments, **options)
+
+    def _refresh_certificate(self) -> None:
         try:
             self.load_changed_certificate()
         except OSError as error:
             logger.warning("keeping the loaded certificate of %s: %s", self.kit_directory, error)
-        return super().wrap_bio(*arguments, **options)
 
 
 def create_server_context(kit_directory: Path) -> ssl.SSLContext:

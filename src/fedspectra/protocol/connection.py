@@ -13,6 +13,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import cast
 
+from fedspectra.protocol.tls_transport import open_connection
+
 Buffer = bytes | memoryview
 
 _MAX_HEAD_BYTES = 64 << 10
@@ -180,7 +182,5 @@ class ConnectionPool:
                 return connection
         # The TCP and TLS handshakes take two round trips.
         async with asyncio.timeout(2 * timeout):
-            _, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, self.host, self.port, ssl=self._context
-            )
+            await open_connection(self.host, self.port, self._context, connection := _Connection())
         return connection

@@ -13,6 +13,8 @@ ROUTES = web.RouteTableDef()
 
 _BLOB_PATH = f"/peer/blobs/{{name:{DIGEST_PATTERN}}}"
 _SEGMENT_PATH = f"/peer/segments/{{name:{SEGMENT_PATTERN}}}"
+_READ_CHUNK_BYTES = 1 << 20
+"""Large enough that reading is not paused and resumed for each piece."""
 _MAX_FILE_BYTES = 2 * MAX_MODEL_BYTES
 
 
@@ -54,6 +56,7 @@ async def get_segment(request: web.Request) -> web.Response:
 async def _read_parts(request: web.Request) -> list[bytes]:
     """Return the body in the pieces in which it arrived, which saves joining them."""
     get_content_length(request, _MAX_FILE_BYTES)
+    request.content.set_read_chunk_size(_READ_CHUNK_BYTES)
     return [part async for part in request.content.iter_any()]
 
 

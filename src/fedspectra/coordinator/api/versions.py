@@ -37,6 +37,20 @@ _NUMBER_PATTERN = re.compile("-1|[0-9]{1,18}")
 _JSON = "application/json"
 
 
+class _BundleResponse(web.StreamResponse):
+    """Sends the model without copying it, which `web.Response` would do for every download."""
+
+    def __init__(self, model: bytes, notice: bytes) -> None:
+        super().__init__(headers={MODEL_LENGTH_HEADER: str(len(model))})
+        self.content_length = len(model) + len(notice)
+        self._parts = [model, notice]
+
+    async def write_eof(self, data: bytes = b"") -> None:
+        while self._parts:
+            await self.write(self._parts.pop(0))
+        await super().write_eof(data)
+
+
 def configure_application(application: web.Application) -> None:
     signer = Signer(application[NODE_KEY].config.kit_directory)
 
@@ -69,9 +83,9 @@ async def get_version_part(request: web.Request) -> web.Response:
     return web.Response(body=content, content_type=_JSON)
 
 
-@ROUTES.get(_VERSION_PATH + "/bundle")
+@ROUTES.get(_VERSION_PATH + "/bundle", allow_head=False)
 @require_role("bank", "operator")
-async def get_bundle(request: web.Request) -> web.Response:
+async def get_bundle(request: web.Request) -> web.StreamResponse:
     """Return all that a bank needs for a round: the model, followed by a `VersionNotice`."""
     node, client_id = request.app[NODE_KEY], request[IDENTITY_KEY].name
     if (version := await _resolve_version(request)) is None:
@@ -95,9 +109,7 @@ async def get_bundle(request: web.Request) -> web.Response:
         "start_delay": max(-node.driver.clock.get_elapsed(), 0.0),
         "entry": msgspec.Raw(entry.content) if entry else None,
     }
-    return web.Response(
-        body=model + msgspec.json.encode(notice), headers={MODEL_LENGTH_HEADER: str(len(model))}
-    )
+    return _BundleResponse(model, msgspec.json.encode(notice))
 
 
 @ROUTES.get(f"/v1/blobs/{{digest:{DIGEST_PATTERN}}}")
