@@ -18,7 +18,7 @@ from fedspectra.protocol.manifest import Contributor, summarize_validation
 from fedspectra.simulation.evaluation import Evaluation
 from fedspectra.simulation.evaluation_text import OUTCOME_HEADINGS, format_figures, format_outcome
 from fedspectra.simulation.run_layout import RunLayout
-from fedspectra.weighting import describe_baseline
+from fedspectra.weighting import describe_baselines
 from fedspectra.weighting.verification import decode_manifest
 
 _SAMPLE_COUNT = 100
@@ -49,13 +49,13 @@ def write_report(run_directory: Path, evaluation: Evaluation | None = None) -> P
             entries |= {(each.client_id, version): each for each in contributors}
 
     banks = [summaries[client_id] for client_id in sorted(summaries)]
-    state = layout.get_state_path(head.detector_state_digest).read_bytes()
+    baselines = describe_baselines(layout.get_state_path(head.detector_state_digest).read_bytes())
     peer_bands = compute_peer_bands(head.contributors)
     bank_pages = {
         bank.client_id: render_bank(
             bank,
             [(version, entries.get((bank.client_id, version))) for version in shown_versions],
-            describe_baseline(state, bank.client_id),
+            baselines.get(bank.client_id, {}),
             peer_bands,
             head.policy,
         )

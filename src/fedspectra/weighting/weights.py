@@ -80,14 +80,17 @@ def weigh_round(
     return RoundWeights(contributors, state)
 
 
-def describe_baseline(state: bytes, client_id: ClientId) -> Signature:
-    """Return the statistics that the history of `client_id` predicts; empty without history."""
+def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
+    """Return the statistics that each known bank's history predicts; empty without history."""
     decoded = decode_state(state)
-    expected = decoded.select_banks([client_id]).baseline + Reference(decoded).shift
+    expected = (decoded.baseline + Reference(decoded).shift).T.tolist()
     return {
-        name: value
-        for name, value in zip(STATISTIC_NAMES, expected[:, 0].tolist(), strict=True)
-        if not math.isnan(value)
+        client_id: {
+            name: value
+            for name, value in zip(STATISTIC_NAMES, values, strict=True)
+            if not math.isnan(value)
+        }
+        for client_id, values in zip(decoded.client_ids, expected, strict=True)
     }
 
 

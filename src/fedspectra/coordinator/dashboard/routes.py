@@ -15,7 +15,7 @@ from fedspectra.coordinator.storage.chain import Entry
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.wire import RejectedError, decode_message
-from fedspectra.weighting import describe_baseline
+from fedspectra.weighting import describe_baselines
 
 ROUTES = web.RouteTableDef()
 
@@ -67,7 +67,8 @@ async def get_bank(request: web.Request) -> web.Response:
 
         def render_bank() -> str:
             peers = [each.entry for each in banks.values() if each.entry and not each.revoked]
-            baseline, bands = describe_baseline(state, client_id), views.compute_peer_bands(peers)
+            baseline = describe_baselines(state).get(client_id, {})
+            bands = views.compute_peer_bands(peers)
             return views.render_bank(banks[client_id], history, baseline, bands, latest.policy)
 
         content = await asyncio.to_thread(render_bank)
