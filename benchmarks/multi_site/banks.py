@@ -1,0 +1,71 @@
+"""One machine's share of the banks: the production client, on a dataset's snapshots."""
+
+import asyncio
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import uvloop
+
+from benchmarks.multi_site.history import WallClockHistory
+from fedspectra.graph.compute import set_thread_count
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.simulation.dataset import list_banks
+from fedspectra.simulation.worker import BankPlan, SimulatedClient
+from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
+
+STRAGGLER_STRIDE = 50
+STRAGGLER_SLOWDOWN = 10.0
+
+
+class StoppingClient(SimulatedClient):
+    """Sets `finished` when it sees the last version."""
+
+    def __init__(self, plan: BankPlan, finished: asyncio.Event) -> None:
+        super().__init__(plan)
+        self._last_version, self._finished = plan.round_count, finished
+
+    def observe_version(self, model_version: ModelVersion) -> None:
+        super().observe_version(model_version)
+        if model_version.version >= self._last_version:
+            self._finished.set()
+
+
+def run_shard(directory: Path, dataset: Path, shard: int, shard_count: int, rounds: int) -> None:
+    """Run every `shard_count`-th bank, in one process per core, until version `rounds`."""
+    plans = [
+        BankPlan(
+            kit_directory=directory / "kits" / "banks" / bank_id,
+            snapshots=snapshots,
+            round_count=rounds,
+            repair=True,
+            slowdown=1.0 if index % STRAGGLER_STRIDE else STRAGGLER_SLOWDOWN,
+        )
+        for index, (bank_id, snapshots) in enumerate(list_banks(dataset).items())
+    ][shard::shard_count]
+    count = min(len(os.sched_getaffinity(0)), len(plans))
+    os.environ["POLARS_MAX_THREADS"] = "1"
+    with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as executor:
+        groups = [plans[start::count] for start in range(count)]
+        list(executor.map(_run_process, [directory] * count, groups))
+
+
+def _run_process(directory: Path, plans: list[BankPlan]) -> None:
+    set_thread_count(1)
+    ClientNetwork(WallClockHistory(directory / "history"))
+    uvloop.run(_run_clients(plans))
+
+
+async def _run_clients(plans: list[BankPlan]) -> None:
+    finished = asyncio.Event()
+
+    async def run_client(client: StoppingClient) -> None:
+        CURRENT_CLIENT.set(client.client_id)
+        await client.run()
+
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(run_client(StoppingClient(plan, finished))) for plan in plans]
+        await finished.wait()
+        for task in tasks:
+            task.cancel()
