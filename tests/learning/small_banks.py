@@ -48,16 +48,20 @@ def remove_labels(accounts):
     return accounts.with_columns(label=pl.lit(None, pl.Int16))
 
 
-def train_federated(graphs, model=MODEL, round_count=6):
-    """Return the parameters after `round_count` rounds of plain averaging."""
+def train_federated(graphs, model=MODEL, round_count=10):
+    """Return the parameters after `round_count` rounds with equal weights."""
+    training = TrainingSpec()
     parameters = create_initial_parameters(model, seed=0)
+    momentum = dict.fromkeys(parameters, 0)
     for round_index in range(round_count):
         deltas = [
-            train_update(graph, parameters, model, TrainingSpec(), round_index).delta
-            for graph in graphs
+            train_update(
+                graph, parameters, model, training, round_index * len(graphs) + index
+            ).delta
+            for index, graph in enumerate(graphs)
         ]
-        parameters = {
-            name: tensor + np.mean([delta[name] for delta in deltas], axis=0)
-            for name, tensor in parameters.items()
-        }
+        for name in parameters:
+            step = np.mean([delta[name] for delta in deltas], axis=0)
+            momentum[name] = training.server_momentum * momentum[name] + step
+            parameters[name] = parameters[name] + momentum[name]
     return parameters

@@ -36,7 +36,7 @@ def test_scores_match_each_banks_fraud_rate_despite_balanced_batches():
         create_graph(seed, account_count=3000, fraud_share=share)
         for seed, share in enumerate([0.02, 0.15])
     ]
-    parameters = train_federated(graphs)
+    parameters = train_federated(graphs, round_count=30)
     for graph in graphs:
         mean_score = predict_scores(graph, parameters, MODEL)[:, 1].mean()
         assert mean_score == pytest.approx(graph.labels.mean(), rel=0.35)
@@ -141,7 +141,7 @@ def test_wide_sparse_features_and_several_classes_are_learned():
     )
     graph = build_graph(accounts, create_frames(0)[1])
     model = ModelSpec(feature_names=tuple(features.columns), class_count=4)
-    scores = predict_scores(graph, train_federated([graph], model, round_count=3), model)
+    scores = predict_scores(graph, train_federated([graph], model), model)
     assert np.mean(scores.argmax(axis=1)[400:] == labels[400:]) > 0.9
 
 

@@ -5,23 +5,25 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch
 from fedspectra.graph.version import Graph
-from fedspectra.learning.logarithm import compress_tails
+from fedspectra.learning.approximations import compress_tails, compute_wave
 from fedspectra.protocol.errors import InputError
 
 MAX_SKETCH_SIZE = 32
 MAX_NARROW_FEATURE_COUNT = 128
-_MAX_SAMPLE_ROW_COUNT = 8192
+_MAX_SAMPLE_ROW_COUNT = 4096
 _MAX_SAMPLE_CELL_COUNT = 1 << 22
 _WINSORIZED_SHARE = 0.05
 _PREFETCH_DISTANCE = 12
-_LINE_SIZE = 16
+_LOG_RESOLUTION = np.float32(256)
+_CYCLES_PER_OCTAVE = np.float32(0.08)
+_WAVE_AMPLITUDE = np.float32(0.7)
 
 Floats = NDArray[np.float32]
 
 
 def get_encoded_size(feature_count: int) -> int:
     """Return the column count of `FeatureEncoder.encode_accounts`."""
-    return 3 * feature_count if feature_count <= MAX_NARROW_FEATURE_COUNT else feature_count
+    return 4 * feature_count if feature_count <= MAX_NARROW_FEATURE_COUNT else feature_count
 
 
 def get_sketch_size(feature_count: int) -> int:
@@ -33,8 +35,8 @@ class FeatureEncoder:
     """Encodes one bank's raw features, in the column order of the model's schema.
 
     Every feature is standardized within the bank, which cancels units and bank-wide offsets. A
-    narrow schema also gets each value's logarithm, which means the same in every bank, and a
-    missing-value flag.
+    narrow schema also gets views that mean the same in every bank: two periodic functions of the
+    value's logarithm, which have unit range at any magnitude, and a flag for zero or missing.
     """
 
     def __init__(self, graph: Graph, feature_names: tuple[str, ...]) -> None:
@@ -136,21 +138,42 @@ def _encode_accounts(
     inverse_scale: Floats,
     output: Floats,
 ) -> None:
-    feature_count = len(columns)
+    count = len(columns)
+    ordered_center, ordered_inverse_scale = center[columns], inverse_scale[columns]
+    values = np.empty(count, np.float32)
     for index, row in enumerate(rows):
+        _prefetch_row(features, rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)])
         if row < 0:
             continue
-        for position, column in enumerate(columns):
-            value = features[row, column]
-            output[index, position] = _standardize_value(
-                value, center[column], inverse_scale[column]
+        encoded = output[index]
+        for position in range(count):
+            values[position] = features[row, columns[position]]
+        for position in range(count):
+            encoded[position] = _standardize_value(
+                values[position], ordered_center[position], ordered_inverse_scale[position]
             )
-            if feature_count > MAX_NARROW_FEATURE_COUNT:
-                continue
-            if np.isfinite(value):
-                output[index, feature_count + position] = compress_tails(value) * np.float32(0.125)
-            else:
-                output[index, 2 * feature_count + position] = 1
+        if count > MAX_NARROW_FEATURE_COUNT:
+            continue
+        # One loop per view, over slices, so that each vectorizes.
+        for view, shift in ((1, np.float32(0)), (2, np.float32(0.25))):
+            waves = encoded[view * count :]
+            for position in range(count):
+                value = values[position]
+                phase = compress_tails(value * _LOG_RESOLUTION) * _CYCLES_PER_OCTAVE + shift
+                wave = compute_wave(phase) * _WAVE_AMPLITUDE
+                waves[position] = wave if np.isfinite(value) else np.float32(0)
+        flags = encoded[3 * count :]
+        for position in range(count):
+            value = values[position]
+            flags[position] = np.float32(value == 0) if np.isfinite(value) else np.float32(-1)
+
+
+@compile_kernel
+def _prefetch_row(features: Floats, row: np.int32) -> None:
+    """Start loading the first three cache lines of `row`; the hardware continues from there."""
+    cells, width = features.reshape(-1), features.shape[1]
+    for column in (0, min(16, width - 1), min(32, width - 1)):
+        prefetch(cells, max(row, 0) * width + column)
 
 
 @compile_kernel
@@ -165,15 +188,12 @@ def _average_sketches(
     bucket_weights: Floats,
     output: Floats,
 ) -> None:
-    cells = features.reshape(-1)
     total = np.empty(features.shape[1], np.float32)
     for segment in range(len(output)):
         total[:] = 0
         account_count = 0
         for index in range(offsets[segment], offsets[segment + 1]):
-            upcoming_row = rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)]
-            for column in range(0, min(len(total), MAX_SKETCH_SIZE) + _LINE_SIZE, _LINE_SIZE):
-                prefetch(cells, upcoming_row * len(total) + column)
+            _prefetch_row(features, rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)])
             row = rows[index]
             if row >= 0:
                 account_count += 1

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
 
 import numpy as np
 import torch
@@ -10,19 +9,19 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs import InputBuilder, Nodes
 from fedspectra.learning.label_evidence import LabelSets
 from fedspectra.learning.labels import Rows
 from fedspectra.learning.model import load_model
 from fedspectra.learning.network import Network
+from fedspectra.learning.states import StateTable
 from fedspectra.learning.subgraphs import sample_subgraphs
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 _CHUNK_SIZE = 2048
-
-T = TypeVar("T", bound=np.floating)
 
 
 @torch.inference_mode()
@@ -43,61 +42,64 @@ def predict_accounts(
 def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArray[np.float32]:
     """Return [account, class] probabilities. None depends on its own account's label.
 
-    Each hop is computed once for all nodes, in chunks. Between hops only one float16 state per
-    node is kept, so memory does not grow with the transfer count.
+    Each hop is computed once for all nodes, in parallel chunks. Between hops only one quantized
+    state per node is kept, so memory does not grow with the transfer count.
     """
+    probabilities = np.empty((graph.account_count, model.class_count), np.float32)
+    if graph.account_count == 0:
+        return probabilities
     module = load_model(model, parameters)
     network = module.network
     builder = InputBuilder(graph, model)
-    label_sets = np.empty((graph.node_count, 2, model.class_count), np.uint32)
+    label_sets = builder.allocate_label_sets(graph.node_count)
 
     def encode_nodes(nodes: Nodes) -> Tensor:
-        inputs = builder.build_node_inputs(nodes)
-        label_sets[nodes] = inputs.label_sets
-        return network.encode(inputs.values)
+        inputs = builder.allocate_inputs(len(nodes))
+        builder.write_node_inputs(nodes, inputs, label_sets[nodes[0] : nodes[0] + len(nodes)])
+        return network.encode(torch.from_numpy(inputs))
 
-    nodes = np.arange(graph.node_count, dtype=np.uint32)
-    states = _map_nodes(encode_nodes, nodes, np.float16)
+    states = _compute_states(encode_nodes, graph.node_count)
     last_hop = network.hop_count - 1
     for hop in range(last_hop):
         propagate = partial(_propagate_states, network, builder, hop, states, None)
-        states = _map_nodes(propagate, nodes, np.float16)
+        states = _compute_states(propagate, graph.node_count)
 
-    def classify_accounts(nodes: Nodes) -> Tensor:
+    @torch.inference_mode()
+    def classify_accounts(start: int, stop: int) -> None:
+        nodes = graph.account_nodes[start:stop]
         last_states = _propagate_states(network, builder, last_hop, states, label_sets, nodes)
-        label_counts = builder.count_other_labels(graph.account_rows[nodes])
-        return torch.softmax(module.compute_logits(last_states, label_counts), dim=1)
+        logits = module.compute_logits(
+            last_states, builder.count_other_labels(np.arange(start, stop))
+        )
+        probabilities[start:stop] = torch.softmax(logits, dim=1).numpy()
 
-    return _map_nodes(classify_accounts, graph.account_nodes, np.float32)
+    run_in_parallel(classify_accounts, graph.account_count, chunk_size=_CHUNK_SIZE)
+    return probabilities
 
 
 def _propagate_states(
     network: Network,
     builder: InputBuilder,
     hop: int,
-    states: NDArray[np.float16],
+    states: StateTable,
     label_sets: LabelSets | None,
     targets: Nodes,
 ) -> Tensor:
-    sample = builder.sampler.sample_transfers(targets)
+    sample = builder.sample_transfers(targets)
     partners = sample.partners
-    partner_label_sets = None if label_sets is None else label_sets.take(partners, axis=0)
+    partner_label_sets = None if label_sets is None else gather_values(label_sets, partners)
     block = builder.build_block(targets, sample, np.arange(len(partners)), partner_label_sets)
-    source_states, target_states = (
-        torch.from_numpy(states.take(nodes, axis=0)).float() for nodes in (partners, targets)
-    )
-    return network.propagate(hop, source_states, target_states, block)
+    return network.propagate(hop, states.read_states(partners), states.read_states(targets), block)
 
 
-def _map_nodes(compute: Callable[[Nodes], Tensor], nodes: Nodes, dtype: type[T]) -> NDArray[T]:
-    """Return the rows that `compute` gives for `nodes`, computed in parallel chunks."""
+def _compute_states(compute: Callable[[Nodes], Tensor], node_count: int) -> StateTable:
+    """Return the states that `compute` gives for all nodes, in chunks of consecutive nodes."""
     with torch.inference_mode():
-        width = compute(nodes[:1]).shape[1]
-    output = np.empty((len(nodes), width), dtype)
+        states = StateTable(node_count, width=compute(np.zeros(1, np.uint32)).shape[1])
 
     @torch.inference_mode()
     def compute_chunk(start: int, stop: int) -> None:
-        torch.from_numpy(output[start:stop]).copy_(compute(nodes[start:stop]))
+        states.write_states(start, compute(np.arange(start, stop, dtype=np.uint32)))
 
-    run_in_parallel(compute_chunk, len(nodes), chunk_size=_CHUNK_SIZE)
-    return output
+    run_in_parallel(compute_chunk, node_count, chunk_size=_CHUNK_SIZE)
+    return states

@@ -1,11 +1,12 @@
 """Builds a network's node inputs and blocks from one graph version."""
 
-from dataclasses import dataclass
+import copy
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 from fedspectra.graph.version import Graph
 from fedspectra.learning.features import FeatureEncoder, get_encoded_size, get_sketch_size
 from fedspectra.learning.label_evidence import (
@@ -16,7 +17,7 @@ from fedspectra.learning.label_evidence import (
 )
 from fedspectra.learning.labels import resolve_labels
 from fedspectra.learning.network import Block, NetworkShape
-from fedspectra.learning.sampling import TransferSample, TransferSampler
+from fedspectra.learning.sampling import NodeAttributes, TransferSample, TransferSampler
 from fedspectra.learning.transfer_statistics import (
     EDGE_STATISTIC_COUNT,
     NODE_STATISTIC_COUNT,
@@ -47,58 +48,56 @@ def get_link_input_size(model: ModelSpec) -> int:
     return get_sketch_size(len(model.feature_names)) + 3
 
 
-@dataclass(frozen=True)
-class NodeInputs:
-    """What a network reads about each node of a batch."""
-
-    values: torch.Tensor
-    label_sets: LabelSets
-
-
 class InputBuilder:
     """Holds one bank's normalization statistics. Its methods may run in several threads."""
 
     def __init__(self, graph: Graph, model: ModelSpec, seed: int = 0) -> None:
         self.graph = graph
         self.labels = resolve_labels(graph, model.class_count)
-        self.sampler = TransferSampler(graph, seed)
+        self._sampler = TransferSampler(graph, seed)
+        self._phantom_rate = 0.0
+        self.shape = get_network_shape(model)
         self._encoder = FeatureEncoder(graph, model.feature_names)
-        self._shape = get_network_shape(model)
         self._encoded_size = get_encoded_size(len(model.feature_names))
+        self._tables = (graph.account_rows, self.labels, graph.out_degree, graph.in_degree)
         self._class_counts = np.array(
             [np.count_nonzero(self.labels == label) for label in range(model.class_count)]
         )
 
-    def build_node_inputs(self, nodes: Nodes) -> NodeInputs:
-        """Return each node's features, its partners' mean features and its transfer statistics."""
-        rows = self.graph.account_rows.take(nodes)
-        sample = self.sampler.sample_transfers(nodes)
-        partner_rows = self.graph.account_rows.take(sample.partners)
-        sketches = self._encoder.average_sketches(partner_rows, sample.edge_offsets)
-        sketch_end = self._encoded_size + 2 * sketches.shape[1]
+    def with_phantoms(self, rate: float) -> "InputBuilder":
+        """Return a builder that sees `rate` invented transfers per real one, for training."""
+        builder = copy.copy(self)
+        builder._phantom_rate = rate
+        return builder
 
-        values = np.zeros((len(nodes), self._shape.node_input_size), np.float32)
-        self._encoder.encode_accounts(rows, values)
-        values[:, self._encoded_size : sketch_end] = sketches.reshape(
-            len(nodes), 2 * sketches.shape[1]
-        )
-        summarize_nodes(
-            sample,
-            self._gather_degrees(nodes),
-            self._gather_degrees(sample.partners),
-            partner_rows,
-            values[:, sketch_end:],
-        )
-        values[:, -2] = rows < 0
+    def sample_transfers(self, nodes: Nodes) -> TransferSample:
+        """Return the sampled transfers and edges of `nodes`."""
+        return self._sampler.sample_transfers(nodes, self._phantom_rate)
+
+    def allocate_inputs(self, node_count: int) -> NDArray[np.float32]:
+        """Return zeroed storage for `write_node_inputs`."""
+        return np.zeros((node_count, self.shape.node_input_size), np.float32)
+
+    def allocate_label_sets(self, node_count: int) -> LabelSets:
+        """Return zeroed storage for `write_node_inputs`."""
+        return np.zeros((node_count, 3, self.shape.class_count), np.uint32)
+
+    def write_node_inputs(
+        self, nodes: Nodes, inputs: NDArray[np.float32], label_sets: LabelSets
+    ) -> None:
+        """Write each node's features, its partners' mean features and its transfer statistics."""
+        sample = self.sample_transfers(nodes)
+        own = _gather_attributes(nodes, self._phantom_rate, *self._tables)
+        partners = _gather_attributes(sample.partners, self._phantom_rate, *self._tables)
+        sketches = self._encoder.average_sketches(partners.rows, sample.edge_offsets)
+        start, width = self._encoded_size, 2 * sketches.shape[1]
+        self._encoder.encode_accounts(own.rows, inputs)
+        inputs[:, start : start + width] = sketches.reshape(len(nodes), width)
+        inputs[:, start + width] = own.rows < 0
         # Amounts are relative to the bank's median; this makes absolute thresholds learnable.
-        values[:, -1] = (np.log2(self.sampler.median_amount) - 6) / 4
-        label_sets = collect_label_sets(
-            sample.edge_offsets,
-            partner_rows,
-            self._gather_labels(partner_rows),
-            self._shape.class_count,
-        )
-        return NodeInputs(torch.from_numpy(values), label_sets)
+        inputs[:, start + width + 1] = (np.log2(self._sampler.median_amount) - 6) / 4
+        summarize_nodes(sample, own.degrees, partners.degrees, partners.rows, inputs)
+        collect_label_sets(sample.edge_offsets, own, partners, label_sets)
 
     def build_block(
         self,
@@ -112,42 +111,51 @@ class InputBuilder:
         Pass `partner_label_sets` (one row per edge) in the last hop only. In an earlier hop a
         label would reach its own account through a partner's state.
         """
-        edge_inputs = np.zeros((len(sample.partners), self._shape.edge_input_size), np.float32)
+        edge_inputs = np.zeros((len(sample.partners), self.shape.edge_input_size), np.float32)
         summarize_edges(sample, edge_inputs)
         if partner_label_sets is not None:
-            partner_rows = self.graph.account_rows.take(sample.partners)
-            write_label_evidence(
-                self.graph.account_rows.take(targets),
-                sample.edge_offsets,
-                partner_rows,
-                self._gather_labels(partner_rows),
-                partner_label_sets,
-                edge_inputs[:, EDGE_STATISTIC_COUNT:],
-            )
-        target_indices = np.repeat(np.arange(len(targets)), np.diff(sample.edge_offsets[::2]))
-        return Block(
-            edge_index=torch.from_numpy(np.stack([source_indices, target_indices])),
-            edge_inputs=torch.from_numpy(edge_inputs),
-            segment_offsets=torch.from_numpy(sample.edge_offsets),
-        )
+            rows = self.graph.account_rows
+            write_label_evidence(targets, rows, sample, partner_label_sets, edge_inputs)
+        return Block(*map(torch.from_numpy, (source_indices, edge_inputs, sample.edge_offsets)))
 
     def build_link_inputs(self, nodes: Nodes) -> torch.Tensor:
         """Return each node's own features and degrees.
 
         They include nothing about its partners: an invented transfer would vouch for itself.
         """
-        rows = self.graph.account_rows.take(nodes)
+        rows, _, degrees = _gather_attributes(nodes, 0.0, *self._tables)
         sketches = self._encoder.average_sketches(rows, np.arange(len(nodes) + 1))
-        degrees = np.log1p(self._gather_degrees(nodes), dtype=np.float32) / 2 - 1
-        return torch.from_numpy(np.hstack([sketches, degrees, rows[:, None] < 0]))
+        log_degrees = np.log1p(degrees, dtype=np.float32) / 2 - 1
+        return torch.from_numpy(np.hstack([sketches, log_degrees, rows[:, None] < 0]))
 
     def count_other_labels(self, rows: NDArray[np.integer]) -> torch.Tensor:
         """Return, for each account of `rows`, the bank's label counts without its own label."""
-        is_own_label = self.labels[rows, None] == np.arange(self._shape.class_count)
+        is_own_label = self.labels[rows, None] == np.arange(self.shape.class_count)
         return torch.from_numpy((self._class_counts - is_own_label).astype(np.float32))
 
-    def _gather_degrees(self, nodes: Nodes) -> NDArray[np.uint32]:
-        return np.stack([self.graph.out_degree.take(nodes), self.graph.in_degree.take(nodes)], 1)
 
-    def _gather_labels(self, rows: NDArray[np.int32]) -> NDArray[np.int16]:
-        return np.where(rows < 0, np.int16(-1), self.labels.take(rows))
+@compile_kernel
+def _gather_attributes(
+    nodes: Nodes,
+    phantom_rate: float,
+    account_rows: NDArray[np.int32],
+    account_labels: NDArray[np.int16],
+    out_degree: NDArray[np.uint32],
+    in_degree: NDArray[np.uint32],
+) -> NodeAttributes:
+    rows = np.empty(len(nodes), np.int32)
+    labels = np.empty(len(nodes), np.int16)
+    degrees = np.empty((len(nodes), 2), np.uint32)
+    last = len(nodes) - 1
+    for index, node in enumerate(nodes):
+        upcoming_node = nodes[min(index + PREFETCH_DISTANCE, last)]
+        prefetch(account_rows, upcoming_node)
+        prefetch(out_degree, upcoming_node)
+        prefetch(in_degree, upcoming_node)
+        rows[index] = account_rows[node]
+        degrees[index, 0] = out_degree[node] * (1 + phantom_rate) + 0.5
+        degrees[index, 1] = in_degree[node] * (1 + phantom_rate) + 0.5
+    for index, row in enumerate(rows):
+        prefetch(account_labels, rows[min(index + PREFETCH_DISTANCE, last)])
+        labels[index] = account_labels[row] if row >= 0 else -1
+    return NodeAttributes(rows, labels, degrees)

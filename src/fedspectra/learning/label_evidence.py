@@ -9,10 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
+from fedspectra.learning.sampling import NodeAttributes, TransferSample
 from fedspectra.learning.transfer_statistics import encode_count
 
 LabelSets = NDArray[np.uint32]
-"""Shape [node, direction, class]."""
+"""Shape [node, 3, class]: the labelled payees, the labelled payers, and the node itself."""
+
+_OWN_LABEL = 2
 
 
 def get_evidence_size(class_count: int) -> int:
@@ -35,37 +38,42 @@ def _count_bits(bits: int) -> int:
 @compile_kernel
 def collect_label_sets(
     edge_offsets: NDArray[np.int64],
-    partner_rows: NDArray[np.int32],
-    partner_labels: NDArray[np.int16],
-    class_count: int,
-) -> LabelSets:
-    """Return the sets of labelled partners of each node of a transfer sample."""
-    label_sets = np.zeros(((len(edge_offsets) - 1) // 2, 2, class_count), np.uint32)
+    nodes: NodeAttributes,
+    partners: NodeAttributes,
+    label_sets: LabelSets,
+) -> None:
+    """Write the sets of each node of a transfer sample to zeroed `label_sets`."""
+    for index, label in enumerate(nodes.labels):
+        if label >= 0:
+            label_sets[index, _OWN_LABEL, label] = 1
+    partner_rows, partner_labels = partners.rows, partners.labels
     for segment in range(len(edge_offsets) - 1):
         for edge in range(edge_offsets[segment], edge_offsets[segment + 1]):
             label = partner_labels[edge]
             if label >= 0:
                 label_sets[segment // 2, segment % 2, label] |= _get_bit(partner_rows[edge])
-    return label_sets
 
 
 @compile_kernel
 def write_label_evidence(
-    target_rows: NDArray[np.int32],
-    edge_offsets: NDArray[np.int64],
-    partner_rows: NDArray[np.int32],
-    partner_labels: NDArray[np.int16],
+    targets: NDArray[np.uint32],
+    account_rows: NDArray[np.int32],
+    sample: TransferSample,
     partner_label_sets: LabelSets,
     output: NDArray[np.float32],
 ) -> None:
-    """Write each edge's partner label, then its two-hop label counts, to zeroed `output`."""
+    """Write each edge's evidence to the last `get_evidence_size` columns of `output`."""
     class_count = partner_label_sets.shape[2]
-    for index, target_row in enumerate(target_rows):
-        other_bits = np.int64(_get_bit(target_row)) ^ 0xFFFFFFFF
+    first_column = output.shape[1] - 3 * class_count
+    edge_offsets, partners = sample.edge_offsets, sample.partners
+    encoded_counts = np.array([encode_count(count) for count in range(33)], np.float32)
+    for index, target in enumerate(targets):
+        other_bits = np.int64(_get_bit(account_rows[target])) ^ 0xFFFFFFFF
         for edge in range(edge_offsets[2 * index], edge_offsets[2 * index + 2]):
-            if partner_labels[edge] >= 0 and partner_rows[edge] != target_row:
-                output[edge, partner_labels[edge]] = 1
-            for direction in range(2):
-                for label in range(class_count):
+            for label in range(class_count):
+                column = first_column + 3 * label
+                for direction in range(2):
                     count = _count_bits(partner_label_sets[edge, direction, label] & other_bits)
-                    output[edge, (direction + 1) * class_count + label] = encode_count(count)
+                    output[edge, column + direction] = encoded_counts[count]
+                is_partner = partners[edge] != target
+                output[edge, column + 2] = partner_label_sets[edge, _OWN_LABEL, label] * is_partner

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 
@@ -33,14 +34,39 @@ def resolve_labels(graph: Graph, class_count: int) -> NDArray[np.int16]:
     return labels
 
 
-def split_labelled_accounts(graph: Graph, labels: NDArray[np.int16]) -> tuple[Rows, Rows]:
-    """Return the account rows for training, and the held-out ones.
+def group_labelled_accounts(
+    graph: Graph, labels: NDArray[np.int16], class_count: int
+) -> tuple[list[Rows], list[Rows]]:
+    """Return the account rows of each class for training, and the held-out ones.
 
     The split is by the hash of the account id, so it is the same in every snapshot.
     """
     rows = np.flatnonzero(labels >= 0)
-    is_held_out = graph.node_keys[graph.account_nodes[rows]] % 100 < HELD_OUT_PERCENT
-    return rows[~is_held_out], rows[is_held_out]
+    rows, ends = _sort_into_groups(rows, labels, graph.account_nodes, graph.node_keys, class_count)
+    groups = np.split(rows, ends[:-1])
+    return groups[:class_count], groups[class_count:]
+
+
+@compile_kernel
+def _sort_into_groups(
+    rows: Rows,
+    labels: NDArray[np.int16],
+    account_nodes: NDArray[np.uint32],
+    node_keys: NDArray[np.uint64],
+    class_count: int,
+) -> tuple[Rows, NDArray[np.int64]]:
+    groups = np.empty(len(rows), np.int32)
+    positions = np.zeros(2 * class_count + 1, np.int64)
+    for index, row in enumerate(rows):
+        is_held_out = node_keys[account_nodes[row]] % np.uint64(100) < HELD_OUT_PERCENT
+        groups[index] = labels[row] + is_held_out * class_count
+        positions[groups[index] + 1] += 1
+    positions = positions.cumsum()
+    sorted_rows = np.empty_like(rows)
+    for index, group in enumerate(groups):
+        sorted_rows[positions[group]] = rows[index]
+        positions[group] += 1
+    return sorted_rows, positions[:-1]
 
 
 @dataclass(frozen=True)
@@ -49,12 +75,6 @@ class BalancedSample:
 
     rows: Rows
     inclusion_rates: NDArray[np.float32]
-
-
-def group_by_class(rows: Rows, labels: NDArray[np.int16], class_count: int) -> list[Rows]:
-    """Return the `rows` of each class."""
-    row_labels = labels[rows]
-    return [rows[row_labels == label] for label in range(class_count)]
 
 
 def draw_balanced_sample(

@@ -8,14 +8,29 @@ from torch import Tensor
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs import InputBuilder, Nodes
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, load_model
-from fedspectra.protocol.model import ModelSpec
+from fedspectra.learning.optimizer import Adam
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.tensors import Tensors
 
 _PAIRS_PER_STEP = 256
 _CHUNK_SIZE = 8192
 
 
-def sample_link_batches(
+def train_link_head(
+    link_head: LinkHead,
+    builder: InputBuilder,
+    training: TrainingSpec,
+    generator: np.random.Generator,
+) -> None:
+    """Train `link_head` on transfers between the bank's own accounts, if there are enough."""
+    batches = _sample_link_batches(builder, training.local_steps, generator)
+    if batches is not None:
+        optimizer = Adam(link_head.parameters(), training.learning_rate)
+        for pair_inputs in batches:
+            optimizer.minimize_loss(_compute_link_loss(link_head, pair_inputs))
+
+
+def _sample_link_batches(
     builder: InputBuilder, step_count: int, generator: np.random.Generator
 ) -> Tensor | None:
     """Return link inputs of real pairs as [step, payer or payee, pair, input]; None if too few."""
@@ -32,7 +47,7 @@ def sample_link_batches(
     return inputs.view(step_count, 2, _PAIRS_PER_STEP, -1)
 
 
-def compute_link_loss(link_head: LinkHead, pair_inputs: Tensor) -> Tensor:
+def _compute_link_loss(link_head: LinkHead, pair_inputs: Tensor) -> Tensor:
     """Return the logistic loss of telling real pairs from the same endpoints paired at random."""
     embeddings = link_head(pair_inputs.flatten(0, 1))
     payers, payees = embeddings[:_PAIRS_PER_STEP, 0], embeddings[_PAIRS_PER_STEP:, 1]
@@ -50,10 +65,12 @@ class LinkScorer:
     @torch.inference_mode()
     def embed_nodes(self, nodes: Nodes) -> NDArray[np.float32]:
         """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee."""
+        if len(nodes) and not 0 <= nodes.min() <= nodes.max() < self._builder.graph.node_count:
+            raise IndexError(f"nodes ranges from {nodes.min()} to {nodes.max()}, outside the graph")
         embeddings = np.empty((len(nodes), 2, LINK_EMBEDDING_SIZE), np.float32)
         for start in range(0, len(nodes), _CHUNK_SIZE):
             chunk = slice(start, start + _CHUNK_SIZE)
-            inputs = self._builder.build_link_inputs(nodes[chunk])
+            inputs = self._builder.build_link_inputs(np.ascontiguousarray(nodes[chunk], np.uint32))
             embeddings[chunk] = self._link_head(inputs).numpy()
         return embeddings
 

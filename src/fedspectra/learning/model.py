@@ -1,11 +1,14 @@
 """The federated model: a network, the class prior and the link head."""
 
 import threading
+from dataclasses import replace
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
 from fedspectra.learning.architectures import find_architecture
+from fedspectra.learning.dropout import apply_dropout, gather_with_dropout
 from fedspectra.learning.inputs import get_link_input_size, get_network_shape
 from fedspectra.learning.subgraphs import Subgraph
 from fedspectra.protocol.errors import ConfigurationError
@@ -13,6 +16,7 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 LINK_EMBEDDING_SIZE = 16
+_EDGE_DROPOUT_SHARE = 0.5
 
 # PyTorch layers initialize from the global generator, which all threads share.
 _construction_lock = threading.Lock()
@@ -59,20 +63,32 @@ class FederatedModel(nn.Module):
         self.network = find_architecture(spec.architecture)(get_network_shape(spec))
         self.prior = ClassPrior(spec.class_count)
         self.link_head = LinkHead(get_link_input_size(spec))
+        # Dropout shifts the mean logit, so a bias is fitted without it, outside of training mode.
+        self.calibration = nn.Parameter(torch.zeros(spec.class_count))
 
-    def forward(self, subgraph: Subgraph) -> Tensor:
-        """Return the logits of the subgraph's accounts."""
-        states = self.network.encode(subgraph.shared_inputs.index_select(0, subgraph.input_indices))
+    def forward(
+        self, subgraph: Subgraph, dropout: float = 0.0, generator: np.random.Generator | None = None
+    ) -> Tensor:
+        """Return the logits of the subgraph's accounts. Only dropout needs `generator`."""
+        inputs, indices = subgraph.shared_inputs, subgraph.input_indices
+        if generator is None:
+            states = self.network.encode(inputs.index_select(0, torch.from_numpy(indices)))
+        else:
+            states = self.network.encode(gather_with_dropout(inputs, indices, dropout, generator))
         for hop, (target_indices, block) in enumerate(subgraph.hops):
-            states = self.network.propagate(
-                hop, states, states.index_select(0, target_indices), block
-            )
+            if generator is not None:
+                edge_inputs = apply_dropout(
+                    block.edge_inputs, dropout * _EDGE_DROPOUT_SHARE, generator
+                )
+                block = replace(block, edge_inputs=edge_inputs)
+            targets = states.index_select(0, target_indices)
+            states = self.network.propagate(hop, states, targets, block)
         return self.compute_logits(states, subgraph.other_label_counts)
 
     def compute_logits(self, states: Tensor, other_label_counts: Tensor) -> Tensor:
         """Return the logits of accounts from their last states."""
         logits: Tensor = self.network.classify(states) + self.prior(other_label_counts)
-        return logits
+        return logits if self.training else logits + self.calibration
 
 
 def create_initial_parameters(model: ModelSpec, seed: int) -> Tensors:

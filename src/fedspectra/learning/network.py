@@ -2,9 +2,14 @@
 
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
+from functools import cached_property
 
 import torch
 from torch import Tensor, nn
+
+from fedspectra.learning.pooling import pool_messages
+
+_EDGE_INPUT_GAIN = 3.0
 
 
 @dataclass(frozen=True)
@@ -21,12 +26,18 @@ class NetworkShape:
 class Block:
     """The edges of one hop, in the layout of PyG's bipartite layers."""
 
-    edge_index: Tensor
-    """int64 [2, edge]: an index into the sources, and an index into the targets."""
+    source_indices: Tensor
+    """int64 [edge]: an index into the sources."""
     edge_inputs: Tensor
     """float32 [edge, edge_input_size]. Label columns are zero except in the last hop."""
     segment_offsets: Tensor
     """int64 [2 * target + 1]. Edges are grouped by target: its payees, then its payers."""
+
+    @cached_property
+    def edge_index(self) -> Tensor:
+        """int64 [2, edge]: an index into the sources, and an index into the targets."""
+        target_indices = torch.repeat_interleave(self.segment_offsets[::2].diff())
+        return torch.stack([self.source_indices, target_indices])
 
 
 class Network(nn.Module, ABC):
@@ -53,30 +64,34 @@ class Network(nn.Module, ABC):
 
 
 class DefaultNetwork(Network):
-    """Edge-conditioned messages, pooled separately over payees and payers."""
+    """Edge-conditioned messages, pooled separately over payees and payers.
+
+    A state is a node's message, then its own path to the classifier. Projecting the message in
+    `encode` costs one matrix row per node and not one per edge.
+    """
 
     def __init__(self, shape: NetworkShape) -> None:
         super().__init__()
         size = shape.hidden_size
+        self._message_size = size // 2
         self.encoder = nn.Linear(shape.node_input_size, size)
-        self.source_message = nn.Linear(size, size, bias=False)
-        self.edge_message = nn.Linear(shape.edge_input_size, size)
-        self.update = nn.Linear(5 * size, 2 * size)
-        self.classifier = nn.Linear(2 * size, shape.class_count)
+        self.projection = nn.Linear(size, self._message_size)
+        self.edge_encoder = nn.Linear(shape.edge_input_size, self._message_size, bias=False)
+        self.update = nn.Linear(size + 4 * self._message_size, size)
+        self.classifier = nn.Linear(size, shape.class_count)
 
     def encode(self, node_inputs: Tensor) -> Tensor:
-        return torch.relu(self.encoder(node_inputs))
+        hidden = self.encoder(node_inputs).relu_()
+        return torch.cat([self.projection(hidden), hidden], dim=1)
 
     def propagate(self, hop: int, sources: Tensor, targets: Tensor, block: Block) -> Tensor:
-        messages = self.source_message(sources).index_select(0, block.edge_index[0])
-        messages = torch.relu(messages + self.edge_message(block.edge_inputs))
-        sizes = block.segment_offsets.diff()
-        segments = torch.repeat_interleave(sizes)
-        empty = messages.new_zeros(len(sizes), messages.shape[1])
-        means = empty.index_add(0, segments, messages) / sizes.clamp(min=1)[:, None]
-        maxima = empty.scatter_reduce(0, segments[:, None].expand_as(messages), messages, "amax")
-        pooled = torch.cat([means, maxima], dim=1).view(len(targets), 4 * messages.shape[1])
-        return torch.relu(self.update(torch.cat([targets, pooled], dim=1)))
+        # The gain speeds up learning from the few edge inputs, labels among them.
+        edge_terms = block.edge_inputs @ (self.edge_encoder.weight.T * _EDGE_INPUT_GAIN)
+        sums, maxima = pool_messages(
+            sources, block.source_indices, edge_terms, block.segment_offsets
+        )
+        combined = torch.cat([targets[:, self._message_size :], sums.log1p(), maxima], dim=1)
+        return torch.relu_(self.update(combined))
 
     def classify(self, states: Tensor) -> Tensor:
         logits: Tensor = self.classifier(states)

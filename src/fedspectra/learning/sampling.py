@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_kernel, mix_bits
 from fedspectra.graph.transfers import Column, Direction
 from fedspectra.graph.version import Graph
-from fedspectra.learning.logarithm import approximate_log2
+from fedspectra.learning.approximations import approximate_log2
 
 FANOUT = 32
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
@@ -36,6 +36,16 @@ class TransferSample(NamedTuple):
     is_reciprocal: NDArray[np.bool_]
 
 
+class NodeAttributes(NamedTuple):
+    """Per-node values that the statistics of a sample need."""
+
+    rows: NDArray[np.int32]
+    """Account row; -1 for an external node."""
+    labels: NDArray[np.int16]
+    degrees: NDArray[np.uint32]
+    """Shape [node, direction]."""
+
+
 class TransferSampler:
     """Samples one graph version. A node's sample depends on `seed`, and not on its batch."""
 
@@ -53,9 +63,12 @@ class TransferSampler:
         start, end = np.quantile(timestamps, [0.01, 0.99]) if len(timestamps) else (0.0, 0.0)
         self._window = (float(start), float(end - start) or 1.0)
 
-    def sample_transfers(self, nodes: NDArray[np.uint32]) -> TransferSample:
-        """Return the sample of `nodes`."""
-        outgoing, incoming = self._sample_directions(nodes, self._seed)
+    def sample_transfers(self, nodes: NDArray[np.uint32], phantom_rate: float) -> TransferSample:
+        """Return the sample of `nodes`, with `phantom_rate` invented transfers per real one."""
+        batches = self._sample_directions(nodes, self._seed)
+        if phantom_rate > 0:
+            batches = [_add_phantoms(batch, phantom_rate, self._seed) for batch in batches]
+        outgoing, incoming = batches
         offsets, partners, amounts, times = _interleave_directions(
             outgoing, incoming, self.median_amount, *self._window
         )
@@ -86,6 +99,27 @@ class _RawTransfers(NamedTuple):
     partners: NDArray[np.uint32]
     amounts: NDArray[np.float32]
     timestamps: NDArray[np.float64]
+
+
+@compile_kernel
+def _add_phantoms(raw: _RawTransfers, rate: float, seed: int) -> _RawTransfers:
+    """Give each node copies of random transfers of the batch, which preserves their marginals."""
+    count = len(raw.partners)
+    offsets = np.zeros_like(raw.offsets)
+    indices = np.empty(2 * count, np.int64)
+    state = mix_bits(np.uint64(seed))
+    end = 0
+    for node_index in range(len(offsets) - 1):
+        for index in range(raw.offsets[node_index], raw.offsets[node_index + 1]):
+            bits = mix_bits(state + np.uint64(index))
+            indices[end] = index
+            indices[end + 1] = np.int64(bits & np.uint64(0xFFFFFFFF)) * count >> 32
+            end += 2 if bits < rate * 2.0**64 else 1
+        offsets[node_index + 1] = end
+    indices = indices[:end]
+    return _RawTransfers(
+        offsets, raw.partners[indices], raw.amounts[indices], raw.timestamps[indices]
+    )
 
 
 @compile_kernel

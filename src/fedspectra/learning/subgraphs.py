@@ -5,12 +5,16 @@ from dataclasses import dataclass
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.graph.compute import run_in_parallel
 from fedspectra.learning.inputs import InputBuilder, Nodes
 from fedspectra.learning.labels import Rows
 from fedspectra.learning.network import Block
 from fedspectra.learning.sampling import TransferSample
+
+_CHUNK_SIZE = 2048
 
 
 @dataclass(frozen=True)
@@ -18,7 +22,7 @@ class Subgraph:
     """Everything that the logits of some accounts depend on."""
 
     shared_inputs: Tensor
-    input_indices: Tensor
+    input_indices: NDArray[np.int64]
     """The rows of `shared_inputs` that are the sources of the first hop."""
     hops: list[tuple[Tensor, Block]]
     """Per hop: the index of each target among the hop's sources, and the edges."""
@@ -41,34 +45,44 @@ def sample_subgraphs(
 
     The batches of a round overlap heavily, so each node's inputs are built once for all of them.
     """
-    batch_hops = [
-        _expand_hops(builder, builder.graph.account_nodes[rows], hop_count) for rows in batches
-    ]
-    nodes = np.unique(np.concatenate([hops[0].sources for hops in batch_hops]))
-    inputs = builder.build_node_inputs(nodes)
-    subgraphs = []
-    for rows, hops in zip(batches, batch_hops, strict=True):
+
+    def expand_batch(index: int, _: int) -> list[_Hop]:
+        return _expand_hops(builder, builder.graph.account_nodes[batches[index]], hop_count)
+
+    batch_hops = run_in_parallel(expand_batch, len(batches), chunk_size=1)
+    nodes = np.sort(np.concatenate([hops[0].sources for hops in batch_hops]))
+    nodes = nodes[np.diff(nodes, prepend=-1) > 0]  # np.unique hashes, which is slower here.
+    inputs = builder.allocate_inputs(len(nodes))
+    label_sets = builder.allocate_label_sets(len(nodes))
+
+    def write_inputs(start: int, stop: int) -> None:
+        builder.write_node_inputs(nodes[start:stop], inputs[start:stop], label_sets[start:stop])
+
+    run_in_parallel(write_inputs, len(nodes), chunk_size=_CHUNK_SIZE)
+
+    def build_subgraph(index: int, _: int) -> Subgraph:
+        hops = batch_hops[index]
         blocks = []
         for hop in hops:
             target_indices, source_indices = np.split(hop.indices, [len(hop.targets)])
-            label_sets = None
+            partner_label_sets = None
             if hop is hops[-1]:
-                source_rows = np.searchsorted(nodes, hop.sources)
-                label_sets = inputs.label_sets.take(source_rows[source_indices], axis=0)
-            block = builder.build_block(hop.targets, hop.sample, source_indices, label_sets)
+                partner_rows = np.searchsorted(nodes, hop.sources)[source_indices]
+                partner_label_sets = label_sets.take(partner_rows, axis=0)
+            block = builder.build_block(hop.targets, hop.sample, source_indices, partner_label_sets)
             blocks.append((torch.from_numpy(target_indices), block))
-        input_indices = torch.from_numpy(np.searchsorted(nodes, hops[0].sources))
-        subgraphs.append(
-            Subgraph(inputs.values, input_indices, blocks, builder.count_other_labels(rows))
-        )
-    return subgraphs
+        input_indices = np.searchsorted(nodes, hops[0].sources)
+        label_counts = builder.count_other_labels(batches[index])
+        return Subgraph(torch.from_numpy(inputs), input_indices, blocks, label_counts)
+
+    return run_in_parallel(build_subgraph, len(batches), chunk_size=1)
 
 
 def _expand_hops(builder: InputBuilder, targets: Nodes, hop_count: int) -> list[_Hop]:
     """Return the hops that end at `targets`, in the order of their evaluation."""
     hops = []
     for _ in range(hop_count):
-        sample = builder.sampler.sample_transfers(targets)
+        sample = builder.sample_transfers(targets)
         sources, indices = np.unique(
             np.concatenate([targets, sample.partners]), return_inverse=True
         )

@@ -10,19 +10,23 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs import InputBuilder
 from fedspectra.learning.labels import (
     BalancedSample,
+    Rows,
     draw_balanced_sample,
-    group_by_class,
-    split_labelled_accounts,
+    group_labelled_accounts,
 )
-from fedspectra.learning.links import compute_link_loss, sample_link_batches
+from fedspectra.learning.links import train_link_head
 from fedspectra.learning.model import FederatedModel, load_model
 from fedspectra.learning.optimizer import Adam
-from fedspectra.learning.subgraphs import Subgraph, sample_subgraphs
+from fedspectra.learning.subgraphs import sample_subgraphs
 from fedspectra.learning.validation import compute_metrics
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.tensors import Tensors
 
-VALIDATION_SAMPLE_SIZE = 1024
+VALIDATION_SAMPLE_SIZE = 512
+# Undamped, a bank's few steps have full size in every coordinate, whether signal or noise.
+_DAMPING = 6.0
+_CALIBRATION_LEARNING_RATE = 2.0
+_NOISY_ROUND_SHARE = 0.5
 
 
 @dataclass(frozen=True)
@@ -42,40 +46,63 @@ def train_update(
     generator = np.random.default_rng(seed)
     module = load_model(model, parameters)
     builder = InputBuilder(graph, model, seed=int(generator.integers(2**31)))
-    training_rows, held_out_rows = split_labelled_accounts(graph, builder.labels)
-    class_rows = group_by_class(training_rows, builder.labels, model.class_count)
-    batches = [
-        draw_balanced_sample(class_rows, training.batch_size, generator)
-        for _ in range(training.local_steps)
-    ]
-    held_out = draw_balanced_sample(
-        group_by_class(held_out_rows, builder.labels, model.class_count),
-        VALIDATION_SAMPLE_SIZE,
-        np.random.default_rng(0),  # The same sample each round, so that versions compare.
-    )
-    held_out_subgraph, *subgraphs = sample_subgraphs(
-        builder, [batch.rows for batch in (held_out, *batches)], module.network.hop_count
-    )
-    validation = _validate_model(module, builder, held_out, held_out_subgraph)
-
+    training_rows, held_out_rows = group_labelled_accounts(graph, builder.labels, model.class_count)
+    validation = ValidationMetrics()
+    if any(map(len, held_out_rows)):
+        validation = _validate_and_calibrate(module, builder, held_out_rows)
     module.train()
-    if len(training_rows):
-        optimizer = Adam(
-            [*module.network.parameters(), *module.prior.parameters()], training.learning_rate
-        )
-        for batch, subgraph in zip(batches, subgraphs, strict=True):
-            optimizer.minimize_loss(_compute_label_loss(module(subgraph), builder, batch))
-    link_batches = sample_link_batches(builder, training.local_steps, generator)
-    if link_batches is not None:
-        optimizer = Adam(module.link_head.parameters(), training.learning_rate)
-        for pair_inputs in link_batches:
-            optimizer.minimize_loss(compute_link_loss(module.link_head, pair_inputs))
-
+    if any(map(len, training_rows)):
+        _train_classifier(module, builder, training_rows, training, generator)
+    train_link_head(module.link_head, builder, training, generator)
     delta = {
         name: tensor.detach().numpy() - parameters[name]
         for name, tensor in module.named_parameters()
     }
     return TrainingResult(delta, validation)
+
+
+@torch.no_grad()
+def _validate_and_calibrate(
+    module: FederatedModel, builder: InputBuilder, class_rows: list[Rows]
+) -> ValidationMetrics:
+    """Return the metrics on held-out accounts, and take one step on the calibration bias."""
+    # The same sample in each round, so that the metrics of two versions compare.
+    sample = draw_balanced_sample(class_rows, VALIDATION_SAMPLE_SIZE, np.random.default_rng(0))
+    (subgraph,) = sample_subgraphs(builder, [sample.rows], module.network.hop_count)
+    logits = module(subgraph)
+    with torch.enable_grad():
+        loss = _compute_label_loss(logits.requires_grad_(), builder, sample)
+    # Plain SGD: Adam would shrink the rare large gradients of banks that have a fraud case.
+    module.calibration.sub_(
+        _CALIBRATION_LEARNING_RATE * torch.autograd.grad(loss, logits)[0].sum(0)
+    )
+    labels = builder.labels[sample.rows]
+    return compute_metrics(
+        labels, logits.softmax(dim=1).numpy(), 1 / sample.inclusion_rates[labels]
+    )
+
+
+def _train_classifier(
+    module: FederatedModel,
+    builder: InputBuilder,
+    class_rows: list[Rows],
+    training: TrainingSpec,
+    generator: np.random.Generator,
+) -> None:
+    if generator.random() < _NOISY_ROUND_SHARE:
+        builder = builder.with_phantoms(training.phantom_rate)
+    batches = [
+        draw_balanced_sample(class_rows, training.batch_size, generator)
+        for _ in range(training.local_steps)
+    ]
+    subgraphs = sample_subgraphs(
+        builder, [batch.rows for batch in batches], module.network.hop_count
+    )
+    parameters = [*module.network.parameters(), *module.prior.parameters()]
+    optimizer = Adam(parameters, training.learning_rate, _DAMPING, training.weight_decay)
+    for batch, subgraph in zip(batches, subgraphs, strict=True):
+        logits = module(subgraph, training.dropout, generator)
+        optimizer.minimize_loss(_compute_label_loss(logits, builder, batch))
 
 
 def _compute_label_loss(logits: Tensor, builder: InputBuilder, batch: BalancedSample) -> Tensor:
@@ -87,12 +114,3 @@ def _compute_label_loss(logits: Tensor, builder: InputBuilder, batch: BalancedSa
     labels = torch.from_numpy(builder.labels[batch.rows].astype(np.int64))
     offsets = torch.from_numpy(np.log(batch.inclusion_rates))
     return torch.nn.functional.cross_entropy(logits + offsets, labels)
-
-
-@torch.no_grad()
-def _validate_model(
-    module: FederatedModel, builder: InputBuilder, held_out: BalancedSample, subgraph: Subgraph
-) -> ValidationMetrics:
-    labels = builder.labels[held_out.rows]
-    probabilities = torch.softmax(module(subgraph), dim=1).numpy()
-    return compute_metrics(labels, probabilities, 1 / held_out.inclusion_rates[labels])

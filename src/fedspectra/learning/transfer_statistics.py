@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.learning.logarithm import approximate_log2
+from fedspectra.learning.approximations import approximate_log2
 from fedspectra.learning.sampling import TransferSample
 
 _PARTNER_STATISTIC_COUNT = 10
@@ -73,7 +73,7 @@ def summarize_nodes(
     partner_rows: NDArray[np.int32],
     output: Floats,
 ) -> None:
-    """Write `NODE_STATISTIC_COUNT` statistics per node to zeroed `output`.
+    """Write each node's statistics to the last `NODE_STATISTIC_COUNT` columns of zeroed `output`.
 
     `degrees` is [node, direction], and `partner_degrees` is [edge, direction].
     """
@@ -151,8 +151,9 @@ def summarize_nodes(
             delay_sum * per_transfer,
             max_delay,
         )
+        first_column = output.shape[1] - (2 - direction) * _SEGMENT_STATISTIC_COUNT
         for column in range(_SEGMENT_STATISTIC_COUNT):
-            output[node, direction * _SEGMENT_STATISTIC_COUNT + column] = statistics[column]
+            output[node, first_column + column] = statistics[column]
 
 
 @compile_kernel

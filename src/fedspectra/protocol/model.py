@@ -1,16 +1,31 @@
 """The consortium's model schema and training settings."""
 
+from collections import Counter
+from typing import Annotated
+
+from msgspec import Meta
+
 from fedspectra.protocol.base import Message
+
+MAX_FEATURE_COUNT = 20_000
+MAX_CLASS_COUNT = 256
+
+Share = Annotated[float, Meta(ge=0, lt=1)]
 
 
 class ModelSpec(Message, frozen=True, kw_only=True):
     """What every bank needs to construct the same model."""
 
-    feature_names: tuple[str, ...]
-    class_count: int = 2
+    feature_names: Annotated[tuple[str, ...], Meta(max_length=MAX_FEATURE_COUNT)]
+    class_count: Annotated[int, Meta(ge=2, le=MAX_CLASS_COUNT)] = 2
     architecture: str = "default"
     """Name of a model that is installed at every bank. Code is never sent over the wire."""
-    hidden_size: int = 32
+    hidden_size: Annotated[int, Meta(ge=2, le=512)] = 64
+
+    def __post_init__(self) -> None:
+        repeated = [name for name, count in Counter(self.feature_names).items() if count > 1]
+        if repeated:
+            raise ValueError(f"feature_names has {repeated[0]!r} more than once")
 
 
 class TrainingSpec(Message, frozen=True, kw_only=True):
@@ -20,11 +35,16 @@ class TrainingSpec(Message, frozen=True, kw_only=True):
     `momentum = server_momentum * momentum + step`, `model += server_learning_rate * momentum`.
     """
 
-    local_steps: int = 8
-    batch_size: int = 256
-    learning_rate: float = 0.01
-    server_learning_rate: float = 1.0
-    server_momentum: float = 0.0
+    local_steps: Annotated[int, Meta(ge=1, le=256)] = 8
+    batch_size: Annotated[int, Meta(ge=2, le=4096)] = 256
+    learning_rate: Annotated[float, Meta(gt=0, le=1)] = 0.02
+    weight_decay: Share = 0.05
+    dropout: Share = 0.3
+    """Rate on the node inputs. The edge inputs, which are fewer, get half of it."""
+    phantom_rate: Share = 0.3
+    """Invented transfers per real one, in a random half of a bank's rounds."""
+    server_learning_rate: Annotated[float, Meta(gt=0, le=10)] = 1.0
+    server_momentum: Share = 0.6
 
 
 class ValidationMetrics(Message, frozen=True, kw_only=True):

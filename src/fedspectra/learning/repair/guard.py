@@ -7,9 +7,8 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.inference import predict_accounts
 from fedspectra.learning.labels import (
     draw_balanced_sample,
-    group_by_class,
+    group_labelled_accounts,
     resolve_labels,
-    split_labelled_accounts,
 )
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
@@ -31,11 +30,9 @@ class Guard:
     def __init__(self, snapshot: Graph, parameters: Tensors, model: ModelSpec) -> None:
         self._parameters, self._model = parameters, model
         labels = resolve_labels(snapshot, model.class_count)
-        training_rows, rows = split_labelled_accounts(snapshot, labels)
-        counts = np.bincount(labels[rows], minlength=model.class_count)
-        if counts.min() < _TARGET_CLASS_SIZE:
-            rows = np.concatenate([rows, training_rows])
-        class_rows = group_by_class(rows, labels, model.class_count)
+        training_rows, class_rows = group_labelled_accounts(snapshot, labels, model.class_count)
+        if min(map(len, class_rows)) < _TARGET_CLASS_SIZE:
+            class_rows = list(map(np.concatenate, zip(class_rows, training_rows, strict=True)))
         sample = draw_balanced_sample(class_rows, _SAMPLE_SIZE, np.random.default_rng(0))
         self._rows, self._labels = sample.rows, labels[sample.rows]
         self._weights = 1 / sample.inclusion_rates[self._labels].astype(np.float64)

@@ -1,4 +1,4 @@
-"""Piecewise-linear logarithms for input encoding.
+"""Fast approximations for input encoding.
 
 An input encoding only has to be monotonic and to compress the tails. Reading the logarithm from
 the float32 bits does both in two instructions, and vectorizes.
@@ -24,3 +24,11 @@ def compress_tails(value: np.float32) -> np.float32:
     """Return `value` on [-1, 1], and a logarithm with its sign outside."""
     magnitude = approximate_log2(np.float32(1) + abs(value))
     return magnitude if value >= 0 else -magnitude
+
+
+@compile_kernel
+def compute_wave(phase: np.float32) -> np.float32:
+    """Return sin(2 pi `phase`) as two parabolas, with an error below 0.06."""
+    offset = phase - np.floor(phase + np.float32(0.5))
+    wave: np.float32 = np.float32(16) * offset * (np.float32(0.5) - abs(offset))
+    return wave
