@@ -1,0 +1,1 @@
+"""Model quality: against boosted trees, under corruption, and on node classification."""

@@ -1,0 +1,88 @@
+"""Federated rounds in one process, with the product's training, weighting and aggregation."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from benchmarks.quality.robust_rules import ROBUST_RULES
+from fedspectra.coordinator.aggregation import apply_step, sum_block
+from fedspectra.graph.signature import compute_signature
+from fedspectra.graph.version import Graph
+from fedspectra.learning import create_initial_parameters, train_update
+from fedspectra.protocol.manifest import Contribution, Contributor
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.policy import Policy, WeightingPolicy
+from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
+from fedspectra.weighting import create_initial_state, weigh_round
+
+
+class Federation:
+    """Every bank reports in every round, and none repairs its graph.
+
+    `rule` is a value of `--aggregation`, or a key of `ROBUST_RULES`.
+    """
+
+    def __init__(self, model: ModelSpec, rule: str, seed: int) -> None:
+        self._robust_rule = ROBUST_RULES.get(rule)
+        weighting = WeightingPolicy(aggregation="fedavg" if self._robust_rule else rule)
+        self._policy = Policy(model=model, weighting=weighting)
+        self._generator = np.random.default_rng(seed)
+        self._model = encode_tensors(create_initial_parameters(model, seed))
+        self._layout = TensorLayout.from_model(self._model)
+        self._optimizer_state: bytes | None = None
+        self._detector_state = create_initial_state()
+        self._version = 0
+        self._graphs: Sequence[Graph] = ()
+        self.contributors: tuple[Contributor, ...] = ()
+
+    @property
+    def parameters(self) -> Tensors:
+        return decode_tensors(self._model)
+
+    def ingest_snapshots(self, graphs: Sequence[Graph]) -> None:
+        """Give each bank its next snapshot."""
+        previous = self._graphs or [None] * len(graphs)
+        self._signatures = list(map(compute_signature, graphs, previous))
+        self._graphs = graphs
+
+    def run_rounds(self, round_count: int) -> None:
+        for _ in range(round_count):
+            contributions, deltas = zip(
+                *map(self._train_bank, range(len(self._graphs))), strict=True
+            )
+            weights = weigh_round(contributions, self._detector_state, self._policy, self._version)
+            self.contributors, self._detector_state = weights.contributors, weights.state
+            self._model, self._optimizer_state = apply_step(
+                self._model,
+                self._optimizer_state,
+                [self._merge_deltas(deltas)],
+                self._policy.training,
+            )
+            self._version += 1
+
+    def _merge_deltas(self, deltas: Sequence[np.ndarray]) -> np.ndarray:
+        if self._robust_rule:
+            return self._robust_rule(np.stack(deltas))
+        value_count = self._layout.value_count
+        return sum_block(self.contributors, lambda client_id: deltas[int(client_id)], value_count)
+
+    def _train_bank(self, index: int) -> tuple[Contribution, np.ndarray]:
+        graph, policy = self._graphs[index], self._policy
+        seed = int(self._generator.integers(2**31))
+        result = train_update(graph, self.parameters, policy.model, policy.training, seed)
+        delta = self._layout.get_values(encode_tensors(result.delta))
+        contribution = Contribution(
+            client_id=f"{index:04}",
+            update_id="",
+            update_digest="",
+            base_version=self._version,
+            graph_version=graph.version,
+            account_count=graph.account_count,
+            snapshot=graph.snapshot,
+            snapshot_id=graph.snapshot_id,
+            scores=self._signatures[index],
+            repaired_scores=None,
+            update_norm=float(np.linalg.norm(delta)),
+            validation=result.validation,
+        )
+        return contribution, delta

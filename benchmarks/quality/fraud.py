@@ -1,0 +1,88 @@
+"""AUPRC of one method on one case, over the accounts whose labels the banks lack."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from sklearn.metrics import average_precision_score
+
+from benchmarks.quality.consortia import Bank, Case, load_banks
+from benchmarks.quality.federation import Federation
+from benchmarks.quality.robust_rules import ROBUST_RULES
+from benchmarks.quality.trees import predict_with_trees
+from fedspectra.learning import predict_scores
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.simulation.settings import CONVERGENCE_ROUND_COUNT
+
+TREE_METHODS = {
+    "features_only": "features",
+    "trees": "aggregates",
+    "trees_with_labels": "aggregates_and_labels",
+}
+CLEAN_METHODS = ("fidelity", *TREE_METHODS, "local_only")
+FAULT_METHODS = (
+    "fidelity",
+    "oracle",
+    "fedavg",
+    "fedsdr",
+    *ROBUST_RULES,
+    "local_only",
+    "features_only",
+)
+_FIRST_SNAPSHOT_ROUND_COUNT = 2
+_LOCAL_ROUND_COUNTS = (3, 3, 6)
+
+Scores = list[np.ndarray]
+
+
+def measure_fraud_method(
+    case: Case, method: str, seed: int, data_directory: Path | None
+) -> dict[str, float]:
+    """Return the pooled AUPRC of the healthy banks, their mean AUPRC, and the corrupted bank's."""
+    banks = load_banks(case, seed, data_directory)
+    model = ModelSpec(feature_names=banks[0].graphs[0].feature_names)
+    if method in TREE_METHODS:
+        graphs = [bank.graphs[-1] for bank in banks]
+        return _evaluate_scores(banks, predict_with_trees(graphs, TREE_METHODS[method], seed))
+    if method == "local_only":
+        return _train_locally(banks, model, seed)
+
+    members = [bank for bank in banks if method != "oracle" or not bank.is_corrupted]
+    federation = Federation(model, "fedavg" if method == "oracle" else method, seed)
+    federation.ingest_snapshots([bank.graphs[0] for bank in members])
+    federation.run_rounds(_FIRST_SNAPSHOT_ROUND_COUNT)
+    federation.ingest_snapshots([bank.graphs[1] for bank in members])
+    federation.run_rounds(CONVERGENCE_ROUND_COUNT - _FIRST_SNAPSHOT_ROUND_COUNT)
+    scores = [predict_scores(bank.graphs[-1], federation.parameters, model)[:, 1] for bank in banks]
+    figures = _evaluate_scores(banks, scores)
+    if case.fault and method not in ROBUST_RULES:
+        contributors = zip(members, federation.contributors, strict=True)
+        figures["corrupted_weight"] = sum(
+            contributor.weight for bank, contributor in contributors if bank.is_corrupted
+        )
+    return figures
+
+
+def _train_locally(banks: Sequence[Bank], model: ModelSpec, seed: int) -> dict[str, float]:
+    """Return the figures of the best checkpoint, because a bank alone overfits early."""
+    checkpoints: list[Scores] = [[] for _ in _LOCAL_ROUND_COUNTS]
+    for bank in banks:
+        federation = Federation(model, "fedavg", seed)
+        federation.ingest_snapshots(bank.graphs[-1:])
+        for scores, round_count in zip(checkpoints, _LOCAL_ROUND_COUNTS, strict=True):
+            federation.run_rounds(round_count)
+            scores.append(predict_scores(bank.graphs[-1], federation.parameters, model)[:, 1])
+    figures = [_evaluate_scores(banks, scores) for scores in checkpoints]
+    return {name: max(each[name] for each in figures) for name in figures[0]}
+
+
+def _evaluate_scores(banks: Sequence[Bank], scores: Scores) -> dict[str, float]:
+    groups: dict[str, list[np.ndarray]] = {}
+    for bank, bank_scores in zip(banks, scores, strict=True):
+        pairs = np.stack([bank.true_labels, bank_scores])[:, bank.graphs[-1].labels < 0]
+        groups.setdefault("corrupted" if bank.is_corrupted else "healthy", []).append(pairs)
+    figures = {name: average_precision_score(*np.hstack(group)) for name, group in groups.items()}
+    figures["healthy_per_bank"] = np.mean(
+        [average_precision_score(*pairs) for pairs in groups["healthy"] if pairs[0].any()]
+    )
+    return figures
