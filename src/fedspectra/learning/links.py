@@ -9,9 +9,10 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs import InputBuilder, Nodes
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, load_model
 from fedspectra.learning.optimizer import Adam
-from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
+_LEARNING_RATE = 0.005
 _PAIRS_PER_STEP = 256
 _CHUNK_SIZE = 8192
 
@@ -19,13 +20,13 @@ _CHUNK_SIZE = 8192
 def train_link_head(
     link_head: LinkHead,
     builder: InputBuilder,
-    training: TrainingSpec,
+    step_count: int,
     generator: np.random.Generator,
 ) -> None:
     """Train `link_head` on transfers between the bank's own accounts, if there are enough."""
-    batches = _sample_link_batches(builder, training.local_steps, generator)
+    batches = _sample_link_batches(builder, step_count, generator)
     if batches is not None:
-        optimizer = Adam(link_head.parameters(), training.learning_rate)
+        optimizer = Adam(link_head.parameters(), _LEARNING_RATE)
         for pair_inputs in batches:
             optimizer.minimize_loss(_compute_link_loss(link_head, pair_inputs))
 

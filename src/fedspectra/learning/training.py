@@ -53,7 +53,8 @@ def train_update(
     module.train()
     if any(map(len, training_rows)):
         _train_classifier(module, builder, training_rows, training, generator)
-    train_link_head(module.link_head, builder, training, generator)
+    train_link_head(module.link_head, builder, training.local_steps, generator)
+
     delta = {
         name: tensor.detach().numpy() - parameters[name]
         for name, tensor in module.named_parameters()

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.policy import Aggregation
 
-CONVERGENCE_ROUND_COUNT = 30
+CONVERGENCE_ROUND_COUNT = 40
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -10,7 +10,7 @@ import numpy as np
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.learning.labels import resolve_labels, split_labelled_accounts
+from fedspectra.learning.labels import group_labelled_accounts, resolve_labels
 from fedspectra.learning.repair.density_ratios import LinearRatio, NetworkRatio
 from fedspectra.learning.repair.row_inputs import Floats, RowInputBuilder
 from fedspectra.learning.repair.rows import Rows, Status, find_rows
@@ -97,7 +97,7 @@ def _sample_fraud_rows(survey: Survey, model: ModelSpec, generator: np.random.Ge
     """Return one-off payments to fraud accounts. No held-out label is used."""
     snapshot = survey.snapshot
     labels = resolve_labels(snapshot, model.class_count)
-    accounts, _ = split_labelled_accounts(snapshot, labels)
+    accounts = np.concatenate(group_labelled_accounts(snapshot, labels, model.class_count)[0])
     accounts = accounts[(labels[accounts] == 1) & (model.class_count == 2)]
     nodes = snapshot.account_nodes[generator.permutation(accounts)[:_FRAUD_ACCOUNT_COUNT]]
     rows = snapshot.sample_transfers(nodes, "incoming", FANOUT, 0, ()).transfers.row

@@ -5,8 +5,8 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.transfers import Transfers
+from fedspectra.learning.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
-from fedspectra.learning.logarithm import approximate_log2
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
 from fedspectra.learning.repair.keys import Nodes
 from fedspectra.learning.repair.rows import Rows, Status, Statuses
