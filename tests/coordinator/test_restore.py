@@ -101,3 +101,22 @@ async def test_repeated_backup_adds_versions_and_repairs_damage(cluster):
     async with open_operator(cluster) as operator:
         assert (await write_backup(operator, directory)).version == 2
     assert damaged_path.read_bytes() == content
+
+
+async def test_lost_old_model_prevents_neither_backup_nor_restore(tmp_path, caplog):
+    async with run_cluster(tmp_path, {"a": 1}, staleness_limit=1) as cluster:
+        node = cluster.nodes[0]
+        for version in range(3):
+            await cluster.run_round(version, "a")
+        (
+            cluster.get_data_directory(0) / "blobs" / (await node.read_header(1)).model_digest
+        ).unlink()
+        async with open_operator(cluster) as operator:
+            await write_backup(operator, tmp_path / "backup")
+        await cluster.stop_replicas(0)
+        shutil.rmtree(cluster.get_data_directory(0))
+        await restore_replica(node.config, 3, tmp_path / "backup")
+        await cluster.start_replicas(0)
+        assert (await cluster.run_round(4, "a")).version == 5
+    assert "the backup lacks a file" in caplog.text
+    assert "version 1 is restored in part" in caplog.text

@@ -1,6 +1,7 @@
 """Incremental backup of a running cluster."""
 
 import asyncio
+import logging
 from pathlib import Path
 
 import msgspec
@@ -11,7 +12,9 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, BACKUP_FILE, Backup, read_backup
-from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
+
+logger = logging.getLogger(__name__)
 
 
 async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
@@ -43,10 +46,19 @@ async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
             await asyncio.to_thread(write_atomically, path, content)
         return content
 
+    async def copy_if_stored(digest: Digest) -> None:
+        try:
+            await copy_blob(digest)
+        except RejectedError as error:
+            if error.code != "not_found":
+                raise
+            # A file that every replica has lost must not prevent all later backups.
+            logger.warning("the backup lacks a file: %s", error)
+
     header_digest: Digest | None = backup.header_digest
     while header_digest is not None:
         header = decode_message(await copy_blob(header_digest), VersionHeader)
-        await asyncio.gather(*map(copy_blob, header.blob_digests))
+        await asyncio.gather(*map(copy_if_stored, header.blob_digests))
         header_digest = header.parent_header_digest
     write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
     return backup

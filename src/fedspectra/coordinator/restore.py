@@ -7,6 +7,7 @@ operator's version floor, so no version number is used twice.
 
 import asyncio
 import contextlib
+import logging
 import shutil
 import tempfile
 import time
@@ -22,12 +23,15 @@ from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage, open_member_storage
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
-from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
+from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.kit import Enrolment
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, AuditRecord, Backup, read_backup
 from fedspectra.protocol.wire import VersionHeader, decode_message
+
+logger = logging.getLogger(__name__)
 
 _RESTORE_KEY = "/fedspectra/restore"
 _AUDIT_RECORDS_PER_KEY = 1000
@@ -79,7 +83,8 @@ async def restore_replica(
                         backup, enrolments=own_state.enrolments, audit_log=own_state.audit_log
                     )
         _check_version_floor(version_floor, backup)
-        _collect_blobs(backup, backup_directory, DiskStore(config.data_directory))
+        staleness_limit = read_genesis(config.kit_directory).policy.rounds.staleness_limit
+        _collect_blobs(backup, backup_directory, DiskStore(config.data_directory), staleness_limit)
         await _replace_member(config, storage, backup, version_floor)
     return backup
 
@@ -131,8 +136,10 @@ async def _read_own_state(config: ReplicaConfig, storage: MemberStorage) -> Back
     )
 
 
-def _collect_blobs(backup: Backup, backup_directory: Path | None, disk: DiskStore) -> None:
-    """Make sure that `disk` has every blob of every version in `backup`."""
+def _collect_blobs(
+    backup: Backup, backup_directory: Path | None, disk: DiskStore, staleness_limit: int
+) -> None:
+    """Copy the blobs that `disk` lacks. A replica needs every header and the recent versions."""
 
     def collect_blob(digest: Digest) -> bytes:
         if (content := disk.read_blob(digest)) is not None:
@@ -142,17 +149,23 @@ def _collect_blobs(backup: Backup, backup_directory: Path | None, disk: DiskStor
             if path.exists() and compute_digest(copy := path.read_bytes()) == digest:
                 disk.write_blob(digest, [copy])
                 return copy
-        raise StorageError(
+        raise BlobNotFoundError(
             f"blob {digest} is missing or damaged. Copy it from the blobs directory of another "
-            "replica or backup into this replica's, or restore from another source."
+            "replica or backup into this replica's."
         )
 
     header_digest: Digest | None = backup.header_digest
+    depth = 0
     while header_digest is not None:
         header = decode_message(collect_blob(header_digest), VersionHeader)
         for digest in header.blob_digests:
-            collect_blob(digest)
-        header_digest = header.parent_header_digest
+            try:
+                collect_blob(digest)
+            except BlobNotFoundError as error:
+                if depth <= staleness_limit:
+                    raise
+                logger.warning("version %d is restored in part: %s", header.version, error)
+        header_digest, depth = header.parent_header_digest, depth + 1
 
 
 async def _replace_member(

@@ -26,7 +26,7 @@ async def test_transaction_takes_the_branch_that_its_comparisons_select(gateway)
     assert not second.succeeded
     [[item]] = second.ranges
     assert (item.key, item.value, item.mod_revision) == ("a/1", b"\xff\x00", first.revision)
-    assert (await gateway.transact([Compare("a/1", "value", "==", b"\xff\x00")])).succeeded
+    assert (await gateway.transact([Compare("a/1", "mod", "==", first.revision)])).succeeded
     assert not (await gateway.transact([Compare("a/", "mod", "<", 2, prefix=True)])).succeeded
 
 

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import dataclasses
 import re
 
@@ -8,6 +9,7 @@ from fedspectra.coordinator.etcd import storage, verification
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.membership import list_members
+from fedspectra.coordinator.etcd.operations import append_checksum
 from fedspectra.coordinator.etcd.verification import InvalidDataError
 from fedspectra.protocol.errors import ConfigurationError
 from tests.coordinator.etcd.member_cluster import MemberCluster
@@ -34,14 +36,15 @@ async def assert_value_everywhere(cluster, key, expected):
         assert await cluster.read(index, key) == expected
 
 
-def flip_bit(cluster, index, pattern, marker):
+def damage_value(cluster, index, pattern, keep_checksum_valid=False):
+    """Change the stored b"precious value" of "key" in the member's file that matches `pattern`."""
     [path] = (cluster.configs[index].data_directory / "etcd" / "current").rglob(pattern)
-    offsets = [match.start() for match in re.finditer(marker, path.read_bytes())]
+    offsets = [match.start() for match in re.finditer(b"precious value", path.read_bytes())]
     assert offsets
     with path.open("r+b") as file:
         for offset in offsets:
             file.seek(offset)
-            file.write(bytes([marker[0] ^ 1]))
+            file.write(append_checksum(b"key", b"Precious value") if keep_checksum_valid else b"P")
 
 
 async def test_restart_with_intact_disk_keeps_the_member_id(cluster):
@@ -95,15 +98,33 @@ async def test_stale_pair_cannot_erase_an_acknowledged_write(cluster, fault):
     await assert_value_everywhere(cluster, "key", b"acknowledged")
 
 
-@pytest.mark.parametrize("pattern", ["db", "*.wal"])
-async def test_flipped_bit_is_never_served(cluster, pattern):
+@pytest.mark.parametrize(
+    ("pattern", "keep_checksum_valid"), [("db", False), ("db", True), ("*.wal", False)]
+)
+async def test_damaged_value_is_never_served(cluster, pattern, keep_checksum_valid):
     await cluster.write(2, "key", b"precious value")
     await asyncio.sleep(1)  # etcd commits its database every 100 ms.
     await cluster.write(2, "later", b"")
     await cluster.stop(0, 1, 2)
-    flip_bit(cluster, 2, pattern, b"precious value")
+    damage_value(cluster, 2, pattern, keep_checksum_valid)
     cluster.start(0, 1, 2)
     assert await cluster.read(2, "key") == b"precious value"
+    await assert_value_everywhere(cluster, "key", b"precious value")
+
+
+async def test_damaged_leader_does_not_outvote_the_intact_member_through_a_snapshot(cluster):
+    await cluster.stop(2)
+    await cluster.write(0, "key", b"precious value")
+    # etcd keeps 5,000 entries before its latest snapshot, so member 2 will need that snapshot.
+    for _ in range(105):
+        await asyncio.gather(*(cluster.write(0, f"padding-{n}", b"") for n in range(100)))
+    [leader] = [index for index, member in cluster.members.items() if member.is_leader]
+    await cluster.stop(1 - leader)
+    with contextlib.suppress(EtcdUnavailableError):
+        await cluster.members[leader].gateway.write_barrier()  # Only the longer log can win.
+    await cluster.stop(leader)
+    damage_value(cluster, leader, "db")
+    cluster.start(0, 1, 2)
     await assert_value_everywhere(cluster, "key", b"precious value")
 
 
@@ -135,8 +156,8 @@ async def test_bit_flipped_while_running_stops_the_replica(tmp_path, monkeypatch
         for index in range(20):
             await cluster.write(2, f"padding-{index}", b"x" * 2000)
         await asyncio.sleep(1)
-        flip_bit(cluster, 2, "db", b"precious value")
-        with pytest.raises(InvalidDataError, match="differs from the other replicas"):
+        damage_value(cluster, 2, "db")
+        with pytest.raises(InvalidDataError, match="does not match its checksum"):
             await cluster.wait_for_exit(2)
         cluster.start(2)
         await assert_value_everywhere(cluster, "key", b"precious value")

@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from fedspectra.coordinator.etcd.operations import (
+    CHECKSUM_BYTES,
     Compare,
     Event,
     KeyValue,
@@ -17,6 +18,7 @@ from fedspectra.coordinator.etcd.operations import (
     Put,
     RangeResult,
     TransactionResult,
+    append_checksum,
     encode_key_range,
 )
 from fedspectra.protocol.errors import FedspectraError, UnavailableError
@@ -39,6 +41,10 @@ class EtcdError(FedspectraError):
 
 class EtcdUnavailableError(EtcdError, UnavailableError):
     """The member did not complete the request. A write may or may not have been applied."""
+
+
+class EtcdChecksumError(EtcdUnavailableError):
+    """The member returned a damaged key or value. Its supervisor's next check finds the same."""
 
 
 class EtcdRejectedError(EtcdError):
@@ -173,10 +179,14 @@ def _get_revision(reply: dict[str, Any]) -> int:
     return int(reply["header"]["revision"])
 
 
-def _decode_item(item: dict[str, str]) -> KeyValue:
+def _decode_item(item: dict[str, str], is_deleted: bool = False) -> KeyValue:
+    key, stored = b64decode(item.get("key", "")), b64decode(item.get("value", ""))
+    value = stored[:-CHECKSUM_BYTES]
+    if not is_deleted and stored != append_checksum(key, value):
+        raise EtcdChecksumError(f"etcd key {key[:100]!r} does not match its checksum")
     return KeyValue(
-        b64decode(item["key"]).decode(errors="replace"),
-        b64decode(item.get("value", "")),
+        key.decode(errors="replace"),
+        value,
         int(item.get("create_revision", 0)),
         int(item.get("mod_revision", 0)),
         int(item.get("version", 0)),
@@ -191,6 +201,7 @@ def _decode_events(line: bytearray) -> list[Event]:
     if result.get("canceled"):
         raise EtcdUnavailableError(f"etcd cancelled the watch: {message}")
     return [
-        Event(event.get("type") == "DELETE", _decode_item(event["kv"]))
+        Event(is_deleted, _decode_item(event["kv"], is_deleted))
         for event in result.get("events", ())
+        for is_deleted in [event.get("type") == "DELETE"]
     ]

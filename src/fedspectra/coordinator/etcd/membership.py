@@ -53,8 +53,8 @@ async def promote_learner(gateway: EtcdGateway, address: ReplicaAddress) -> None
 async def compute_state_digest(gateway: EtcdGateway, revision: int) -> str:
     """Return a digest of all keys at `revision`, or the reason why the member lacks `revision`.
 
-    etcd's database has no checksums. Its own hash depends on the progress of compaction, so equal
-    states can have unequal hashes.
+    This finds what the values' checksums cannot: a lost key or a damaged revision. etcd's own hash
+    depends on the progress of compaction, so equal states can have unequal hashes.
     """
     try:
         items = (await gateway.read_range("", prefix=True, revision=revision)).items

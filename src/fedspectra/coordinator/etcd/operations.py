@@ -3,16 +3,23 @@
 The gateway encodes bytes as base64 and 64-bit integers as strings, and omits zero values.
 """
 
+import zlib
 from dataclasses import dataclass
 from typing import Any, Literal
+
+CHECKSUM_BYTES = 4
 
 _RESULTS = {"==": "EQUAL", "!=": "NOT_EQUAL", "<": "LESS", ">": "GREATER"}
 _OPERAND_FIELDS = {
     "version": "version",
     "create": "create_revision",
     "mod": "mod_revision",
-    "value": "value",
 }
+
+
+def append_checksum(key: bytes, value: bytes) -> bytes:
+    """Return `value` as it is stored. etcd's database has no checksums of its own."""
+    return value + zlib.crc32(value, zlib.crc32(key)).to_bytes(CHECKSUM_BYTES)
 
 
 def encode_key_range(key: str, prefix: bool) -> dict[str, Any]:
@@ -34,7 +41,8 @@ class Put:
     value: bytes
 
     def encode(self) -> dict[str, Any]:
-        return {"request_put": {"key": self.key.encode(), "value": self.value}}
+        key = self.key.encode()
+        return {"request_put": {"key": key, "value": append_checksum(key, self.value)}}
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,13 +77,13 @@ Operation = Put | Delete | Get
 class Compare:
     """A condition of a transaction. With `prefix`, it must hold for every key in the range.
 
-    An absent key has version, create and mod 0, and fails every comparison of its value.
+    An absent key has version, create and mod 0.
     """
 
     key: str
-    target: Literal["version", "create", "mod", "value"]
+    target: Literal["version", "create", "mod"]
     operator: Literal["==", "!=", "<", ">"]
-    operand: int | bytes
+    operand: int
     prefix: bool = False
 
     def encode(self) -> dict[str, Any]:

@@ -112,6 +112,8 @@ def _start_process(
 ) -> subprocess.Popen[bytes]:
     # A killed etcd leaves its socket file, which a new one cannot bind.
     (storage.directory / SOCKET_NAME).unlink(missing_ok=True)
+    # etcd refuses to start if a variable and a flag set the same option.
+    environment = {name: text for name, text in os.environ.items() if not name.startswith("ETCD_")}
     prctl = ctypes.CDLL(None).prctl
     parent_pid = os.getpid()
 
@@ -123,8 +125,8 @@ def _start_process(
     return subprocess.Popen(
         [config.etcd_binary, *_create_flags(config, storage), *flags],
         cwd=storage.directory,
-        # etcd refuses to start if a variable and a flag set the same option.
-        env={name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
+        # Like the replica itself, etcd connects to its peers directly.
+        env={**environment, "NO_PROXY": "*"},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,

@@ -5,7 +5,12 @@ import logging
 import time
 from collections import Counter
 
-from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
+from fedspectra.coordinator.etcd.gateway import (
+    EtcdChecksumError,
+    EtcdError,
+    EtcdGateway,
+    EtcdUnavailableError,
+)
 from fedspectra.coordinator.etcd.membership import compute_state_digest, list_members
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.quorums import find_sponsor
@@ -22,7 +27,7 @@ _DIGEST_VALIDITY = 30.0
 
 
 class InvalidDataError(StorageError):
-    """The member's data differs from the majority's, or a restore has replaced it."""
+    """The member's data is damaged, differs from the majority's, or predates a restore."""
 
 
 class MemberVerifier:
@@ -93,7 +98,10 @@ class MemberVerifier:
             return False
         started_at = time.monotonic()
         revision = await self._gateway.write_barrier()
-        digest = await compute_state_digest(self._gateway, revision)
+        try:
+            digest = await compute_state_digest(self._gateway, revision)
+        except EtcdChecksumError as error:
+            raise InvalidDataError(str(error)) from error
 
         def is_confirmed(digests: dict[str, str]) -> bool:
             return 1 + list(digests.values()).count(digest) >= self._majority
