@@ -2,11 +2,16 @@ import asyncio
 import errno
 import shutil
 
+import numpy as np
 import pytest
 
 from fedspectra.client.operator import OperatorClient
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.storage import disk
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.errors import ProtocolError, UnavailableError
+from fedspectra.protocol.limits import MAX_MODEL_BYTES
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import decode_tensors
 from tests.coordinator.cluster import create_update, encode_update, run_cluster, wait_until
 
@@ -117,3 +122,11 @@ async def test_payloads_are_deleted_after_their_retention(tmp_path):
         directory = cluster.get_data_directory(0) / "segments"
         await wait_until(lambda: len(list(directory.iterdir())) == 1)
         assert next(directory.iterdir()).name.startswith("3-")
+
+
+def test_model_past_the_size_limit_is_refused_before_any_kit_is_written(tmp_path):
+    parameters = {"weight": np.zeros(MAX_MODEL_BYTES // 4, np.float32)}
+    policy = Policy(model=ModelSpec(feature_names=("x",)))
+    with pytest.raises(ProtocolError, match=f"the limit is {MAX_MODEL_BYTES}"):
+        create_consortium(tmp_path, policy, parameters, allocate_local_addresses(1))
+    assert not list(tmp_path.iterdir())

@@ -18,6 +18,7 @@ from fedspectra.protocol.tls_transport import open_connection
 Buffer = bytes | memoryview
 
 _MAX_HEAD_BYTES = 64 << 10
+_MAX_IDLE_CONNECTIONS = 8
 _RECHECK_DELAY = 0.05
 
 
@@ -165,9 +166,10 @@ class ConnectionPool:
         )
         connection = await self._acquire_connection(inactivity_timeout)
         response = await connection.exchange([head.encode(), *body], inactivity_timeout)
-        self._idle.append(connection)
-        if self._is_closed:
-            self.close()
+        if self._is_closed or len(self._idle) >= _MAX_IDLE_CONNECTIONS:
+            connection.close()
+        else:
+            self._idle.append(connection)
         return response
 
     def close(self) -> None:

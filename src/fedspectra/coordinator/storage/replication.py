@@ -23,6 +23,7 @@ _MAX_HEADER_COUNT = 1000
 _HEDGE_DELAY = 0.4
 _HEDGE_BYTES_PER_SECOND = 8 << 20
 _SUSPICION_PERIOD = 2.0
+_MAX_PENDING_WRITES = 12
 _PEER_TIMEOUT = 2 * INACTIVITY_TIMEOUT
 
 
@@ -45,6 +46,7 @@ class ReplicatedStore:
         self._rank_peers = rank_peers
         self._required_peer_count = (len(pools) + 1) // 2
         self._suspected_until = dict.fromkeys(pools, 0.0)
+        self._write_counts = dict.fromkeys(pools, 0)
         self._requests: set[asyncio.Task[object]] = set()
 
     async def store_segment(self, name: str, parts: Sequence[Buffer]) -> None:
@@ -63,14 +65,18 @@ class ReplicatedStore:
         )
 
     async def store_blobs(self, blobs: Mapping[Digest, bytes]) -> None:
-        """Send `blobs` to every replica, and return once a majority, with this one, has them."""
+        """Send `blobs` to the replicas, and return once a majority, with this one, has them."""
 
         async def send_blobs(peer: str) -> bool:
             requests = [self._send_file(peer, f"/peer/blobs/{key}", [blobs[key]]) for key in blobs]
             return all(await asyncio.gather(*requests))
 
+        # An unresponsive peer fetches the blobs itself later, so that requests do not pile up.
+        responsive_count = sum(map(self._is_responsive, self._pools))
         await asyncio.gather(
-            self._replicate(send_blobs, len(self._pools), _HEDGE_DELAY),
+            self._replicate(
+                send_blobs, max(responsive_count, self._required_peer_count), _HEDGE_DELAY
+            ),
             *(asyncio.to_thread(self.disk.write_blob, key, [blobs[key]]) for key in blobs),
         )
 
@@ -151,6 +157,7 @@ class ReplicatedStore:
             pending = {request: peer for request, peer in pending.items() if request not in done}
 
     async def _send_file(self, peer: str, path: str, parts: Sequence[Buffer]) -> bool:
+        self._write_counts[peer] += 1
         try:
             response = await self._pools[peer].send_request(
                 "PUT", path, parts, inactivity_timeout=_PEER_TIMEOUT
@@ -160,6 +167,8 @@ class ReplicatedStore:
         else:
             if response.status == 204:
                 return True
+        finally:
+            self._write_counts[peer] -= 1
         self._suspect_peers(peer)
         return False
 
@@ -208,8 +217,11 @@ class ReplicatedStore:
         return task
 
     def _order_peers(self) -> list[str]:
-        now = time.monotonic()
-        return sorted(self._rank_peers(), key=lambda peer: self._suspected_until[peer] > now)
+        return sorted(self._rank_peers(), key=lambda peer: not self._is_responsive(peer))
+
+    def _is_responsive(self, peer: str) -> bool:
+        is_suspected = self._suspected_until[peer] > time.monotonic()
+        return not is_suspected and self._write_counts[peer] < _MAX_PENDING_WRITES
 
     def _suspect_peers(self, *peers: str) -> None:
         self._suspected_until |= dict.fromkeys(peers, time.monotonic() + _SUSPICION_PERIOD)
