@@ -129,7 +129,12 @@ class ScoredGraphs:
             previous = self._open_snapshot(record.previous_snapshot_id)
             trusted = self._open_snapshot(record.trusted_snapshot_id)
         result = repair_graph(
-            snapshot, trusted, diagnosis, model_version.parameters, model_version.policy.model
+            snapshot,
+            trusted,
+            diagnosis,
+            model_version.parameters,
+            model_version.policy.model,
+            previous,
         )
         graph, repaired_scores = snapshot, None
         if result.overlay is not None:

@@ -57,7 +57,8 @@ class RepairResult:
     changes: tuple[Change, ...]
     """The applied changes. The overlay's added rows are in this order."""
     decisions: tuple[Decision, ...]
-    trusted: Graph | None
+    earlier_snapshot: Graph | None
+    """The snapshot that added rows come from."""
 
 
 def create_overlay(snapshot: Graph, history: History | None, changes: Sequence[Change]) -> Overlay:

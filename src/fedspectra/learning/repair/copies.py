@@ -11,7 +11,7 @@ from fedspectra.learning.repair.survey import Survey
 
 _LAST_COPY_CLASS = CLASS_COUNT - 4
 """Delays of up to an eighth of the window."""
-_MIN_COPY_PROBABILITY = 0.4
+_MIN_COPY_SHARE = 0.4
 _RATE_MARGIN = 1.1
 
 
@@ -42,7 +42,7 @@ def _estimate_copy_probabilities(survey: Survey, rate: float) -> Floats:
     rows, history = survey.sample.row, survey.history
     is_open = np.isin(survey.statuses[rows], (Status.UNMATCHED, Status.ONE_OFF))
     open_counts = np.bincount(survey.delay_classes[rows[is_open]], minlength=CLASS_COUNT)
-    if history is not None and history.graph.columns == survey.snapshot.columns:
+    if history and not history.is_flagged and history.graph.columns == survey.snapshot.columns:
         sample = history.sample
         content_keys = extend_keys(hash_pairs(sample.src, sample.dst), sample, ("amount",))
         scale = DelayScale(sample, history.graph.transfer_count)
@@ -61,7 +61,7 @@ def _estimate_copy_probabilities(survey: Survey, rate: float) -> Floats:
         limit = _RATE_MARGIN * counts.sum() * rate / (1 + rate)
         excess = np.diff(np.cumsum(excess).clip(max=limit), prepend=0)
     probabilities = np.clip(excess / np.maximum(open_counts, 1), 0, 1)
-    probabilities[probabilities < _MIN_COPY_PROBABILITY] = 0
+    probabilities[excess < _MIN_COPY_SHARE * counts] = 0
     probabilities[0] = probabilities[_LAST_COPY_CLASS + 1 :] = 0
     return np.asarray(probabilities)
 

@@ -1,4 +1,4 @@
-"""The trusted snapshot, aligned with the snapshot under repair."""
+"""An earlier snapshot, aligned with the snapshot under repair."""
 
 from dataclasses import replace
 
@@ -15,11 +15,16 @@ from fedspectra.learning.repair.rows import Status, Statuses, sample_senders
 
 
 class History:
-    """Relates the nodes and rows of the trusted snapshot to those of `snapshot`."""
+    """Relates the nodes and rows of `trusted` to those of `snapshot`.
 
-    def __init__(self, snapshot: Graph, sample: Transfers, trusted: Graph, share: float) -> None:
-        self.graph = trusted
-        self.sample = sample_senders(trusted, share)
+    It is the last trusted snapshot or, if `is_flagged`, a flagged one that is trusted only for the
+    rows on which the two agree or, after drops, for the rows that it has.
+    """
+
+    def __init__(self, snapshot: Graph, trusted: Graph, *, is_flagged: bool = False) -> None:
+        self.graph, self.is_flagged = trusted, is_flagged
+        self.sample = sample_senders(trusted, snapshot)
+        sample = sample_senders(snapshot, snapshot)
         nodes = snapshot.find_nodes(trusted.node_keys)
         is_present = nodes >= 0
         self.absent_nodes = np.flatnonzero(~is_present)
@@ -35,12 +40,15 @@ class History:
         self._identity_columns: list[Column] = [
             name for name in shared if name != "transfer_key" or "timestamp" not in shared
         ]
-        self.overlap = find_overlap(
-            sample,
-            extend_keys(hash_pairs(sample.src, sample.dst), sample, self._identity_columns),
-            self.sample,
-            extend_keys(self._hash_trusted_pairs(self.sample), self.sample, self._identity_columns),
+        keys = extend_keys(hash_pairs(sample.src, sample.dst), sample, self._identity_columns)
+        trusted_pairs = self._hash_trusted_pairs(self.sample)
+        trusted_keys = extend_keys(trusted_pairs, self.sample, self._identity_columns)
+        self.overlap = find_overlap(sample, keys, self.sample, trusted_keys)
+        is_inside = self.overlap.current.contains(sample)
+        self.conflict_share = np.sum(match_keys(keys[is_inside], trusted_keys) < 0) / max(
+            len(keys), 1
         )
+        """The estimated share of the snapshot's rows that are `Status.CONFLICTING`."""
         self.statuses = self._create_statuses(
             _find_own_accounts(trusted, snapshot, np.where(is_present, nodes, -1))
         )

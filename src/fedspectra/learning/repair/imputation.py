@@ -21,6 +21,8 @@ from fedspectra.learning.repair.survey import Survey
 
 _TIME_BIN_COUNT = 28
 _PRIOR_ROW_COUNT = 2
+_LOSS_EXPONENT = 3
+"""Any node can lose a few rows by chance, so only a large loss counts fully."""
 _MIN_LOSS = 0.02
 _CHUNK_SIZE = 1 << 18
 
@@ -78,7 +80,7 @@ class _LossModel:
         if transfers.timestamp is not None:
             bins = np.searchsorted(self._bin_edges, transfers.timestamp)
             losses = np.maximum(losses, self._bin_losses[bins])
-        return np.asarray(losses + np.float32(_MIN_LOSS))
+        return np.asarray(losses**_LOSS_EXPONENT + np.float32(_MIN_LOSS))
 
 
 def _compute_node_losses(

@@ -15,8 +15,10 @@ from fedspectra.learning.repair.keys import find_unique, match_keys
 from fedspectra.learning.repair.rows import measure_time_range
 
 _MIN_MATCH_COUNT = 30
-_MIN_MATCH_SHARE = 0.3
-_PLATEAU_SHARE = 0.7
+_MIN_WINDOW_MATCH_SHARE = 0.3
+_MIN_OVERLAP_MATCH_SHARE = 0.6
+_MAX_STEP_RATIO = 0.75
+_ANCHOR_SIZE = 15
 _MIN_ORDER_CORRELATION = 0.8
 _MIN_EXCLUDED_SHARE = 0.02
 _WINDOW_COUNT = 200
@@ -59,49 +61,60 @@ def find_overlap(
     if trusted.timestamp is None or time_ranges[0] is None or time_ranges[1] is None:
         return _find_row_overlap(current, trusted, matches)
 
-    matched_range = _find_matched_range(trusted.timestamp, matches >= 0)
-    if matched_range is None:
+    start = _find_first_matched_time(trusted.timestamp, matches >= 0)
+    if start is None:
         return Overlap()
     (current_start, current_stop), (trusted_start, trusted_stop) = time_ranges[0], time_ranges[1]
-    start, length = matched_range[0], trusted_stop - trusted_start
+    length = trusted_stop - trusted_start
     if current_stop - current_start < (1 - _MIN_EXCLUDED_SHARE) * length:
         start = min(start, current_stop - length)  # The window has lost its first days.
     interval = Interval(start, trusted_stop, is_temporal=True)
     return Overlap(interval, interval)
 
 
-def _find_row_overlap(
-    current: Transfers, trusted: Transfers, matches: NDArray[np.int32]
-) -> Overlap:
-    """Let the row order stand for time, unless the files are shuffled or sorted by account."""
-    is_matched = matches >= 0
-    is_current_matched = np.zeros(len(current), np.bool_)
-    is_current_matched[matches[is_matched]] = True
-    current_range = _find_matched_range(current.row.astype(np.float64), is_current_matched)
-    trusted_range = _find_matched_range(trusted.row.astype(np.float64), is_matched)
-    if current_range is None or trusted_range is None:
-        return Overlap()
-    overlap = Overlap(Interval(*current_range), Interval(*trusted_range))
-    is_inside = overlap.current.contains(current), overlap.trusted.contains(trusted)
-    has_step = min(mask.mean() for mask in is_inside) < 1 - _MIN_EXCLUDED_SHARE
-    is_pair = is_matched & is_inside[1] & is_inside[0][matches]
-    if not has_step or np.count_nonzero(is_pair) < _MIN_MATCH_COUNT:
-        return Overlap()
-    correlation = np.corrcoef(current.row[matches[is_pair]], trusted.row[is_pair])[0, 1]
-    return overlap if correlation > _MIN_ORDER_CORRELATION else Overlap()
-
-
-def _find_matched_range(positions: Floats, is_matched: Mask) -> tuple[float, float] | None:
-    """Return the smallest range outside which the moving share of matched rows is low."""
-    order = np.argsort(positions)[: np.count_nonzero(np.isfinite(positions))]
+def _find_first_matched_time(times: Floats, is_matched: Mask) -> float | None:
+    """Return the time from which rows are matched. A few placeholder dates do not move it."""
+    order = np.argsort(times)[: np.count_nonzero(np.isfinite(times))]
     size = max(_MIN_WINDOW_SIZE, len(order) // _WINDOW_COUNT)
     totals = np.concatenate([[0], np.cumsum(is_matched[order])])
     shares = (totals[size:] - totals[:-size]) / size
-    if len(shares) == 0 or shares.max() < _MIN_MATCH_SHARE:
+    if len(shares) == 0 or shares.max() < _MIN_WINDOW_MATCH_SHARE:
         return None
-    plateau = np.median(shares[shares >= _PLATEAU_SHARE * shares.max()])
-    first, last = np.flatnonzero(shares >= _PLATEAU_SHARE * plateau)[[0, -1]]
-    return (
-        positions[order[first + size // 2]] if first > 0 else -np.inf,
-        positions[order[last + size // 2]] if last < len(shares) - 1 else np.inf,
-    )
+    first = int(np.argmax(shares >= shares.max() / 2))
+    return float(times[order[first + size // 2]]) if first > 0 else -np.inf
+
+
+def _find_row_overlap(
+    current: Transfers, trusted: Transfers, matches: NDArray[np.int32]
+) -> Overlap:
+    """Let the row order stand for time, unless the files are shuffled or sorted by account.
+
+    The overlap runs from the snapshot's oldest matched rows to the trusted snapshot's newest.
+    Elsewhere a row can match by chance, which is why a share of matched rows is not used.
+    """
+    pairs = np.stack([current.row[matches[matches >= 0]], trusted.row[matches >= 0]], axis=1)
+    for step in (1, -1):  # A file can list its oldest or its newest rows first.
+        oldest = pairs[np.argsort(pairs[:, 0])[::step][:_ANCHOR_SIZE]]
+        newest = pairs[np.argsort(pairs[:, 1])[::-step][:_ANCHOR_SIZE]]
+        ends = np.stack([np.median(oldest, axis=0), np.median(newest, axis=0)])[::step]
+        overlap = Overlap(Interval(*ends[:, 0]), Interval(*ends[:, 1]))
+        inside_pairs = pairs[((pairs > ends[0]) & (pairs < ends[1])).all(axis=1)]
+        sides = [
+            (overlap.current.contains(current), np.isin(current.row, pairs[:, 0])),
+            (overlap.trusted.contains(trusted), matches >= 0),
+        ]
+        inside_count = min(np.count_nonzero(is_inside) for is_inside, _ in sides)
+        if (
+            len(inside_pairs) >= max(_MIN_MATCH_COUNT, _MIN_OVERLAP_MATCH_SHARE * inside_count)
+            and any(_has_step(is_inside, is_matched) for is_inside, is_matched in sides)
+            and np.corrcoef(inside_pairs.T)[0, 1] > _MIN_ORDER_CORRELATION
+        ):
+            return overlap
+    return Overlap()
+
+
+def _has_step(is_inside: Mask, is_matched: Mask) -> bool:
+    """Return whether there are rows outside the interval, and clearly fewer of them match."""
+    if is_inside.mean() > 1 - _MIN_EXCLUDED_SHARE:
+        return False
+    return bool(is_matched[~is_inside].mean() < _MAX_STEP_RATIO * is_matched[is_inside].mean())

@@ -45,7 +45,8 @@ def select_phantoms(
     def select_chunk(start: int, stop: int) -> Rows:
         probabilities, fraud_ratios = scorer.score_rows(candidates[start:stop])
         required_odds = _REQUIRED_ODDS * np.square(fraud_ratios)
-        return candidates[start:stop][probabilities > required_odds * (1 - probabilities)]
+        is_phantom = probabilities > np.maximum(required_odds, 1) * (1 - probabilities)
+        return candidates[start:stop][is_phantom]
 
     return np.concatenate(run_in_parallel(select_chunk, len(candidates), chunk_size=_CHUNK_SIZE))
 

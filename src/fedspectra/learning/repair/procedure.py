@@ -12,12 +12,13 @@ from fedspectra.learning.repair.changes import (
 )
 from fedspectra.learning.repair.copies import select_copies
 from fedspectra.learning.repair.guard import Guard, Precisions, compute_evidence
+from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.imputation import select_imputed_rows
 from fedspectra.learning.repair.phantoms import select_phantoms
 from fedspectra.learning.repair.rows import Rows, Status, find_rows, select_rows
 from fedspectra.learning.repair.survey import Survey
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.signature import Diagnosis
+from fedspectra.protocol.signature import Diagnosis, FaultKind
 from fedspectra.protocol.tensors import Tensors
 
 logger = logging.getLogger(__name__)
@@ -26,7 +27,7 @@ REQUIRED_EVIDENCE: dict[Reason, float] = {
     "restored": -1.0,
     "copy": -1.0,
     "backdated": 0.0,
-    "phantom": 0.5,
+    "phantom": 1.0,
     "imputed": 0.0,
 }
 """The guard's z-score that a change needs. It is lower where the rows themselves are evidence."""
@@ -34,6 +35,7 @@ MAX_ADDED_ROW_COUNT = 1 << 27
 """An added row takes up to 32 bytes of memory."""
 _LOSSLESS_REASONS = ("repeated_id", "restored")
 _MIN_CHANGED_SHARE = 0.002
+_MIN_CONFLICT_SHARE = 0.01
 _MIN_UNEXPLAINED_SHARE = 0.2
 _MAX_DROP_RATE = 0.9
 
@@ -44,43 +46,66 @@ def repair_graph(
     diagnosis: Diagnosis,
     parameters: Tensors,
     model: ModelSpec,
+    previous: Graph | None = None,
 ) -> RepairResult:
     """Return a repair of `snapshot`. Equal arguments give an equal result.
 
-    `trusted` is the last snapshot that was not flagged. Neither graph may have an overlay.
-    `diagnosis` sizes the statistical steps, and may be wrong.
+    `trusted` is the last snapshot that was not flagged, and `previous` the one before `snapshot`.
+    No graph may have an overlay. `diagnosis` sizes the statistical steps, and may be wrong.
     """
     if snapshot.transfer_count == 0:
-        return RepairResult(None, (), (), trusted)
-    if trusted is not None and (trusted.transfer_count == 0 or trusted.version == snapshot.version):
-        trusted = None
-    survey = Survey(snapshot, trusted)
+        return RepairResult(None, (), (), None)
+    history = _select_history(snapshot, trusted, previous, diagnosis)
+    survey = Survey(snapshot, history)
     repair = _Repair(survey, diagnosis, Guard(snapshot, parameters, model))
-    history = survey.history
+    # A flagged snapshot's rows are real only if it was flagged for drops.
+    donor = history if history and (not history.is_flagged or diagnosis.kind == "drop") else None
 
     repair.try_change(Change("repeated_id", find_rows(survey.statuses, Status.REPEATED_ID)))
-    if history is not None:
-        rows = find_rows(history.statuses, Status.CONFLICTING)
+    if donor is not None:
+        rows = find_rows(donor.statuses, Status.CONFLICTING)
         repair.try_change(Change("restored", rows[-MAX_ADDED_ROW_COUNT:]))
-    copy_count = repair.count_unexplained_rows() * (diagnosis.kind == "duplicate")
-    copy_rate = copy_count / max(repair.count_remaining_rows() - copy_count, 1)
-    repair.try_change(Change("copy", select_copies(survey, copy_rate)))
-    repair.try_change(Change("backdated", _select_backdated_rows(survey)))
+    if history is None or not history.is_flagged or diagnosis.kind == "phantom":
+        copy_count = repair.count_unexplained_rows("duplicate")
+        copy_rate = copy_count / max(repair.count_remaining_rows() - copy_count, 1)
+        repair.try_change(Change("copy", select_copies(survey, copy_rate)))
+        repair.try_change(Change("backdated", _select_backdated_rows(survey)))
     if not repair.guard.has_enough_labels:
         return repair.create_result()
 
-    # A wrong join replaces real rows, so each phantom can stand for a missing row too.
-    unexplained_count = repair.count_unexplained_rows() * (diagnosis.kind != "duplicate")
-    if diagnosis.kind == "phantom" and repair.is_significant(unexplained_count):
-        rows = select_phantoms(survey, unexplained_count, parameters, model)
+    phantom_count = repair.count_unexplained_rows("phantom")
+    if repair.is_significant(phantom_count):
+        rows = select_phantoms(survey, phantom_count, parameters, model)
         repair.try_change(Change("phantom", rows))
-    if history is not None:
-        lost_count = history.graph.transfer_count - repair.count_remaining_rows()
-        capacity = MAX_ADDED_ROW_COUNT - repair.count_changed_rows(is_addition=True)
-        row_count = min(max(lost_count, unexplained_count), capacity)
+    if donor is not None:
+        # A wrong join replaces real rows, so each phantom can stand for a missing row too.
+        lost_count = donor.graph.transfer_count - repair.count_remaining_rows()
+        row_count = max(lost_count, repair.count_unexplained_rows("drop"), phantom_count)
+        row_count = min(
+            row_count, MAX_ADDED_ROW_COUNT - repair.count_changed_rows(is_addition=True)
+        )
         if repair.is_significant(row_count):
-            repair.try_change(select_imputed_rows(survey, history, row_count))
+            repair.try_change(select_imputed_rows(survey, donor, row_count))
     return repair.create_result()
+
+
+def _select_history(
+    snapshot: Graph, trusted: Graph | None, previous: Graph | None, diagnosis: Diagnosis
+) -> History | None:
+    """Without a trusted snapshot, a fault that differs between two exports still shows itself."""
+    earlier = trusted or previous
+    if earlier is None or earlier.transfer_count == 0 or earlier.version == snapshot.version:
+        return None
+    if trusted is not None:
+        return History(snapshot, trusted)
+    if diagnosis.kind == "duplicate":
+        return None
+    history = History(snapshot, earlier, is_flagged=True)
+    return (
+        history
+        if diagnosis.kind == "drop" or history.conflict_share > _MIN_CONFLICT_SHARE
+        else None
+    )
 
 
 def _select_backdated_rows(survey: Survey) -> Rows:
@@ -113,14 +138,16 @@ class _Repair:
         added, removed = (self.count_changed_rows(is_addition=flag) for flag in (True, False))
         return self._snapshot.transfer_count + added - removed
 
-    def count_unexplained_rows(self) -> float:
-        """Return the rows that the diagnosis calls affected and that no change accounts for."""
+    def count_unexplained_rows(self, kind: FaultKind) -> float:
+        """Return the rows that the diagnosis attributes to `kind` and no change accounts for."""
+        if self._diagnosis.kind != kind:
+            return 0.0
         row_count, rate = self._snapshot.transfer_count, max(self._diagnosis.rate, 0.0)
         if any(name.startswith("new.") for name in self._diagnosis.evidence):
             # The rate describes appended rows, and all appends since the trusted one are suspect.
             start = self._history.graph.transfer_count if self._history else row_count
             row_count -= min(start, self._snapshot.new_row_start)
-        is_drop = self._diagnosis.kind == "drop"
+        is_drop = kind == "drop"
         true_count = row_count / (1 - min(rate, _MAX_DROP_RATE) if is_drop else 1 + rate)
         affected_count = abs(row_count - true_count)
         count = affected_count - self.count_changed_rows(is_addition=is_drop)

@@ -22,7 +22,7 @@ def write_repair_report(path: Path, snapshot: Graph, result: RepairResult) -> No
     tables = (
         frame.to_arrow()
         for change in changes
-        for frame in _describe_change(change, snapshot, result.trusted)
+        for frame in _describe_change(change, snapshot, result.earlier_snapshot)
     )
     first_table = next(tables)
     metadata = {"format_version": str(FORMAT_VERSION), "snapshot_id": snapshot.snapshot_id}

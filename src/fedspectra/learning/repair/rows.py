@@ -50,8 +50,9 @@ def find_rows(statuses: Statuses, status: Status) -> Rows:
     return select_rows(len(statuses), lambda rows: statuses[rows] == status.value)
 
 
-def sample_senders(graph: Graph, share: float) -> Transfers:
-    """Return all rows of about `share` of the senders, which are the same in every snapshot."""
+def sample_senders(graph: Graph, snapshot: Graph) -> Transfers:
+    """Return all rows in `graph` of the senders that have `SAMPLE_ROW_COUNT` in `snapshot`."""
+    share = SAMPLE_ROW_COUNT / snapshot.transfer_count
     nodes = np.flatnonzero(graph.node_keys <= np.uint64(min(int(share * 2**64), 2**64 - 1)))
     senders = nodes[graph.out_degree[nodes] <= SAMPLE_ROW_COUNT]
     return graph.gather_transfers(senders, "outgoing").transfers

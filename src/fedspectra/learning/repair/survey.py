@@ -11,7 +11,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.delays import DelayScale
 from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.keys import extend_keys, find_repeats, find_unique, hash_pairs
-from fedspectra.learning.repair.rows import SAMPLE_ROW_COUNT, Status, sample_senders
+from fedspectra.learning.repair.rows import Status, sample_senders
 
 _CHUNK_ROW_COUNT = 1 << 17
 
@@ -19,11 +19,9 @@ _CHUNK_ROW_COUNT = 1 << 17
 class Survey:
     """The status and the delay class of every row of `snapshot`, at 2 bytes per row."""
 
-    def __init__(self, snapshot: Graph, trusted: Graph | None) -> None:
-        self.snapshot = snapshot
-        share = SAMPLE_ROW_COUNT / snapshot.transfer_count
-        self.sample = sample_senders(snapshot, share)
-        self.history = None if trusted is None else History(snapshot, self.sample, trusted, share)
+    def __init__(self, snapshot: Graph, history: History | None) -> None:
+        self.snapshot, self.history = snapshot, history
+        self.sample = sample_senders(snapshot, snapshot)
         self.delay_scale = DelayScale(self.sample, snapshot.transfer_count)
         self.statuses = np.empty(snapshot.transfer_count, np.uint8)
         self.delay_classes = np.zeros(snapshot.transfer_count, np.uint8)
@@ -58,6 +56,6 @@ class Survey:
             is_copy = find_repeats(
                 extend_keys(content_keys, repeated, ("timestamp", "transfer_key"))
             )
-            is_copy &= (repeated.transfer_key != 0) & (statuses[indices] != Status.MATCHED.value)
+            is_copy &= repeated.transfer_key != 0  # An empty id.
             statuses[indices[is_copy]] = Status.REPEATED_ID.value
         self.statuses[transfers.row] = statuses

@@ -1,0 +1,7 @@
+import pytest
+
+
+@pytest.fixture
+def accept_every_change(monkeypatch):
+    """Test which rows a step selects, independently of an untrained model's opinion."""
+    monkeypatch.setattr("fedspectra.learning.repair.procedure.compute_evidence", lambda *_: 9.0)

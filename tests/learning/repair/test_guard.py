@@ -1,0 +1,113 @@
+"""Repair under a trained model: it helps, and it refuses changes that would harm."""
+
+import numpy as np
+import polars as pl
+import pytest
+from sklearn.metrics import average_precision_score
+
+from fedspectra.graph.build import build_graph
+from fedspectra.learning import predict_scores
+from fedspectra.learning.repair import repair_graph
+from fedspectra.learning.repair.history import History
+from fedspectra.learning.repair.phantoms import select_phantoms
+from fedspectra.learning.repair.survey import Survey
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.signature import Diagnosis
+from fedspectra.simulation.fault_schedule import FaultSettings
+from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.simulation.injection import Fault, inject_fault
+from tests.learning.small_banks import train_federated
+
+
+class TrainedBank:
+    """The last two snapshots of one generated bank, and a model trained on the first."""
+
+    def __init__(self):
+        settings = GenerationSettings(
+            bank_count=1,
+            min_account_count=5000,
+            size_ratio=1,
+            snapshot_count=2,
+            fraud_share=0.05,
+            event_share=0,
+            faults=FaultSettings(corrupted_share=0),
+        )
+        (bank,) = generate_consortium(settings)
+        self.first, self.last = bank.snapshots
+        self.labels = bank.labels.filter("withheld")
+        self.trusted = build_graph(self.first.accounts, self.first.transfers)
+        self.model = ModelSpec(feature_names=self.trusted.feature_names)
+        self.parameters = train_federated([self.trusted], self.model, round_count=15)
+
+    def corrupt_rows(self, snapshot, mode):
+        account_ids = snapshot.accounts["account_id"]
+        return inject_fault(snapshot.transfers, account_ids, Fault(mode, 0.5), 0, mark_rows=True)
+
+    def create_graph(self, transfers, accounts=None):
+        accounts = self.last.accounts if accounts is None else accounts
+        return build_graph(accounts, transfers.drop("is_injected", strict=False))
+
+    def repair_snapshot(self, snapshot, trusted, kind):
+        diagnosis = Diagnosis(kind=kind, rate=0.5, first_snapshot=2, evidence={})
+        return repair_graph(snapshot, trusted, diagnosis, self.parameters, self.model)
+
+    def measure_auprc(self, graph):
+        scores = predict_scores(graph, self.parameters, self.model)[:, 1]
+        rows = self.last.accounts.select("account_id", score=scores).join(self.labels, "account_id")
+        return average_precision_score(rows["label"], rows["score"])
+
+
+@pytest.fixture(scope="module")
+def bank():
+    return TrainedBank()
+
+
+@pytest.mark.parametrize(("mode", "kind"), [("wrong_join", "phantom"), ("random_drop", "drop")])
+def test_repair_recovers_half_of_the_loss_on_withheld_labels(bank, mode, kind):
+    snapshot = bank.create_graph(bank.corrupt_rows(bank.last, mode))
+    repaired = snapshot.with_overlay(bank.repair_snapshot(snapshot, bank.trusted, kind).overlay)
+    clean = bank.create_graph(bank.last.transfers)
+    clean_auprc, corrupted_auprc, repaired_auprc = map(
+        bank.measure_auprc, (clean, snapshot, repaired)
+    )
+    assert corrupted_auprc < 0.9 * clean_auprc
+    assert repaired_auprc > (clean_auprc + corrupted_auprc) / 2
+
+
+@pytest.mark.parametrize(
+    ("mode", "kind", "reason"),
+    [("random_drop", "phantom", "backdated"), ("uniform_phantom", "drop", "restored")],
+)
+def test_guard_does_not_undo_the_fix_of_an_undetected_fault(bank, mode, kind, reason):
+    trusted = bank.create_graph(bank.corrupt_rows(bank.first, mode), bank.first.accounts)
+    result = bank.repair_snapshot(bank.create_graph(bank.last.transfers), trusted, kind)
+    assert [each.is_applied for each in result.decisions if each.reason == reason] == [False]
+
+
+def test_without_labels_only_lossless_changes_apply(bank):
+    accounts = bank.last.accounts.with_columns(label=pl.lit(None, pl.Int16))
+    snapshot = bank.create_graph(bank.corrupt_rows(bank.last, "wrong_join"), accounts)
+    result = bank.repair_snapshot(snapshot, bank.trusted, "phantom")
+    assert [change.reason for change in result.changes] == ["restored"]
+    assert "backdated" in [decision.reason for decision in result.decisions]
+
+
+def test_pruning_selects_phantoms_and_spares_payments_to_fraud_accounts(bank):
+    rows = bank.corrupt_rows(bank.last, "uniform_phantom")
+    is_injected = rows["is_injected"].to_numpy()
+    survey = Survey(bank.create_graph(rows), None)
+    is_pruned = np.zeros(rows.height, np.bool_)
+    is_pruned[select_phantoms(survey, is_injected.sum(), bank.parameters, bank.model)] = True
+    is_fraud = rows["dst"].is_in(bank.labels.filter(label=1)["account_id"].implode()).to_numpy()
+    assert is_injected[is_pruned].mean() > 0.7
+    assert is_pruned[is_injected].mean() > 0.4
+    assert is_pruned[is_fraud & ~is_injected].mean() < 0.1
+
+
+def test_pair_known_from_trusted_snapshot_is_never_pruned(bank):
+    rows = bank.corrupt_rows(bank.last, "uniform_phantom")
+    snapshot = bank.create_graph(rows)
+    survey = Survey(snapshot, History(snapshot, bank.trusted))
+    pruned = rows[select_phantoms(survey, rows.height, bank.parameters, bank.model)]
+    assert pruned.height > 0
+    assert pruned.join(bank.first.transfers, ["src", "dst"]).is_empty()

@@ -1,0 +1,243 @@
+"""Which rows each step selects."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+from fedspectra.graph.compute import get_thread_count, set_thread_count
+from fedspectra.learning.repair import write_repair_report
+from fedspectra.simulation.injection import Fault, inject_fault
+from tests.learning.repair.exports import (
+    ACCOUNT_COUNT,
+    DAY,
+    create_accounts,
+    create_graph,
+    export_days,
+    get_changed_rows,
+    read_rows,
+    repair_snapshot,
+)
+
+pytestmark = pytest.mark.usefixtures("accept_every_change")
+
+ALL_COLUMNS = ("amount", "timestamp", "transfer_id")
+COLUMN_SETS = [ALL_COLUMNS, ("timestamp",), ("amount",), ("transfer_id",), ()]
+
+
+def corrupt_rows(transfers, mode, rate=0.3, seed=0):
+    """Return the corrupted rows, and the indices of the injected ones."""
+    account_ids = pl.Series(np.arange(ACCOUNT_COUNT))
+    rows = inject_fault(transfers, account_ids, Fault(mode, rate), seed, mark_rows=True)
+    return rows.drop("is_injected"), set(rows["is_injected"].arg_true())
+
+
+def test_replayed_batch_is_undone_exactly_without_history_or_labels():
+    clean = export_days(0, 40)
+    snapshot = create_graph(corrupt_rows(clean, "replayed_batch")[0], create_accounts(False))
+    result = repair_snapshot(snapshot, None, "drop", 0.5)
+    assert read_rows(snapshot.with_overlay(result.overlay)) == read_rows(create_graph(clean))
+
+
+def test_identical_rows_with_empty_ids_are_not_repeated_ids():
+    rows = export_days(0, 40).with_columns(transfer_id=pl.lit(None, pl.Int64))
+    snapshot = create_graph(pl.concat([rows, rows.head(500)]), create_accounts(False))
+    assert repair_snapshot(snapshot, None, "duplicate", 0.1).overlay is None
+
+
+@pytest.mark.parametrize("mode", ["duplicate_new_id", "duplicate_jittered"])
+@pytest.mark.parametrize("trusted_days", [None, (0, 40), (30, 70)])
+def test_copies_are_hidden_and_standing_orders_stay(mode, trusted_days):
+    rows, injected = corrupt_rows(export_days(40, 80), mode)
+    trusted = trusted_days and create_graph(export_days(*trusted_days))
+    hidden = get_changed_rows(
+        repair_snapshot(create_graph(rows), trusted, "duplicate", 0.3), "copy"
+    )
+    clean_count = export_days(40, 80).height
+    remaining = rows[sorted(set(range(rows.height)) - hidden)]
+    assert len(hidden) >= 0.98 * len(injected)
+    assert remaining.unique(["src", "dst", "amount", "timestamp"]).height >= clean_count
+
+
+def test_legitimate_identical_rows_stay_at_their_trusted_share():
+    def repeat_rows(rows):
+        return pl.concat([rows, rows.gather_every(10)]).drop("transfer_id")
+
+    trusted, snapshot = (create_graph(repeat_rows(export_days(d, d + 40))) for d in (0, 40))
+    assert not get_changed_rows(repair_snapshot(snapshot, trusted, "duplicate", 0.1), "copy")
+
+
+@pytest.mark.parametrize("columns", COLUMN_SETS)
+@pytest.mark.parametrize("start_day", [0, 10], ids=["cumulative", "sliding"])
+def test_dropped_rows_of_overlap_are_restored_and_expired_ones_are_not(columns, start_day):
+    trusted_rows = export_days(0, 40, columns)
+    expired_count = export_days(0, start_day).height
+    rows = export_days(start_day, 50, columns).with_row_index(offset=expired_count)
+    is_dropped = np.random.default_rng(0).random(rows.height) < 0.3
+    dropped = {row for row in rows["index"].filter(is_dropped) if row < trusted_rows.height}
+    snapshot = create_graph(rows.filter(~is_dropped).drop("index"))
+    result = repair_snapshot(snapshot, create_graph(trusted_rows), "drop", 0.3)
+    restored = get_changed_rows(result, "restored")
+    assert abs(len(restored) - len(dropped)) < 0.04 * len(dropped)
+    assert min(restored) >= expired_count - 0.02 * trusted_rows.height
+    if "timestamp" in columns:
+        assert restored <= dropped
+
+
+def test_overlap_is_found_in_files_that_list_newest_rows_first():
+    trusted_rows, rows = (export_days(day, day + 40, ("amount",)).reverse() for day in (0, 10))
+    snapshot = create_graph(pl.concat([rows[:3000], rows[4000:]]))
+    result = repair_snapshot(snapshot, create_graph(trusted_rows), "drop", 0.1)
+    assert len(get_changed_rows(result, "restored")) == 1000
+
+
+def test_standing_orders_in_same_order_are_not_an_overlap():
+    orders = export_days(0, 7, ("amount",))
+
+    def create_window(day):
+        return create_graph(
+            pl.concat(
+                [
+                    orders,
+                    export_days(day, day + 20, ("amount",)),
+                    orders.with_columns(pl.col("amount") * 2),
+                ]
+            )
+        )
+
+    result = repair_snapshot(create_window(50), create_window(10), "duplicate", 0.0)
+    assert not get_changed_rows(result, "restored") | get_changed_rows(result, "backdated")
+
+
+def test_restored_rows_bring_back_their_external_nodes():
+    clean = export_days(0, 40)
+    is_dropped = pl.col("timestamp").is_between(10 * DAY, 20 * DAY)
+    snapshot, trusted = create_graph(clean.filter(~is_dropped)), create_graph(clean)
+    result = repair_snapshot(snapshot, trusted, "drop", 0.25)
+    assert snapshot.node_count < trusted.node_count
+    assert read_rows(snapshot.with_overlay(result.overlay)) == read_rows(trusted)
+
+
+def test_rows_of_closed_account_are_not_restored():
+    clean = export_days(0, 40)
+    accounts = create_accounts().filter(pl.col("account_id") >= 50)
+    snapshot = create_graph(clean.filter(pl.min_horizontal("src", "dst") >= 50), accounts)
+    assert repair_snapshot(snapshot, create_graph(clean), "drop", 0.1).overlay is None
+
+
+def test_history_of_acquired_accounts_is_not_backdated():
+    clean = export_days(0, 40)
+    accounts = create_accounts().filter(pl.col("account_id") >= 50)
+    trusted = create_graph(clean.filter(pl.min_horizontal("src", "dst") >= 50), accounts)
+    result = repair_snapshot(create_graph(clean), trusted, "duplicate", 0.1)
+    assert not get_changed_rows(result, "backdated")
+
+
+@pytest.mark.parametrize("kind", ["phantom", "duplicate", "drop"])
+def test_wrong_join_is_undone_in_overlap_whatever_the_diagnosis(kind):
+    rows, injected = corrupt_rows(export_days(10, 50), "wrong_join")
+    result = repair_snapshot(create_graph(rows), create_graph(export_days(0, 40)), kind, 0.3)
+    expected = {row for row in injected if rows["timestamp"][row] < 40 * DAY}
+    backdated = get_changed_rows(result, "backdated")
+    assert backdated <= expected
+    assert min(len(backdated), len(get_changed_rows(result, "restored"))) > 0.97 * len(expected)
+
+
+def test_phantoms_that_differ_between_flagged_exports_are_hidden_and_none_is_added():
+    previous = create_graph(corrupt_rows(export_days(0, 40), "uniform_phantom", seed=1)[0])
+    rows, injected = corrupt_rows(export_days(10, 50), "uniform_phantom", seed=2)
+    result = repair_snapshot(create_graph(rows), None, "phantom", 0.3, previous)
+    backdated = get_changed_rows(result, "backdated")
+    assert backdated <= injected
+    assert len(backdated) > 0.7 * len(injected)
+    assert result.overlay.added is None
+
+
+@pytest.mark.parametrize("columns", COLUMN_SETS)
+@pytest.mark.parametrize("is_shuffled", [False, True])
+@pytest.mark.parametrize("days", [(10, 50), (40, 80), (0, 50)])
+def test_healthy_window_has_no_conflicts(columns, is_shuffled, days):
+    trusted, snapshot = (
+        create_graph(export_days(*window, columns).sample(fraction=1, shuffle=is_shuffled, seed=0))
+        for window in ((0, 40), days)
+    )
+    result = repair_snapshot(snapshot, trusted, "duplicate", 0.0)
+    conflicts = [get_changed_rows(result, reason) for reason in ("restored", "backdated", "copy")]
+    limit = 0 if "timestamp" in columns else 0.005 * snapshot.transfer_count
+    assert sum(map(len, conflicts)) <= limit
+
+
+def test_append_changes_only_appended_rows():
+    trusted = create_graph(export_days(0, 40))
+    rows, injected = corrupt_rows(export_days(40, 45), "duplicate_jittered", 0.5)
+    snapshot = create_graph(rows, previous=trusted, append=True)
+    removed = repair_snapshot(snapshot, trusted, "duplicate", 0.05).overlay.removed_rows
+    assert removed.min() >= snapshot.new_row_start
+    assert len(removed) == pytest.approx(len(injected), rel=0.02)
+
+
+def test_imputation_fills_dropped_partition_from_disjoint_window():
+    clean = export_days(40, 80)
+    snapshot = create_graph(clean.filter(pl.col("src") >= 100))
+    added = repair_snapshot(snapshot, create_graph(export_days(0, 40)), "drop", 0.2).overlay.added
+    assert len(added) == pytest.approx(clean.height - snapshot.transfer_count, rel=0.2)
+    assert np.mean(snapshot.account_rows[added.src] < 100) > 0.5
+    assert 39 * DAY < added.timestamp.min() < added.timestamp.max() < 81 * DAY
+
+
+def test_result_is_independent_of_thread_count_and_chunk_size(monkeypatch):
+    snapshot = create_graph(corrupt_rows(export_days(30, 70), "phantom_and_drop")[0])
+    trusted = create_graph(export_days(0, 40))
+    thread_count, versions = get_thread_count(), set()
+    try:
+        for threads, chunk_size in ((1, 1 << 17), (4, 100)):
+            set_thread_count(threads)
+            monkeypatch.setattr("fedspectra.learning.repair.survey._CHUNK_ROW_COUNT", chunk_size)
+            overlay = repair_snapshot(snapshot, trusted, "phantom", 0.3).overlay
+            versions.add(snapshot.with_overlay(overlay).version)
+    finally:
+        set_thread_count(thread_count)
+    assert len(versions) == 1
+
+
+@pytest.mark.parametrize("kind", ["phantom", "duplicate", "drop"])
+@pytest.mark.parametrize("rate", [0.0, 1.0, 19.0])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        export_days(0, 0),
+        export_days(0, 40).head(1),
+        export_days(0, 40).with_columns(timestamp=None, amount=None),
+        export_days(0, 40).with_columns(src=0, timestamp=5.0),
+        export_days(0, 40, ()),
+    ],
+    ids=["empty", "one_row", "empty_cells", "one_sender", "other_columns"],
+)
+def test_degenerate_snapshot_gives_valid_overlay(rows, kind, rate):
+    graphs = create_graph(rows), create_graph(export_days(10, 50))
+    for snapshot, trusted in (graphs, graphs[::-1]):
+        result = repair_snapshot(snapshot, trusted, kind, rate)
+        graph = snapshot.with_overlay(result.overlay) if result.overlay else snapshot
+        balance = sum(len(c.rows) * (1 if c.is_addition else -1) for c in result.changes)
+        assert graph.out_degree.sum() == snapshot.transfer_count + balance
+
+
+def test_report_locates_each_changed_row(tmp_path):
+    trusted_rows = export_days(0, 40)
+    rows, _ = corrupt_rows(export_days(10, 50), "duplicate_and_drop")
+    trusted = create_graph(trusted_rows)
+    snapshot = create_graph(rows, previous=trusted)
+    result = repair_snapshot(snapshot, trusted, "duplicate", 0.15)
+    write_repair_report(tmp_path / "report.parquet", snapshot, result)
+    report = pl.read_parquet(tmp_path / "report.parquet")
+    for action, index, source, count in (
+        ("hidden", 2, rows, len(result.overlay.removed_rows)),
+        ("added", 1, trusted_rows, len(result.overlay.added)),
+    ):
+        changed = report.filter(action=action, snapshot=index)
+        assert changed.height == count > 0
+        expected = source[changed["row"]].with_columns(
+            pl.col("src").cast(pl.String),
+            pl.when(pl.col("dst") < ACCOUNT_COUNT).then("dst").cast(pl.String),
+        )
+        columns = ["src", "dst", "amount", "timestamp"]
+        assert changed[columns].equals(expected[columns])
