@@ -44,6 +44,14 @@ depends on the progress of compaction. The keys are few, so the replicas compare
 range read at one revision, at each start and every 30 s. The first design restarted only etcd on a
 mismatch. The replica's memory may already hold the bad value, so it now exits.
 
+Voting alone was wrong. Let C lag by more than 5,000 entries, flip a bit on A, and restart all. A
+and B disagree, so neither is ready. C then gets a snapshot from the leader A, the two form a
+majority, and B discards the only intact copy. This was found by reasoning, not by the random loop
+below; a test then served the damaged value in 3 of 3 runs. Letting only verified members admit
+others would halt in the common case where C breaks the tie. Instead each value carries a CRC-32 of
+its key and content, so A finds its own damage before it takes part in a comparison. The vote
+remains for lost keys and damaged revision numbers.
+
 ## What went wrong
 
 - A killed etcd leaves its Unix socket, and the next one fails to bind. Two such failures counted
