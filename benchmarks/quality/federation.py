@@ -55,7 +55,7 @@ class Federation:
             self._model, self._optimizer_state = apply_step(
                 self._model,
                 self._optimizer_state,
-                [self._merge_deltas(deltas)],
+                self._merge_deltas(deltas),
                 self._policy.training,
             )
             self._version += 1

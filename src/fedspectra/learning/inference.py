@@ -15,13 +15,15 @@ from fedspectra.learning.inputs import InputBuilder, Nodes
 from fedspectra.learning.label_evidence import LabelSets
 from fedspectra.learning.labels import Rows
 from fedspectra.learning.model import load_model
-from fedspectra.learning.network import Network
+from fedspectra.learning.network import Network, NetworkShape
+from fedspectra.learning.sampling import FANOUT
 from fedspectra.learning.states import StateTable
 from fedspectra.learning.subgraphs import sample_subgraphs
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
-_CHUNK_SIZE = 2048
+_CHUNK_VALUE_COUNT = 12_000_000
+"""Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
 
 
 @torch.inference_mode()
@@ -32,8 +34,10 @@ def predict_accounts(
     module = load_model(model, parameters)
     builder = InputBuilder(graph, model)
     probabilities = np.empty((len(rows), model.class_count), np.float32)
-    for start in range(0, len(rows), _CHUNK_SIZE):
-        chunk = slice(start, start + _CHUNK_SIZE)
+    # Here every partner has node inputs too.
+    chunk_size = _get_chunk_size(builder.shape) // 4
+    for start in range(0, len(rows), chunk_size):
+        chunk = slice(start, start + chunk_size)
         (subgraph,) = sample_subgraphs(builder, [rows[chunk]], module.network.hop_count)
         probabilities[chunk] = torch.softmax(module(subgraph), dim=1).numpy()
     return probabilities
@@ -58,11 +62,11 @@ def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArr
         builder.write_node_inputs(nodes, inputs, label_sets[nodes[0] : nodes[0] + len(nodes)])
         return network.encode(torch.from_numpy(inputs))
 
-    states = _compute_states(encode_nodes, graph.node_count)
+    states = _compute_states(encode_nodes, builder)
     last_hop = network.hop_count - 1
     for hop in range(last_hop):
         propagate = partial(_propagate_states, network, builder, hop, states, None)
-        states = _compute_states(propagate, graph.node_count)
+        states = _compute_states(propagate, builder)
 
     @torch.inference_mode()
     def classify_accounts(start: int, stop: int) -> None:
@@ -73,8 +77,14 @@ def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArr
         )
         probabilities[start:stop] = torch.softmax(logits, dim=1).numpy()
 
-    run_in_parallel(classify_accounts, graph.account_count, chunk_size=_CHUNK_SIZE)
+    run_in_parallel(
+        classify_accounts, graph.account_count, chunk_size=_get_chunk_size(builder.shape)
+    )
     return probabilities
+
+
+def _get_chunk_size(shape: NetworkShape) -> int:
+    return _CHUNK_VALUE_COUNT // (shape.node_input_size + 2 * FANOUT * shape.edge_input_size)
 
 
 def _propagate_states(
@@ -89,11 +99,13 @@ def _propagate_states(
     partners = sample.partners
     partner_label_sets = None if label_sets is None else gather_values(label_sets, partners)
     block = builder.build_block(targets, sample, np.arange(len(partners)), partner_label_sets)
-    return network.propagate(hop, states.read_states(partners), states.read_states(targets), block)
+    sources = states.read_states(partners, network.source_size)
+    return network.propagate(hop, sources, states.read_states(targets), block)
 
 
-def _compute_states(compute: Callable[[Nodes], Tensor], node_count: int) -> StateTable:
+def _compute_states(compute: Callable[[Nodes], Tensor], builder: InputBuilder) -> StateTable:
     """Return the states that `compute` gives for all nodes, in chunks of consecutive nodes."""
+    node_count = builder.graph.node_count
     with torch.inference_mode():
         states = StateTable(node_count, width=compute(np.zeros(1, np.uint32)).shape[1])
 
@@ -101,5 +113,5 @@ def _compute_states(compute: Callable[[Nodes], Tensor], node_count: int) -> Stat
     def compute_chunk(start: int, stop: int) -> None:
         states.write_states(start, compute(np.arange(start, stop, dtype=np.uint32)))
 
-    run_in_parallel(compute_chunk, node_count, chunk_size=_CHUNK_SIZE)
+    run_in_parallel(compute_chunk, node_count, chunk_size=_get_chunk_size(builder.shape))
     return states

@@ -49,6 +49,8 @@ class Network(nn.Module, ABC):
 
     hop_count: int = 1
     """Calls of `propagate`. Node inputs already summarize one more hop."""
+    source_size: int | None = None
+    """If `propagate` reads only this many leading columns of `sources`, inference loads no more."""
 
     @abstractmethod
     def encode(self, node_inputs: Tensor) -> Tensor:
@@ -73,7 +75,7 @@ class DefaultNetwork(Network):
     def __init__(self, shape: NetworkShape) -> None:
         super().__init__()
         size = shape.hidden_size
-        self._message_size = size // 2
+        self.source_size = self._message_size = size // 2
         self.encoder = nn.Linear(shape.node_input_size, size)
         self.projection = nn.Linear(size, self._message_size)
         self.edge_encoder = nn.Linear(shape.edge_input_size, self._message_size, bias=False)

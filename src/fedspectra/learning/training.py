@@ -26,7 +26,7 @@ VALIDATION_SAMPLE_SIZE = 512
 # Undamped, a bank's few steps have full size in every coordinate, whether signal or noise.
 _DAMPING = 6.0
 _CALIBRATION_LEARNING_RATE = 2.0
-_NOISY_ROUND_SHARE = 0.5
+_NOISY_ROUND_SHARE = 0.25
 
 
 @dataclass(frozen=True)

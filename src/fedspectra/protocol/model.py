@@ -42,7 +42,7 @@ class TrainingSpec(Message, frozen=True, kw_only=True):
     dropout: Share = 0.3
     """Rate on the node inputs. The edge inputs, which are fewer, get half of it."""
     phantom_rate: Share = 0.3
-    """Invented transfers per real one, in a random half of a bank's rounds."""
+    """Invented transfers per real one, in a random quarter of a bank's rounds."""
     server_learning_rate: Annotated[float, Meta(gt=0, le=10)] = 1.0
     server_momentum: Share = 0.6
 
