@@ -66,6 +66,6 @@ def test_only_the_two_tls_ports_listen(replica, address, tmp_path):
         for connection in process.net_connections()
         if connection.status == psutil.CONN_LISTEN
     }
-    assert listening == {("127.0.0.1", address.port), ("127.0.0.1", address.peer_port)}
+    assert listening == {(address.host, address.port), (address.host, address.peer_port)}
     [client_socket] = [path for path in tmp_path.rglob("*") if path.is_socket()]
     assert client_socket.parent.stat().st_mode & 0o077 == 0

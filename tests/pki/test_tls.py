@@ -15,6 +15,7 @@ from fedspectra.pki.keys import CertificateError
 from fedspectra.pki.signing import Signer, Verifier
 from fedspectra.pki.tls import create_client_context, create_server_context
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
 
@@ -45,7 +46,8 @@ async def exchange_identity(server_kit, client_context):
         writer.close()
 
     context = create_server_context(server_kit)
-    async with await asyncio.start_server(reply, "127.0.0.1", ssl=context) as server:
+    host = read_kit(server_kit).replicas[0].host
+    async with await asyncio.start_server(reply, host, ssl=context) as server:
         address = server.sockets[0].getsockname()
         reader, writer = await asyncio.open_connection(*address, ssl=client_context)
         content = b""

@@ -101,15 +101,20 @@ def create_consortium(
 
 
 def allocate_local_addresses(replica_count: int) -> tuple[ReplicaAddress, ...]:
-    """Return addresses `replica-1`, `replica-2`, ... on loopback ports that are free now."""
+    """Return addresses `replica-1`, `replica-2`, ... on ports that are free now.
+
+    They share a random host in 127.0.0.0/8, so that a second local cluster cannot take a port
+    while its replica is down.
+    """
+    generator = random.SystemRandom()  # Processes with equal seeds must not draw equal addresses.
+    host = ".".join(["127", *(str(generator.randint(1, 254)) for _ in range(3))])
     ports: list[int] = []
-    # SystemRandom: processes that seed the global generator alike must not draw the same ports.
-    for port in random.SystemRandom().sample(LOCAL_PORTS, 200):
+    for port in generator.sample(LOCAL_PORTS, 200):
         with contextlib.suppress(OSError), socket.socket() as probe:
-            probe.bind(("127.0.0.1", port))
+            probe.bind(("", port))
             ports.append(port)
     return tuple(
-        ReplicaAddress(f"replica-{index + 1}", "127.0.0.1", ports.pop(), ports.pop())
+        ReplicaAddress(f"replica-{index + 1}", host, ports.pop(), ports.pop())
         for index in range(replica_count)
     )
 
