@@ -57,6 +57,11 @@ remains for lost keys and damaged revision numbers.
 - A killed etcd leaves its Unix socket, and the next one fails to bind. Two such failures counted
   as damaged data, so a healthy member discarded its log (safely, after the barrier). Errors of the
   machine, such as a port in use or a full disk, no longer count.
+- The first rule accepted an empty replica as the log outside the quorum. With 5 replicas, one
+  rolled back, one empty and the third holder of a write down, the other four lost that write. The
+  fault tests found it; the exhaustive search had modelled only the rollback, and now has both.
+- A WAL record's CRC does not cover its type. Flipping every bit of a small log showed that a hard
+  state can become an entry with a member id as its term. Such a log now counts as unusable.
 - A throwaway loop applied one wipe, rollback or 1 to 20 bit flips per iteration, with random kills
   during recovery, under writes. In 154 iterations (103 with 3 members, 51 with 5) no acknowledged
   write was lost and each recovered. One took 12 s, of which 5 s was a member addition that timed out

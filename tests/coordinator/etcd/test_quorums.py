@@ -1,10 +1,10 @@
-"""Exhaustive checks of the start rule over small logs, with one rolled-back disk."""
+"""Exhaustive checks of the start rule over small logs, with rolled-back and empty disks."""
 
 from itertools import combinations, combinations_with_replacement
 
 import pytest
 
-from fedspectra.coordinator.etcd.quorums import MemberStatus, can_bootstrap, can_start
+from fedspectra.coordinator.etcd.quorums import NO_LOG, MemberStatus, can_bootstrap, can_start
 from fedspectra.coordinator.etcd.wal import LogPosition
 
 TERM = 2
@@ -16,35 +16,53 @@ def iter_subsets(items):
 
 
 def iter_scenarios(names):
-    """Yield the log lengths after a rollback, the rolled-back name, and the commit index."""
+    """Yield the log lengths, the names with faulty disks, and the commit index.
+
+    A minority of the disks is faulty: at most one is rolled back, and the others are empty.
+    """
+    minority = len(names) // 2
     for lengths in combinations_with_replacement((1, 2, 3), len(names)):
-        for faulty_name, length in zip(names, lengths, strict=True):
-            for old_length in range(1, length + 1):
-                logs = {**dict(zip(names, lengths, strict=True)), faulty_name: old_length}
-                yield logs, faulty_name, lengths[len(names) // 2]
+        true_logs = dict(zip(names, lengths, strict=True))
+        for faulty_names in iter_subsets(names):
+            if len(faulty_names) > minority:
+                continue
+            logs = true_logs | dict.fromkeys(faulty_names, 0)
+            yield logs, faulty_names, lengths[minority]
+            for name in faulty_names:
+                for old_length in range(1, true_logs[name]):
+                    yield logs | {name: old_length}, faulty_names, lengths[minority]
 
 
 def create_statuses(logs, running, answering):
     return {
-        name: MemberStatus(is_voting=name in running, position=LogPosition(TERM, logs[name]))
+        name: MemberStatus(
+            is_voting=name in running,
+            position=LogPosition(TERM, logs[name]) if logs[name] else NO_LOG,
+        )
         for name in answering
     }
 
 
 def find_unsafe_quorum(names, start_rule):
     """Search every order of starts, and every set of answers that each replica may get."""
-    for logs, faulty_name, commit_index in iter_scenarios(names):
-        pending = list(iter_subsets(set(names) - {faulty_name}))
+    answer_sets = list(iter_subsets(names))
+    for logs, faulty_names, commit_index in iter_scenarios(names):
+        pending = list(iter_subsets(set(names) - faulty_names))
         reached = set(pending)
         while pending:
             running = pending.pop()
             for quorum in combinations(running, len(names) // 2 + 1):
                 if max(logs[name] for name in quorum) < commit_index:
                     return logs, quorum
-            for name in set(names) - running:
-                if running | {name} not in reached and any(
-                    start_rule(name, create_statuses(logs, running, others | {name}), names)
-                    for others in iter_subsets(set(names) - {name})
+            for name in names:
+                if (
+                    logs[name]
+                    and running | {name} not in reached
+                    and any(
+                        start_rule(name, create_statuses(logs, running, answering), names)
+                        for answering in answer_sets
+                        if name in answering
+                    )
                 ):
                     reached.add(running | {name})
                     pending.append(running | {name})
@@ -63,12 +81,16 @@ def test_search_finds_the_loss_when_answers_alone_admit_a_member():
 @pytest.mark.parametrize(("names", "lost_count"), [("abc", 0), ("abcde", 0), ("abcde", 1)])
 def test_a_quorum_forms_after_any_subset_restarts(names, lost_count):
     for logs, _, _ in iter_scenarios(names):
+        if lost_count and not all(logs.values()):
+            continue  # With a lost replica, an empty disk makes a restart halt.
         for alive in map(set, combinations(names, len(names) - lost_count)):
-            for running in iter_subsets(alive):
-                for _ in alive:
+            startable = {name for name in alive if logs[name]}
+            for running in iter_subsets(startable):
+                while len(running) <= len(names) // 2:
                     statuses = create_statuses(logs, running, alive)
-                    running |= {name for name in alive if can_start(name, statuses, names)}
-                assert len(running) > len(names) // 2, (logs, alive)
+                    started = {n for n in startable - running if can_start(n, statuses, names)}
+                    assert started, (logs, alive, running)
+                    running |= started
 
 
 def test_bootstrap_needs_every_replica_to_be_without_history():

@@ -1,4 +1,4 @@
-import random
+import itertools
 
 import pytest
 
@@ -33,10 +33,9 @@ async def test_damage_never_advances_the_position(tmp_path):
     content = path.read_bytes().rstrip(b"\0") + bytes(64)
     path.write_bytes(content.replace(MARKER, bytes(len(MARKER))))
     assert read_log_summary(wal_directory).position.log_index == intact.position.log_index - 1
-    generator = random.Random(0)
-    for offset in range(len(content)):
+    for offset, bit in itertools.product(range(len(content)), range(8)):
         damaged = bytearray(content)
-        damaged[offset] ^= 1 << generator.randrange(8)
+        damaged[offset] ^= 1 << bit
         path.write_bytes(damaged)
         summary = read_log_summary(wal_directory)
         assert summary is None or summary.position <= intact.position, offset

@@ -69,12 +69,18 @@ def can_start(
         )
     ]
     return all(
-        _has_committed_writes({name, *others}, statuses)
+        _has_committed_writes({name, *others}, statuses, len(replica_names))
         for others in combinations(candidates, majority - 1)
     )
 
 
-def _has_committed_writes(quorum: set[str], statuses: Mapping[str, MemberStatus]) -> bool:
+def _has_committed_writes(
+    quorum: set[str], statuses: Mapping[str, MemberStatus], replica_count: int
+) -> bool:
     inside = [status.position for name, status in statuses.items() if name in quorum]
     outside = [status.position for name, status in statuses.items() if name not in quorum]
-    return not outside or max(inside) >= min(outside)
+    # An empty replica may have had any write, so it is no evidence that the quorum is complete.
+    if witnesses := [position for position in outside if position != NO_LOG]:
+        return max(inside) >= min(witnesses)
+    # If every replica outside is empty, waiting cannot bring back more than the quorum has.
+    return len(quorum) + len(outside) == replica_count

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 _METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
 _FRAME_HEADER = struct.Struct("<Q")
+_MAX_TERM = 2**32
 _ZERO_SECTOR = bytes(512)
 _READ_BYTES = 2**20
 _CRC32C_POLYNOMIAL = 0x82F63B78
@@ -49,6 +50,10 @@ def read_log_summary(wal_directory: Path) -> LogSummary | None:
                 snapshot_position = max(snapshot_position, position)
             elif record_type == _ENTRY_RECORD:
                 position = LogPosition(fields.get(2, 0), fields.get(3, 0))
+                # The CRC omits a record's type. One flipped bit turns a hard state into an entry
+                # whose term is a member id, and etcd would win every election with it.
+                if position.term > _MAX_TERM:
+                    return None
                 return LogSummary(member_id, max(snapshot_position, position))
     return None if member_id is None else LogSummary(member_id, snapshot_position)
 
