@@ -1,5 +1,7 @@
 """Runs `weigh_round` over consortia in which 5% of the banks have their fault."""
 
+import math
+
 import msgspec
 import polars as pl
 
@@ -15,7 +17,7 @@ POLICY = Policy(model=ModelSpec(feature_names=()))
 
 def list_trials(bank_count):
     """Return sets of corrupted banks that together have every bank once."""
-    size = max(round(CORRUPTED_SHARE * bank_count), 1)
+    size = math.ceil(CORRUPTED_SHARE * bank_count)
     return [range(start, min(start + size, bank_count)) for start in range(0, bank_count, size)]
 
 

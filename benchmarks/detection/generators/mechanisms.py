@@ -1,4 +1,4 @@
-"""Three ways to draw a ledger. Time is in windows; nodes from `account_count` are external."""
+"""Five ways to draw a ledger. Time is in windows; nodes from `account_count` are external."""
 
 from dataclasses import dataclass
 
@@ -133,4 +133,80 @@ def draw_gravity(rng, account_count, duration, kind):
     )
 
 
-MECHANISMS = {"contacts": draw_contacts, "urn": draw_urn, "gravity": draw_gravity}
+def draw_churn(rng, account_count, duration, kind):
+    """A Chung-Lu graph whose activities, mixing and pairs are partly redrawn every window.
+
+    Its parameters vary continuously between banks, so `kind` has no effect.
+    """
+    density, exponent = rng.lognormal(2, 0.6), rng.uniform(1.1, 2.5)
+    homophily, external_share, repeats = rng.uniform([0.3, 0.02, 0.2], [0.9, 0.6, 3])
+    kept_share, fixed_amount_share = rng.uniform([0.4, 0], [0.9, 0.3])
+    base_activity = draw_activity(rng, account_count, exponent)
+    position = np.arange(account_count) / account_count
+    pair_count = int(density * account_count / (1 + repeats / 2))
+    pairs, windows = np.zeros((3, 0)), []
+    for window in range(int(np.ceil(duration))):
+        pairs = pairs[:, rng.random(pairs.shape[1]) < kept_share]
+        count = max(int(pair_count * rng.lognormal(0, 0.03)) - pairs.shape[1], 0)
+        cumulative = np.cumsum(base_activity * rng.lognormal(0, 0.3, account_count))
+        source_position = rng.random(count)
+        is_near = rng.random(count) < homophily + rng.normal(0, 0.01)
+        target = np.where(is_near, source_position + rng.normal(0, 0.04, count), rng.random(count))
+        ends = np.searchsorted(cumulative / cumulative[-1], [source_position, target % 1])
+        external = np.flatnonzero(rng.random(count) < external_share)
+        ends[rng.integers(2, size=len(external)), external] = account_count + rng.integers(
+            5 * account_count, size=len(external)
+        )
+        pairs = np.hstack([pairs, np.vstack([ends, rng.lognormal(4, 1, count).round(2)])])
+        is_repeated = rng.random(pairs.shape[1]) < 0.5
+        rows = pairs.repeat(1 + is_repeated * rng.poisson(repeats, pairs.shape[1]), axis=1)
+        is_varied = rng.random(rows.shape[1]) > fixed_amount_share
+        rows[2] = (rows[2] * rng.lognormal(0, 0.3 * is_varied)).round(2)
+        windows.append(np.vstack([rows, window + rng.random(rows.shape[1])]))
+    angle = 2 * np.pi * position[:, None] * rng.integers(1, 3, FEATURE_COUNT)
+    features = np.sin(angle + rng.uniform(0, 6, FEATURE_COUNT)) * rng.uniform(0.7, 2)
+    src, dst, amount, time = np.hstack(windows)
+    return Ledger(features + rng.normal(size=features.shape), src, dst, amount, time)
+
+
+def draw_segments(rng, account_count, duration, kind):
+    """Customer segments of unequal size, and external receivers whose popularity is Zipfian."""
+    density, homophily, repeat_share = rng.uniform([5, 0.5, 0.15], [30, 0.9, 0.75])
+    external_share = [0.2, 0, 0.6, 0.85][kind]
+    segment_count = 12
+    segments = np.sort(
+        rng.choice(segment_count, account_count, p=rng.dirichlet([2] * segment_count))
+    )
+    sending = rng.pareto(rng.uniform(1.4, 3), account_count) + 1
+    receiving = np.cumsum(rng.pareto(rng.uniform(1.1, 2.5), account_count) + 1)
+    bounds = np.append(0, receiving)[np.searchsorted(segments, np.arange(segment_count + 1))]
+
+    def draw_pairs(count):
+        src = rng.choice(account_count, count, p=sending / sending.sum())
+        within = rng.uniform(bounds[segments[src]], bounds[segments[src] + 1])
+        position = np.where(
+            rng.random(count) < homophily, within, rng.uniform(0, bounds[-1], count)
+        )
+        external = account_count + rng.zipf(1.3, count) % (5 * account_count)
+        is_external = rng.random(count) < external_share
+        return np.array(
+            [src, np.where(is_external, external, np.searchsorted(receiving, position))]
+        )
+
+    count = int(density * account_count * duration)
+    contacts = draw_pairs(int(density * account_count * repeat_share / 5))
+    repeated = rng.choice(contacts, int(count * repeat_share), axis=1)
+    src, dst = np.hstack([repeated, draw_pairs(count - repeated.shape[1])])
+    features = rng.normal(size=(segment_count, FEATURE_COUNT))[segments] * rng.uniform(0.5, 1.2)
+    features += rng.normal(size=features.shape)
+    amount = rng.lognormal(4, 1.2, count).round(2)
+    return Ledger(features, src, dst, amount, rng.uniform(0, duration, count))
+
+
+MECHANISMS = {
+    "segments": draw_segments,
+    "contacts": draw_contacts,
+    "urn": draw_urn,
+    "gravity": draw_gravity,
+    "churn": draw_churn,
+}

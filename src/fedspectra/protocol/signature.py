@@ -58,8 +58,6 @@ APPENDED_NAMES = (
     "degree_cap",
     "silenced_senders",
     "time_gaps",
-    "time_span",
-    "time_coverage",
     "id_gaps",
     "sampled_rows",
 )
@@ -73,6 +71,8 @@ STATISTIC_NAMES = (
     "isolated_accounts",
     "sending_hubs",
     "receiving_hubs",
+    "time_span",
+    "time_coverage",
     "lost_rows",
     "late_rows",
     "pair_retention",
@@ -139,7 +139,7 @@ class Diagnosis(Message, frozen=True, kw_only=True):
 
     kind: FaultKind
     rate: float
-    """Estimated number of affected rows over the number of true rows."""
+    """Estimated number of affected rows over the number of true rows, at most 1."""
     first_snapshot: int
     evidence: dict[str, float]
     """Statistic name to standardized deviation, for the statistics that caused the flag."""

@@ -9,7 +9,6 @@ from fedspectra.protocol.signature import STATISTIC_NAMES, Diagnosis
 from fedspectra.weighting.hypotheses import TESTS
 from fedspectra.weighting.scoring import Evidence
 
-MAXIMUM_SIZE = 3.0
 SIGNIFICANT_SCORE = 4.0
 SIDE_EFFECT_SHARE = 0.5
 """Wrong rows also remove true ones, so a drop is named only if it is much the larger effect."""
@@ -35,11 +34,11 @@ def diagnose_bank(
     """Return the fault that the test `test_index` describes."""
     test = TESTS[test_index]
     kind = test.hypothesis.kind
-    size = min(float(evidence.sizes[test_index, bank_index]), MAXIMUM_SIZE)
+    size = float(evidence.sizes[test_index, bank_index])
     deviations = evidence.deviations[test.comparison][:, bank_index]
     return Diagnosis(
         kind=kind,
-        rate=round(-math.expm1(-size) if kind == "drop" else math.expm1(size), 3),
+        rate=round(-math.expm1(-size) if kind == "drop" else math.expm1(min(size, math.log(2))), 3),
         first_snapshot=first_snapshot,
         evidence={
             STATISTIC_NAMES[index]: round(float(deviations[index]), 1)

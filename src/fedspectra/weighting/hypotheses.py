@@ -5,45 +5,47 @@ of a statistic per unit of size: `ln(1 + rate)`, or `-ln(1 - rate)` for a drop.
 """
 
 from dataclasses import dataclass
-from typing import Literal
+from itertools import product
+from typing import Literal, get_args
 
 import numpy as np
 
 from fedspectra.protocol.signature import (
     APPENDED_NAMES,
-    FAULT_KINDS,
     NEW_PREFIX,
     PROFILE_NAMES,
     FaultKind,
 )
 from fedspectra.weighting.statistics import NAME_INDEX, Floats
 
-Comparison = Literal["consortium", "peers", "history"]
-"""A statistic is compared with all banks, with the most similar banks, or with the bank's past."""
+Comparison = Literal["history", "consortium", "peers"]
+"""A statistic is compared with the bank's past, with all banks, or with the most similar banks."""
+COMPARISONS: tuple[Comparison, ...] = get_args(Comparison)
+Role = Literal["plain", "reversible", "count", "difference"]
+"""How a test responds to the fix of a fault.
+
+A `reversible` one turns negative. A `count` of rows falls when wrong rows are removed. A
+`difference` between two snapshots cannot tell which of them is the wrong one.
+"""
 
 
 @dataclass(frozen=True)
 class Hypothesis:
-    """One fault, tested against the bank's history and against other banks."""
+    """One fault. Each number is a standard deviation of its size that needs no fault."""
 
     kind: FaultKind
     loadings: dict[str, float]
-    others: Comparison | None = "peers"
-    others_floor: float = 0.008
-    """Least standard deviation of the size against other banks: smaller faults are ignored."""
-    history_floor: float = 0.005
-    volume_sensitivity: float = 0.0
-    """Standard deviation of the size that a unit change of `volume` causes without a fault."""
-    unseen_shift: float = 0.0
-    """Standard deviation of a consortium-wide shift that the peers have not reported yet."""
-    relative_noise: float = 0.0
-    """Standard deviation of such a shift as a share of the statistic's expected value."""
-    invalid_after: tuple[FaultKind, ...] = ()
-    """The fix of these faults looks like this one, because it compares two snapshots."""
-    is_specific: bool = False
-    """Whether nothing but the fix of this fault makes the size negative."""
-    follows_fix: bool = False
-    """Whether removing duplicates or phantoms from the graph looks like this fault."""
+    history: float | None = 0.005
+    """The floor of the test against the bank's history; None for no such test."""
+    consortium: float | None = None
+    peers: float | None = None
+    volume: float = 0.0
+    """What a unit change of `volume` causes."""
+    unseen: float = 0.0
+    """A consortium-wide shift that the other banks have not reported yet."""
+    relative: float = 0.0
+    """The same, as a share of the statistic's expected value."""
+    role: Role = "plain"
 
 
 @dataclass(frozen=True)
@@ -83,70 +85,61 @@ _UNIFORM_PARTNERS = _WRONG_PARTNERS | {
 }
 
 HYPOTHESES = (
-    Hypothesis("duplicate", {"repeated_ids": 1}, "consortium", 0.004, 0.004, is_specific=True),
-    Hypothesis("duplicate", {"identical_rows": 1}, "consortium", volume_sensitivity=0.05),
+    Hypothesis("duplicate", {"repeated_ids": 1}, None, 0.004),
+    Hypothesis("duplicate", {"identical_rows": 1}, consortium=0.009, volume=0.05),
+    Hypothesis("duplicate", {"near_copies": 1}, consortium=0.009, volume=0.05, role="reversible"),
+    Hypothesis("duplicate", {"far_copies": 1}, 0.007, 0.012, volume=0.1),
+    Hypothesis("duplicate", {"equal_amounts": 1}, peers=0.01, volume=0.1, relative=0.15),
     Hypothesis(
-        "duplicate", {"near_copies": 1}, "consortium", volume_sensitivity=0.05, is_specific=True
+        "duplicate",
+        {"double_pairs": 0.7},
+        peers=0.01,
+        volume=0.1,
+        unseen=0.01,
+        relative=0.2,
+        role="reversible",
     ),
-    Hypothesis("duplicate", {"far_copies": 1}, "consortium", volume_sensitivity=0.1),
-    Hypothesis("duplicate", {"equal_amounts": 1}, volume_sensitivity=0.1, relative_noise=0.15),
-    Hypothesis("duplicate", {"double_pairs": 0.7}, volume_sensitivity=0.1, unseen_shift=0.01),
-    Hypothesis("phantom", _WRONG_PARTNERS, volume_sensitivity=0.12, is_specific=True),
-    Hypothesis("phantom", _UNIFORM_PARTNERS, volume_sensitivity=0.12, is_specific=True),
-    Hypothesis("phantom", {"foreign_rows": 0.1}, "consortium", relative_noise=0.2),
-    Hypothesis(
-        "phantom", {"late_rows": 1}, "consortium", relative_noise=0.3, invalid_after=FAULT_KINDS
-    ),
+    Hypothesis("phantom", _WRONG_PARTNERS, peers=0.01, volume=0.12, role="reversible"),
+    Hypothesis("phantom", _UNIFORM_PARTNERS, peers=0.01, volume=0.12, role="reversible"),
+    Hypothesis("phantom", {"foreign_rows": 0.2}, consortium=0.01, relative=1.5),
+    Hypothesis("phantom", {"late_rows": 1}, None, 0.008, relative=0.3, role="difference"),
     Hypothesis(
         "phantom",
         {"pair_persistence": -1},
-        "consortium",
-        volume_sensitivity=0.1,
-        relative_noise=0.3,
-        invalid_after=FAULT_KINDS,
+        consortium=0.008,
+        volume=0.1,
+        relative=0.3,
+        role="difference",
     ),
-    Hypothesis(
-        "drop",
-        {"lost_rows": 1},
-        "consortium",
-        relative_noise=0.3,
-        invalid_after=("duplicate", "phantom"),
-        follows_fix=True,
-    ),
-    Hypothesis(
-        "drop",
-        {"pair_retention": -1},
-        "consortium",
-        relative_noise=0.3,
-        invalid_after=("duplicate", "phantom"),
-        follows_fix=True,
-    ),
-    Hypothesis("drop", {"volume": -1}, "consortium", 0.05, 0.01, unseen_shift=1, follows_fix=True),
-    Hypothesis("drop", {"new.growth": -1}, "consortium", 0.01, 1, unseen_shift=1, follows_fix=True),
-    Hypothesis(
-        "drop", {"isolated_accounts": 0.3}, "consortium", relative_noise=20, follows_fix=True
-    ),
-    Hypothesis(
-        "drop",
-        {"silent_senders": 1.2, "silent_excess": 1.2},
-        volume_sensitivity=0.05,
-        relative_noise=0.15,
-        follows_fix=True,
-    ),
+    Hypothesis("drop", {"lost_rows": 1}, None, 0.008, relative=0.3, role="difference"),
+    Hypothesis("drop", {"pair_retention": -1}, consortium=0.008, relative=0.3, role="difference"),
     Hypothesis(
         "drop",
         {"silenced_senders": 1},
-        volume_sensitivity=0.05,
-        invalid_after=("phantom",),
-        follows_fix=True,
+        0.008,
+        peers=0.015,
+        volume=0.05,
+        relative=0.5,
+        role="difference",
     ),
-    Hypothesis("drop", {"degree_cap": 0.6}, "consortium"),
-    Hypothesis("drop", {"sending_hubs": -1}, None, relative_noise=0.15, follows_fix=True),
-    Hypothesis("drop", {"receiving_hubs": -1}, None, relative_noise=0.15, follows_fix=True),
-    Hypothesis("drop", {"time_gaps": 1}, "consortium", unseen_shift=0.012),
-    Hypothesis("drop", {"time_coverage": -1}, None, unseen_shift=0.02),
-    Hypothesis("drop", {"time_span": -1}, "consortium", 0.015, unseen_shift=0.018),
-    Hypothesis("drop", {"id_gaps": 1}, "consortium"),
+    Hypothesis("drop", {"volume": -1}, 0.01, unseen=1, role="count"),
+    Hypothesis("drop", {"new.growth": -1}, None, 0.015, unseen=1, role="count"),
+    Hypothesis(
+        "drop",
+        {"silent_senders": 1.2, "silent_excess": 1.2},
+        volume=0.05,
+        relative=0.15,
+        role="count",
+    ),
+    Hypothesis("drop", {"silent_excess": 1.2}, None, peers=0.025, relative=0.3),
+    Hypothesis("drop", {"isolated_accounts": 1}, None, 0.015, relative=5),
+    Hypothesis("drop", {"sending_hubs": -1}, 0.008, relative=0.15, role="count"),
+    Hypothesis("drop", {"receiving_hubs": -1}, 0.008, relative=0.15, role="count"),
+    Hypothesis("drop", {"degree_cap": 0.6}, None, 0.012),
+    Hypothesis("drop", {"time_gaps": 1}, 0.008, 0.012, unseen=0.012),
+    Hypothesis("drop", {"time_coverage": -1}, 0.008, unseen=0.02),
+    Hypothesis("drop", {"time_span": -1}, None, 0.022, unseen=0.018),
+    Hypothesis("drop", {"id_gaps": 1}, consortium=0.008),
 )
 
 
@@ -158,19 +151,20 @@ def _list_tests(hypothesis: Hypothesis) -> list[FaultTest]:
         for name, loading in hypothesis.loadings.items()
         if name in APPENDED_NAMES
     }
+    floors = zip(
+        COMPARISONS, (hypothesis.history, hypothesis.consortium, hypothesis.peers), strict=True
+    )
     tests = []
-    for prefix, loadings in (("", hypothesis.loadings), (NEW_PREFIX, appended)):
-        for comparison, floor in (
-            ("history", hypothesis.history_floor),
-            (hypothesis.others, hypothesis.others_floor),
-        ):
-            if not loadings or comparison is None:
-                continue
-            has_controls = comparison == "peers" and len(loadings) > 1
-            terms = loadings | dict.fromkeys(PROFILE_NAMES[:-1] if has_controls else (), 0.0)
-            indices = [NAME_INDEX[name] for name in terms]
-            vector = np.array(list(terms.values()), np.float64)
-            tests.append(FaultTest(hypothesis, comparison, floor, prefix, indices, vector))
+    for (comparison, floor), (prefix, loadings) in product(
+        floors, (("", hypothesis.loadings), (NEW_PREFIX, appended))
+    ):
+        if floor is None or not loadings:
+            continue
+        has_controls = comparison == "peers" and len(loadings) > 1
+        terms = loadings | dict.fromkeys(PROFILE_NAMES[:-1] if has_controls else (), 0.0)
+        indices = [NAME_INDEX[name] for name in terms]
+        vector = np.array(list(terms.values()), np.float64)
+        tests.append(FaultTest(hypothesis, comparison, floor, prefix, indices, vector))
     return tests
 
 

@@ -1,7 +1,6 @@
 """Each bank's most similar banks. Healthy banks form several kinds, so one median fits none."""
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,20 +9,12 @@ from fedspectra.protocol.signature import PROFILE_NAMES
 from fedspectra.weighting.statistics import NAME_INDEX, Floats, compute_center, compute_spread
 
 MAXIMUM_PEER_COUNT = 17
+EXTRA_PEER_COUNT = 3
 GRID_STEPS = 64
 """Profiles are rounded to this many steps per standard deviation, so distances are exact."""
 SPREAD_FLOOR = 0.05
 _PROFILE_INDICES = [NAME_INDEX[name] for name in PROFILE_NAMES]
 _COLUMN_INDICES = [NAME_INDEX["equal_amounts"], NAME_INDEX["time_resolution"]]
-
-
-@dataclass(frozen=True)
-class Peers:
-    """Per signature: a row with the indices of the nearest banks, and how far they are."""
-
-    indices: NDArray[np.int64]
-    distances: Floats
-    """The mean squared distance of their profiles."""
 
 
 class PeerIndex:
@@ -34,8 +25,8 @@ class PeerIndex:
         self._scale = compute_spread(signatures[_PROFILE_INDICES])[:, None] + SPREAD_FLOOR
         self._profiles = self._round_profiles(signatures)
 
-    def find_peers(self, signatures: Floats, own_indices: NDArray[np.int64]) -> Peers:
-        """Return the nearest banks of each signature.
+    def find_peers(self, signatures: Floats, own_indices: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the indices of each signature's nearest banks, one row per signature.
 
         `own_indices` has each signature's own bank, which is left out, or -1.
         """
@@ -46,10 +37,9 @@ class PeerIndex:
         keys = distances.astype(np.int64) * bank_count + np.arange(bank_count)
         known = np.flatnonzero(own_indices >= 0)
         keys[known, own_indices[known]] = np.iinfo(np.int64).max
-        count = min(math.isqrt(bank_count) + 3, MAXIMUM_PEER_COUNT, bank_count - 1)
+        count = min(math.isqrt(bank_count) + EXTRA_PEER_COUNT, MAXIMUM_PEER_COUNT, bank_count - 1)
         keys.partition(count, axis=1)
-        nearest, indices = np.divmod(keys[:, :count], bank_count)
-        return Peers(indices, nearest.sum(axis=1) / max(count, 1) + np.square(profiles).sum(axis=0))
+        return np.asarray(keys[:, :count] % bank_count)
 
     def _round_profiles(self, signatures: Floats) -> Floats:
         profiles = np.nan_to_num((signatures[_PROFILE_INDICES] - self._center) / self._scale)

@@ -3,9 +3,10 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
-from fedspectra.weighting.peers import PeerIndex, Peers
+from fedspectra.weighting.peers import PeerIndex
 from fedspectra.weighting.population import (
     Estimate,
     compute_bank_variances,
@@ -30,11 +31,17 @@ PRIOR_SAMPLING = 2
 PEER_MEDIAN = 0.8
 """The median absolute score among a bank's peers from which its scores are scaled down."""
 SMALL_SAMPLE_BANKS = 10
-SMALL_H = 10
-SMALL_O = 10
-REMOTE = 1
-_IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
-_IS_PEERS = np.array([[test.comparison == "peers"] for test in TESTS])
+ZERO_NAMES = (
+    "foreign_rows",
+    "degree_cap",
+    "new.repeated_ids",
+    "new.identical_rows",
+    "new.near_copies",
+    "new.foreign_rows",
+    "new.degree_cap",
+)
+"""Statistics that are expected to be 0 while too few banks have reported them."""
+_ZERO_INDICES = [NAME_INDEX[name] for name in ZERO_NAMES]
 
 
 @dataclass(frozen=True)
@@ -43,7 +50,7 @@ class Residuals:
 
     values: dict[Comparison, Floats]
     variances: dict[Comparison, Floats]
-    peers: Peers
+    peers: NDArray[np.int64]
 
 
 class Reference:
@@ -54,13 +61,13 @@ class Reference:
         self._peer_index = PeerIndex(state.latest)
         values = state.latest[:STATISTIC_COUNT]
         self._center = compute_center(values)[:, None]
+        self._center[_ZERO_INDICES] = np.nan_to_num(self._center[_ZERO_INDICES])
         self._center[NAME_INDEX["repeated_ids"]] = 0
         self.shift = np.nan_to_num(compute_center(values - state.baseline))[:, None]
         """The median change from the baseline: what the whole consortium has in common."""
         self.median_arrival = compute_median(state.arrival)
 
         peers = self._peer_index.find_peers(state.latest, np.arange(len(state.client_ids)))
-        self._peer_distance = compute_median(peers.distances) + 1
         differences = self._subtract_expected(state.latest, state, peers)
         sampling = compute_sampling_variances(state.latest)
         self._populations = {
@@ -93,24 +100,19 @@ class Reference:
 
     def compute_calibrations(self, residuals: Residuals) -> Floats:
         """Return, per test and bank, how much more other banks' scores vary than modelled."""
-        local = compute_median(np.abs(self._scores)[:, residuals.peers.indices]) / PEER_MEDIAN
+        local = compute_median(np.abs(self._scores)[:, residuals.peers]) / PEER_MEDIAN
         spread = np.fmax(local, np.maximum(compute_spread(self._scores), 1)[:, None])
         bank_counts = np.maximum(count_present(self._scores), SMALL_SAMPLE_BANKS)[:, None]
-        remoteness = np.maximum(residuals.peers.distances / (REMOTE * self._peer_distance), 1)
-        return np.asarray(
-            np.square(spread)
-            * (1 + np.where(_IS_HISTORY, SMALL_H, SMALL_O) / bank_counts)
-            * np.where(_IS_PEERS, remoteness, 1)
-        )
+        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / bank_counts))
 
     def _subtract_expected(
-        self, signatures: Floats, banks: DetectorState, peers: Peers
+        self, signatures: Floats, banks: DetectorState, peers: NDArray[np.int64]
     ) -> dict[Comparison, Floats]:
         values = signatures[:STATISTIC_COUNT]
         compared = np.where(np.isnan(self._center) | (banks.accepted > 0), np.nan, values)
         return {
             "consortium": compared - self._center,
-            "peers": compared - compute_median(self._state.latest[:STATISTIC_COUNT, peers.indices]),
+            "peers": compared - compute_median(self._state.latest[:STATISTIC_COUNT, peers]),
             "history": values - banks.baseline - self.shift,
         }
 

@@ -11,14 +11,20 @@ from fedspectra.weighting.state import DetectorState
 from fedspectra.weighting.statistics import NAME_INDEX, Floats
 
 NOISE_SHARES: dict[Comparison, float] = {"consortium": 0.6, "peers": 0.6, "history": 0.3}
-"""The part of a hypothesis's `relative_noise` that remains once the peers have reported."""
+"""The part of a hypothesis's `relative` deviation that remains once the peers have reported."""
 ACCOUNT_SENSITIVITY = 0.5
 """Standard deviation of a size that a unit change of `accounts` (a merger) causes."""
 FIX_SCORE = -3.0
 FIX_MULTIPLE = 2.0
-_IS_HISTORY = np.array([test.comparison == "history" for test in TESTS])
-_SHOWS_FIX = _IS_HISTORY & [test.hypothesis.is_specific for test in TESTS]
-_FOLLOWS_FIX = np.array([[test.hypothesis.follows_fix] for test in TESTS])
+_SHOWS_FIX = [
+    test.hypothesis.role == "reversible" and test.comparison == "history" for test in TESTS
+]
+_FOLLOWS_FIX = np.array(
+    [
+        [test.hypothesis.kind == "drop" and test.hypothesis.role in ("count", "difference")]
+        for test in TESTS
+    ]
+)
 
 
 @dataclass(frozen=True)
@@ -38,24 +44,25 @@ def score_signatures(reference: Reference, signatures: Floats, banks: DetectorSt
     calibrations = reference.compute_calibrations(residuals)
     # Most peers have reported nothing since this bank's previous snapshot, so the reference
     # cannot yet show an event that is common to all.
-    is_early = (banks.previous_arrival >= reference.median_arrival) & (banks.flag_count == 0)
+    is_first = banks.previous_arrival >= reference.median_arrival
     scores, sizes = np.zeros((2, len(TESTS), len(banks.client_ids)))
     for index, test in enumerate(TESTS):
         hypothesis = test.hypothesis
         expected = signatures[test.indices] - residuals.values[test.comparison][test.indices]
         if np.isnan(expected).all():
             continue
-        relative = np.square(hypothesis.relative_noise * np.nan_to_num(expected))
-        unseen = (
-            np.square(reference.shift[test.indices]) + np.square(hypothesis.unseen_shift) + relative
+        is_continued = (banks.flag_count > 0) & (
+            banks.flag_kind == FAULT_KINDS.index(hypothesis.kind)
         )
+        is_early = is_first & ~is_continued
+        relative = np.square(hypothesis.relative * np.nan_to_num(expected))
+        unseen = np.square(reference.shift[test.indices]) + np.square(hypothesis.unseen) + relative
         extra = is_early * unseen + np.square(NOISE_SHARES[test.comparison]) * relative
         estimate = reference.estimate_fault(test, residuals, extra / calibrations[index])
         variance = calibrations[index] * estimate.variance + _compute_allowance(test, residuals)
-        invalid_kinds = [FAULT_KINDS.index(kind) for kind in hypothesis.invalid_after]
-        is_valid = (banks.flag_count == 0) | ~np.isin(banks.flag_kind, invalid_kinds)
-        if test.comparison == "peers":
-            is_valid &= ~is_early
+        is_valid = ~is_early | (test.comparison != "peers") | (banks.flag_count > 0)
+        if hypothesis.role == "difference":
+            is_valid &= (banks.flag_count == 0) | (is_continued & (hypothesis.kind == "drop"))
         sizes[index] = np.nan_to_num(estimate.size)
         scores[index] = np.nan_to_num(is_valid * estimate.size / np.sqrt(variance))
 
@@ -74,7 +81,7 @@ def _compute_allowance(test: FaultTest, residuals: Residuals) -> Floats:
     volume, accounts = np.nan_to_num(
         residuals.values["history"][[NAME_INDEX[test.prefix + "volume"], NAME_INDEX["accounts"]]]
     )
-    allowance = np.square(test.floor) + np.square(test.hypothesis.volume_sensitivity * volume)
-    if test.comparison == "history" or test.hypothesis.invalid_after or test.prefix:
+    allowance = np.square(test.floor) + np.square(test.hypothesis.volume * volume)
+    if test.comparison == "history" or test.hypothesis.role == "difference" or test.prefix:
         allowance += np.square(ACCOUNT_SENSITIVITY * accounts)
     return np.asarray(allowance)

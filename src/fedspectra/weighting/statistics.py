@@ -41,7 +41,7 @@ def compute_sampling_variances(signatures: Floats) -> Floats:
         share = (
             1.0 if name.endswith(("volume", "growth")) else np.fmin(np.abs(signatures[index]), 1)
         )
-        variances[index] = (share + 4 / row_count) / row_count
+        variances[index] = np.minimum(share + 4 / row_count, 1) / row_count
     return np.nan_to_num(variances)
 
 

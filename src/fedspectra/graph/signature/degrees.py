@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.signature import MINIMUM_ACCOUNT_COUNT, Signature
 
 EXACT_ROW_COUNT = 1 << 24
 SAMPLE_ROW_COUNT = 1 << 19
@@ -48,23 +48,38 @@ def measure_degrees(graph: Graph) -> Signature:
         gather_values(degrees, graph.account_nodes)
         for degrees in (graph.out_degree, graph.in_degree)
     )
-    account_count = graph.account_count + 1
-    zeros, ones, twos = (int(np.count_nonzero(own_out == degree)) for degree in range(3))
-    # Poisson counts at any mixture of rates have at least this many zeros.
-    expected_zeros = min(ones * ones / (2 * twos + 2), account_count)
-    variance = zeros + expected_zeros**2 * (4 / (ones + 1) + 1 / (twos + 1))
-    active_count = account_count - zeros + expected_zeros
-    return {
+    silent_share = np.count_nonzero(own_out == 0) / (graph.account_count + 1)
+    scores = {
         "degree_cap": measure_cap(
             graph.transfer_count, graph.out_degree, graph.in_degree, own_out, own_in
         ),
         "sending_hubs": _measure_hubs(graph, graph.out_degree),
         "receiving_hubs": _measure_hubs(graph, graph.in_degree),
-        "isolated_accounts": math.log(account_count / (np.count_nonzero(own_out | own_in) + 1)),
-        "silent_senders": math.log(account_count / (account_count - zeros)),
-        "silent_excess": math.log(account_count / active_count),
+        "silent_senders": -math.log1p(-silent_share),
+    }
+    isolated_count, leaf_count = _count_degrees(own_out + own_in, 2)
+    if leaf_count >= MINIMUM_ACCOUNT_COUNT:
+        scores["isolated_accounts"] = math.log1p(isolated_count / leaf_count)
+    return scores | _measure_silent_receivers(own_out[own_in > 0])
+
+
+def _measure_silent_receivers(out_degrees: NDArray[np.uint32]) -> Signature:
+    """Return the excess of receivers that send nothing. Dormant accounts are not among them."""
+    if len(out_degrees) < MINIMUM_ACCOUNT_COUNT:
+        return {}
+    zeros, ones, twos = _count_degrees(out_degrees, 3)
+    # Poisson counts at any mixture of rates have at least this many zeros.
+    expected_zeros = min(ones * ones / (2 * twos + 2), len(out_degrees))
+    variance = zeros + expected_zeros**2 * (4 / (ones + 1) + 1 / (twos + 1))
+    active_count = len(out_degrees) + 1 - zeros + expected_zeros
+    return {
+        "silent_excess": math.log((len(out_degrees) + 1) / active_count),
         "silent_excess.error": math.sqrt(variance + 1) / active_count,
     }
+
+
+def _count_degrees(degrees: NDArray[np.uint32], limit: int) -> list[int]:
+    return [int(np.count_nonzero(degrees == degree)) for degree in range(limit)]
 
 
 def measure_cap(row_count: int, *degree_sequences: NDArray[Any]) -> float:
