@@ -1,6 +1,7 @@
 """Construction of a snapshot's arrays from canonical frames."""
 
 import secrets
+from collections.abc import Iterable
 
 import numpy as np
 import polars as pl
@@ -95,7 +96,7 @@ class SnapshotBuilder:
             expired_count=0,
             segments=(),
         )
-        _check_columns(batch.origin, tuple(values), tuple(transfers.columns))
+        _check_columns(batch.origin, _get_roles(values), _get_roles(transfers.columns))
         row_count = transfers.row_count + batch.row_count
         check_limit(batch.origin, "transfers", row_count, MAX_TRANSFER_COUNT)
         columns = {
@@ -155,6 +156,10 @@ def check_limit(origin: str, quantity: str, count: int, limit: int) -> None:
         raise InputError(
             f"{origin}: {count:,} {quantity} exceed the limit of {limit:,}. Use a shorter window."
         )
+
+
+def _get_roles(stored_names: Iterable[str]) -> tuple[str, ...]:
+    return tuple("transfer_id" if name == "transfer_key" else name for name in stored_names)
 
 
 def _check_columns(origin: str, names: tuple[str, ...], expected: tuple[str, ...]) -> None:

@@ -10,6 +10,7 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 from typing import Any, ParamSpec, TypeVar, cast
 
 import numba
@@ -57,30 +58,44 @@ def run_in_parallel(
     """
     if 0 < item_count <= chunk_size:
         return [function(0, item_count, *arguments)]
-    starts = range(0, item_count, chunk_size)
+
+    def run_chunk(start: int) -> T:
+        was_parallel = _is_parallel()
+        _thread_state.is_parallel = True
+        try:
+            return function(start, min(start + chunk_size, item_count), *arguments)
+        finally:
+            _thread_state.is_parallel = was_parallel
+
+    return run_concurrently(
+        *(partial(run_chunk, start) for start in range(0, item_count, chunk_size))
+    )
+
+
+def run_concurrently(*functions: Callable[[], T]) -> list[T]:
+    """Return the result of each of `functions`, which may themselves use more threads."""
     results: dict[int, T] = {}
     counter = itertools.count()
-    is_nested = getattr(_thread_state, "is_parallel", False)
-    helper_count = 0 if is_nested else min(_thread_count, len(starts)) - 1
 
-    def run_chunks() -> None:
-        _thread_state.is_parallel = is_nested or helper_count > 0
-        try:
-            while (index := next(counter)) < len(starts):
-                start = starts[index]
-                results[index] = function(start, min(start + chunk_size, item_count), *arguments)
-        finally:
-            _thread_state.is_parallel = is_nested
+    def run_functions() -> None:
+        while (index := next(counter)) < len(functions):
+            results[index] = functions[index]()
 
-    helpers = [_pool.submit(run_chunks) for _ in range(helper_count)]
+    helper_count = 0 if _is_parallel() else min(_thread_count, len(functions)) - 1
+    helpers = [_pool.submit(run_functions) for _ in range(helper_count)]
     try:
-        run_chunks()
+        run_functions()
     finally:
+        # Waiting only for helpers that have started rules out a deadlock of nested calls.
         started = [helper for helper in helpers if not helper.cancel()]
         wait(started)
     for helper in started:
         helper.result()
-    return [results[index] for index in range(len(starts))]
+    return [results[index] for index in range(len(functions))]
+
+
+def _is_parallel() -> bool:
+    return getattr(_thread_state, "is_parallel", False)
 
 
 def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
