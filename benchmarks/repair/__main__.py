@@ -1,0 +1,94 @@
+"""Run `python -m benchmarks.repair [recovery|alternatives] [--quick] [--dataset NAME ...]`."""
+
+import argparse
+import json
+import multiprocessing
+import os
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import polars as pl
+import scipy.stats
+
+from benchmarks.quality.consortia import PUBLIC_DATASETS
+from benchmarks.repair.jobs import SUITES, run_job
+
+_MIN_LOSS = 0.005
+"""A recovered share of a smaller loss is noise."""
+
+
+def main(arguments: Sequence[str] | None = None) -> dict:
+    """Print the tables, then the summary as JSON, and return the summary."""
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.repair")
+    parser.add_argument("suite", nargs="?", choices=SUITES, default="recovery")
+    parser.add_argument("--quick", action="store_true", help="2 seeds, 6 banks and 3 faults")
+    parser.add_argument("--dataset", nargs="+", choices=("held_out", "tuning", *PUBLIC_DATASETS))
+    parser.add_argument("--data-directory", type=Path, help="holds the public datasets")
+    parser.add_argument("--first-seed", type=int, default=100)
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--records", type=Path, help="Parquet file for the results per bank")
+    options = parser.parse_args(arguments)
+    datasets = options.dataset or ["held_out", *(PUBLIC_DATASETS if options.data_directory else ())]
+    if options.data_directory is None and set(datasets) & set(PUBLIC_DATASETS):
+        parser.error("a public dataset needs --data-directory")
+    seeds = range(options.first_seed, options.first_seed + (2 if options.quick else 5))
+    jobs = [(dataset, seed) for dataset in datasets for seed in seeds]
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(min(options.processes, len(jobs)), context) as pool:
+        records = pl.concat(pool.map(partial(run_job, options), jobs))
+    if options.records:
+        records.write_parquet(options.records)
+
+    keys = ["dataset", "case", "history"]
+    if options.suite == "recovery":
+        _print_table(summarize_records(records, [*keys, "fault"]).drop("case"))
+    summary = summarize_records(records, keys if options.suite == "recovery" else [*keys, "design"])
+    _print_table(summary)
+    result = {"suite": options.suite, "seeds": list(seeds), "results": summary.to_dicts()}
+    print(json.dumps(result))
+    return result
+
+
+def summarize_records(records: pl.DataFrame, keys: list[str]) -> pl.DataFrame:
+    """Return means over the seeds, with the half-widths of their 95% intervals."""
+    by_seed = records.group_by(*keys, "seed", maintain_order=True).agg(
+        pl.mean("clean", "before", "after")
+    )
+    seed_count = records["seed"].n_unique()
+    margin_factor = scipy.stats.t.ppf(0.975, seed_count - 1) / seed_count**0.5
+    gain, loss = pl.col("after") - pl.col("before"), pl.col("clean") - pl.col("before")
+    recovered = gain.mean() / loss.mean()
+    has_loss = loss.mean() > _MIN_LOSS
+    return (
+        by_seed.group_by(keys, maintain_order=True)
+        .agg(
+            pl.mean("clean", "before", "after"),
+            gain=gain.mean(),
+            gain_margin=gain.std() * margin_factor,
+            recovered=pl.when(has_loss).then(recovered),
+            recovered_margin=pl.when(has_loss).then(
+                (gain - recovered * loss).std() / loss.mean() * margin_factor
+            ),
+        )
+        .with_columns(pl.selectors.float().round(3))
+        .sort(keys[:3], maintain_order=True)
+    )
+
+
+def _print_table(table: pl.DataFrame) -> None:
+    with pl.Config(
+        tbl_rows=-1,
+        tbl_cols=-1,
+        tbl_width_chars=200,
+        fmt_str_lengths=50,
+        tbl_formatting="MARKDOWN",
+        tbl_hide_column_data_types=True,
+        tbl_hide_dataframe_shape=True,
+    ):
+        print(table, end="\n\n")
+
+
+if __name__ == "__main__":
+    main()
