@@ -12,6 +12,8 @@ from fedspectra.graph.tables import (
     convert_transfers,
     parse_column_options,
 )
+from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.identifiers import convert_ids
 from fedspectra.protocol.errors import ConfigurationError, InputError
 
 
@@ -105,9 +107,14 @@ def test_infinite_feature_is_refused():
 
 
 @given(st.lists(st.from_regex(r"[+-]?[0-9a-c]{1,22}", fullmatch=True), min_size=1))
-def test_text_ids_keep_every_character(ids):
-    transfers = convert_transfers(pl.DataFrame({"src": ids, "dst": ids}), TableOptions())
-    assert transfers["src"].cast(pl.String).to_list() == ids
+def test_csv_ids_keep_every_character(ids):
+    context = FileContext("transfers.csv", TableOptions(), separator=",")
+    assert convert_ids(pl.Series(ids), context).cast(pl.String).to_list() == ids
+
+
+def test_typed_text_ids_stay_text_even_if_all_are_digits():
+    accounts = convert_accounts(pl.DataFrame({"account_id": ["7", "8"]}), TableOptions())
+    assert accounts["account_id"].to_list() == ["7", "8"]
 
 
 def test_float_id_is_accepted_only_if_exact():

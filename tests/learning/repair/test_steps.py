@@ -241,3 +241,13 @@ def test_report_locates_each_changed_row(tmp_path):
         )
         columns = ["src", "dst", "amount", "timestamp"]
         assert changed[columns].equals(expected[columns])
+
+
+def test_large_report_lists_every_row_and_details_only_the_first(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.learning.repair.report.DETAILED_ROW_COUNT", 10)
+    snapshot = create_graph(corrupt_rows(export_days(0, 40, ("transfer_id",)), "replayed_batch")[0])
+    result = repair_snapshot(snapshot, None, "duplicate", 0.3)
+    write_repair_report(tmp_path / "report.parquet", snapshot, result)
+    report = pl.read_parquet(tmp_path / "report.parquet")
+    assert report["row"].to_list() == result.overlay.removed_rows.tolist()
+    assert report["src"].count() == 10

@@ -10,15 +10,20 @@ _NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA
 
 
 def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = False) -> pl.Series:
-    """Return integer ids if every value is exactly an integer's digits, else String ids."""
+    """Return integer or String ids.
+
+    A typed text column stays text. A CSV column is integer if that changes none of its ids.
+    """
     if values.dtype.is_integer() and values.dtype not in (pl.Int128, pl.UInt128):
         ids = values
     elif values.dtype.is_float():
         ids = _convert_float_ids(values.fill_nan(None), context)
     elif values.dtype == pl.Binary:
-        ids = _convert_text_ids(_decode_binary_ids(values, context), context)
+        ids = _clean_text_ids(_decode_binary_ids(values, context), context)
+    elif is_text(values) and context.separator is None:
+        ids = _clean_text_ids(values.cast(pl.String), context)
     elif is_text(values) or values.dtype.is_numeric() or values.dtype == pl.Null:
-        ids = _convert_text_ids(values.cast(pl.String), context)
+        ids = _infer_ids(values.cast(pl.String), context)
     else:
         raise context.create_type_error(values, "integers or strings")
     if not nullable and ids.has_nulls():
@@ -49,9 +54,14 @@ def _convert_float_ids(values: pl.Series, context: FileContext) -> pl.Series:
     return values.cast(pl.Int64)
 
 
-def _convert_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
-    if (integers := _parse_canonical_integers(text)) is not None:
-        return integers
+def _infer_ids(text: pl.Series, context: FileContext) -> pl.Series:
+    if (integers := _parse_canonical_integers(text)) is None:
+        text = _clean_text_ids(text, context)
+        integers = _parse_canonical_integers(text)
+    return text if integers is None else integers
+
+
+def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
     text = text.str.strip_chars()
     text = text.set(text.is_in(_NULL_SPELLINGS).fill_null(False), None)
     if text.str.contains(r"[.,+'\xa0\u202f]").any():
@@ -64,8 +74,7 @@ def _convert_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
             )
         # A writer that holds integers as floats adds ".0", which would break the join.
         text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
-    integers = _parse_canonical_integers(text)
-    return text if integers is None else integers
+    return text
 
 
 def _parse_canonical_integers(text: pl.Series) -> pl.Series | None:

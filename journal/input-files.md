@@ -1,0 +1,53 @@
+# Reading users' files
+
+## Problem
+One reader has to stream 600M Parquet rows near decode speed, and turn a spreadsheet export into
+the same frames as a clean file, without ever guessing.
+
+## Parser
+| Option | Finding | Choice |
+|---|---|---|
+| Polars `scan_parquet` with `collect_batches` | 59M rows in one file: 0.35-0.52 s, against 0.65-1.24 s for `read_parquet`. Resident memory stayed at 447 MB behind a consumer that slept 0.2 s per batch | Parquet |
+| Polars for CSV | 8M rows in 0.3 s with timestamps left as text, but a short row is padded with nulls, so a file cut in its last row would be read silently | Not used |
+| PyArrow's streaming CSV reader, all columns as text | Reports short rows, decompresses and transcodes. One thread | CSV |
+
+Timings are on 4 threads of a shared machine. 60 part files of 1M rows took 1.1 s against 0.57 s
+for bare decoding; the difference is per-file work, and ingest reads parts in parallel.
+
+CSV, 8M rows with ISO timestamps: 3.3 s at first. Polars' formatted date parsing was 1.5 s of that.
+Arrow's ISO cast, converting the columns in parallel and parsing the next block meanwhile gave
+1.9 s for integer ids and 1.3 s for text ids (measured together, not one by one). Converting 6,805
+feature columns one at a time took 4.2 s, and 0.7 s as one query.
+
+Type inference by the parser was never an option: it turns `007` into 7, and decides from the
+first rows. Text becomes an integer only if the integer prints as the same text.
+
+## Header and separator
+A sniffer guesses. Instead, the header is the first line that has the required column names under
+one of four separators. That handles title rows for free, and cannot pick a wrong separator.
+
+## Text features
+| Option | Problem |
+|---|---|
+| Dictionary per bank | Index 3 means another country at each bank |
+| One-hot over a shared vocabulary | Banks must reveal and agree on their values before the first round |
+| Refuse text | Two of the three published bank datasets fail |
+| 8 bits of a hash (chosen) | Two categories collide with probability 1/256 |
+
+## Unfinished CSV files
+A Linux read lease fails while a file has a writer, which would catch a stalled one. It was built,
+passed its test, and was removed: the NFSv4 client returns the same `EAGAIN` whenever it holds no
+delegation (`nfs4_add_lease`), so files on a share would have been refused for good. What remains
+is a settle time, and a check of size and modification time after the read.
+
+## What about 140 reformatted copies of two sample files found
+| Variant | Was | Now |
+|---|---|---|
+| A `Total` row | One more account | Refused |
+| Ids with thousands points (`1.008`) | Silently joined nothing | Refused in CSV |
+| A 16-digit id with `.0` | Silently became text | Refused in CSV |
+| Spreadsheet serial dates | Read as numbers | Unchanged: a numeric timestamp has its own unit |
+
+Other mistakes: the "column not found" error suggested the first unused column, which was usually
+wrong and was pasted as it stood, so it now suggests none. Parquet text ids of digits came back as
+integers in the predictions and broke the user's join, so typed text stays text.
