@@ -46,14 +46,18 @@ AFFINITY_NAMES = (
     "triangles",
     "amount_affinity",
 )
-APPENDED_NAMES = (
-    *AFFINITY_NAMES,
+ROW_SHARE_NAMES = (
     "repeated_ids",
     "identical_rows",
     "near_copies",
     "far_copies",
     "equal_amounts",
     "foreign_rows",
+)
+APPENDED_NAMES = (
+    *AFFINITY_NAMES,
+    *ROW_SHARE_NAMES,
+    "double_pairs",
     "volume",
     "degree_cap",
     "silenced_senders",
@@ -65,7 +69,6 @@ APPENDED_NAMES = (
 STATISTIC_NAMES = (
     "degree_laplacian",
     *PROFILE_NAMES,
-    "double_pairs",
     "silent_senders",
     "silent_excess",
     "isolated_accounts",

@@ -5,6 +5,17 @@ order, so its results are bit-identical on every CPU and for every subset of con
 """
 
 from fedspectra.weighting.state import create_initial_state
-from fedspectra.weighting.weights import RoundWeights, describe_baselines, weigh_round
+from fedspectra.weighting.weights import (
+    RoundWeights,
+    describe_baselines,
+    prepare_round,
+    weigh_round,
+)
 
-__all__ = ["RoundWeights", "create_initial_state", "describe_baselines", "weigh_round"]
+__all__ = [
+    "RoundWeights",
+    "create_initial_state",
+    "describe_baselines",
+    "prepare_round",
+    "weigh_round",
+]

@@ -32,36 +32,40 @@ class Decision:
     diagnosis: Diagnosis | None = None
 
 
+class PreparedRound:
+    """All that depends only on the parent state. Nothing modifies it once it is constructed."""
+
+    def __init__(self, parent: DetectorState, policy: WeightingPolicy) -> None:
+        self.parent, self.policy = parent, policy
+        self.reference = Reference(parent)
+        self.retired = parent.select_banks(parent.client_ids.tolist())
+        """Each bank's record as it will be when the bank reports a new snapshot."""
+        retire_snapshots(self.retired, self.reference, policy)
+
+
 def judge_contributions(
     contributions: Sequence[Contribution],
-    parent: DetectorState,
-    policy: WeightingPolicy,
+    prepared: PreparedRound,
     version: int,
     accepted_baselines: Collection[ClientId],
 ) -> tuple[list[Decision], DetectorState]:
-    """Return the decisions of `version`, and `parent` advanced by `contributions`.
+    """Return the decisions of `version`, and the parent state advanced by `contributions`.
 
-    A decision depends only on `parent` and on its own contribution, except in the first round,
-    whose contributors are their own reference.
+    A decision depends only on the parent and on its own contribution.
     """
+    reference, policy = prepared.reference, prepared.policy
     client_ids = [each.client_id for each in contributions]
-    if not len(parent.client_ids):
-        parent = DetectorState.create(client_ids)
-        record_snapshots(parent, contributions, version)
-    reference = Reference(parent)
-    state = parent.select_banks(sorted({*parent.client_ids, *client_ids}))
-
+    state = prepared.parent.select_banks(sorted({*prepared.parent.client_ids, *client_ids}))
     accepted = state.select_banks(list(accepted_baselines))
     accept_baselines(accepted, reference)
     state.assign_banks(accepted)
 
     snapshot_ids = dict(zip(state.client_ids, state.snapshot_ids, strict=True))
     changed = [each for each in contributions if each.snapshot_id != snapshot_ids[each.client_id]]
-    if changed:
-        advanced = state.select_banks([each.client_id for each in changed])
-        retire_snapshots(advanced, reference, policy)
-        record_snapshots(advanced, changed, version)
-        state.assign_banks(advanced)
+    advanced = prepared.retired.select_banks([each.client_id for each in changed])
+    advanced.assign_banks(accepted)
+    record_snapshots(advanced, changed, version)
+    state.assign_banks(advanced)
 
     banks = state.select_banks(client_ids)
     banks.update_norm[:] = [each.update_norm for each in contributions]

@@ -12,7 +12,13 @@ from fedspectra.weighting.hypotheses import TESTS
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.scoring import score_signatures
 from fedspectra.weighting.state import DetectorState
-from fedspectra.weighting.statistics import NAME_INDEX, STATISTIC_COUNT, Floats, stack_signatures
+from fedspectra.weighting.statistics import (
+    NAME_INDEX,
+    STATISTIC_COUNT,
+    Floats,
+    replace_absent,
+    stack_signatures,
+)
 
 MINIMUM_GAIN = 0.2
 SUSPECT_SCORE = 2.5
@@ -29,6 +35,15 @@ _KIND_INDICES = np.array([FAULT_KINDS.index(test.hypothesis.kind) for test in TE
 def get_thresholds(banks: DetectorState, policy: WeightingPolicy) -> Floats:
     """Return the suspicion from which each bank's latest snapshot is flagged."""
     return np.where(banks.flag_count > 0, policy.release_threshold, policy.flag_threshold)
+
+
+def create_first_state(contributions: Sequence[Contribution], version: int) -> DetectorState:
+    """Return the state that stands in for a parent without banks: the contributors themselves."""
+    ordered = sorted(contributions, key=lambda each: each.client_id)
+    state = DetectorState.create([each.client_id for each in ordered])
+    record_snapshots(state, ordered, version)
+    state.update_norm[:] = [each.update_norm for each in ordered]
+    return state
 
 
 def record_snapshots(
@@ -64,7 +79,9 @@ def retire_snapshots(banks: DetectorState, reference: Reference, policy: Weighti
     gain = np.where(is_outlier, is_repeated, np.maximum(1 / count, MINIMUM_GAIN))
     gain = gain * (evidence.scores.max(axis=0) < SUSPECT_SCORE)
     baseline = np.where(
-        is_restart | np.isnan(banks.baseline), values, banks.baseline + gain * np.nan_to_num(change)
+        is_restart | np.isnan(banks.baseline),
+        values,
+        banks.baseline + gain * replace_absent(change),
     )
     # The first append has no history to be an outlier against, but its size has a consortium.
     is_first_spike = (

@@ -89,13 +89,15 @@ HYPOTHESES = (
     Hypothesis("duplicate", {"identical_rows": 1}, consortium=0.009, volume=0.05),
     Hypothesis("duplicate", {"near_copies": 1}, consortium=0.009, volume=0.05, role="reversible"),
     Hypothesis("duplicate", {"far_copies": 1}, 0.007, 0.012, volume=0.1),
-    Hypothesis("duplicate", {"equal_amounts": 1}, peers=0.01, volume=0.1, relative=0.15),
+    Hypothesis(
+        "duplicate", {"equal_amounts": 1}, peers=0.01, volume=0.1, unseen=0.015, relative=0.15
+    ),
     Hypothesis(
         "duplicate",
         {"double_pairs": 0.7},
         peers=0.01,
         volume=0.1,
-        unseen=0.01,
+        unseen=0.08,
         relative=0.2,
         role="reversible",
     ),

@@ -6,7 +6,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.protocol.signature import PROFILE_NAMES
-from fedspectra.weighting.statistics import NAME_INDEX, Floats, compute_center, compute_spread
+from fedspectra.weighting.statistics import (
+    NAME_INDEX,
+    Floats,
+    compute_center,
+    compute_median,
+    compute_spread,
+    count_present,
+    replace_absent,
+)
 
 MAXIMUM_PEER_COUNT = 17
 EXTRA_PEER_COUNT = 3
@@ -38,10 +46,19 @@ class PeerIndex:
         known = np.flatnonzero(own_indices >= 0)
         keys[known, own_indices[known]] = np.iinfo(np.int64).max
         count = min(math.isqrt(bank_count) + EXTRA_PEER_COUNT, MAXIMUM_PEER_COUNT, bank_count - 1)
-        keys.partition(count, axis=1)
+        if count > 0:
+            keys.partition(count, axis=1)
         return np.asarray(keys[:, :count] % bank_count)
 
     def _round_profiles(self, signatures: Floats) -> Floats:
-        profiles = np.nan_to_num((signatures[_PROFILE_INDICES] - self._center) / self._scale)
+        profiles = replace_absent((signatures[_PROFILE_INDICES] - self._center) / self._scale)
         is_missing = np.isnan(signatures[_COLUMN_INDICES])
         return np.asarray(np.rint(GRID_STEPS * np.vstack([np.clip(profiles, -4, 4), is_missing])))
+
+
+def compute_peer_medians(values: Floats, peers: NDArray[np.int64]) -> Floats:
+    """Return, per row of `values` and row of `peers`, the median of the peers' values."""
+    medians = np.full((len(values), len(peers)), np.nan)
+    for row in np.flatnonzero(count_present(values)):
+        medians[row] = compute_median(values[row][peers])
+    return medians

@@ -5,7 +5,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.weighting.statistics import Floats, compute_center, compute_median, compute_spread
+from fedspectra.weighting.statistics import (
+    Floats,
+    compute_center,
+    compute_median,
+    compute_spread,
+    replace_absent,
+)
 
 WINSOR_LIMIT = 3.0
 SHRINKAGE_BANKS = 20
@@ -40,11 +46,11 @@ def fit_population(values: Floats, sampling_variances: Floats) -> Population:
     variance = np.square(compute_spread(values)) + VARIANCE_FLOOR
     is_present = ~np.isnan(values - center[:, None])
     sampling = compute_median(np.where(is_present, sampling_variances, np.nan))
-    deviations = np.nan_to_num((values - center[:, None]) / np.sqrt(variance)[:, None])
+    deviations = replace_absent((values - center[:, None]) / np.sqrt(variance)[:, None])
     winsorized = np.clip(deviations, -WINSOR_LIMIT, WINSOR_LIMIT)
     length = np.sqrt(np.square(winsorized).sum(axis=1, keepdims=True) + VARIANCE_FLOOR)
     return Population(
-        variance, np.nan_to_num(sampling), is_present.sum(axis=1), winsorized / length
+        variance, replace_absent(sampling), is_present.sum(axis=1), winsorized / length
     )
 
 

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
-from fedspectra.weighting.peers import PeerIndex
+from fedspectra.weighting.peers import PeerIndex, compute_peer_medians
 from fedspectra.weighting.population import (
     Estimate,
     compute_bank_variances,
@@ -21,12 +21,13 @@ from fedspectra.weighting.statistics import (
     compute_center,
     compute_median,
     compute_sampling_variances,
-    compute_spread,
+    compute_upper_spread,
     count_present,
+    replace_absent,
 )
 
-PRIOR_SHARE = 0.1
-"""Until banks have a history, a snapshot's variance is taken as this share of that among peers."""
+PRIOR_SHARE = 0.03
+"""Until banks have a history, a snapshot's variance is taken as this share of that among banks."""
 PRIOR_SAMPLING = 2
 PEER_MEDIAN = 0.8
 """The median absolute score among a bank's peers from which its scores are scaled down."""
@@ -41,6 +42,10 @@ ZERO_NAMES = (
     "new.degree_cap",
 )
 """Statistics that are expected to be 0 while too few banks have reported them."""
+_IS_PEER_STATISTIC = np.isin(
+    np.arange(STATISTIC_COUNT),
+    [index for test in TESTS if test.comparison == "peers" for index in test.indices],
+)[:, None]
 _ZERO_INDICES = [NAME_INDEX[name] for name in ZERO_NAMES]
 
 
@@ -61,9 +66,10 @@ class Reference:
         self._peer_index = PeerIndex(state.latest)
         values = state.latest[:STATISTIC_COUNT]
         self._center = compute_center(values)[:, None]
-        self._center[_ZERO_INDICES] = np.nan_to_num(self._center[_ZERO_INDICES])
+        self._center[_ZERO_INDICES] = replace_absent(self._center[_ZERO_INDICES])
         self._center[NAME_INDEX["repeated_ids"]] = 0
-        self.shift = np.nan_to_num(compute_center(values - state.baseline))[:, None]
+        self._peer_values = np.where(_IS_PEER_STATISTIC, values, np.nan)
+        self.shift = replace_absent(compute_center(values - state.baseline))[:, None]
         """The median change from the baseline: what the whole consortium has in common."""
         self.median_arrival = compute_median(state.arrival)
 
@@ -75,7 +81,10 @@ class Reference:
         }
         residuals = Residuals(differences, self._compute_variances(sampling), peers)
         estimates = [self.estimate_fault(test, residuals) for test in TESTS]
-        self._scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
+        scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
+        self._spreads = np.maximum(compute_upper_spread(scores), 1)[:, None]
+        self._bank_counts = np.maximum(count_present(scores), SMALL_SAMPLE_BANKS)[:, None]
+        self._absolute_scores = np.abs(scores)
 
     def compute_residuals(self, signatures: Floats, banks: DetectorState) -> Residuals:
         """Compare `signatures` with the other banks, and with the baselines of `banks`."""
@@ -100,10 +109,9 @@ class Reference:
 
     def compute_calibrations(self, residuals: Residuals) -> Floats:
         """Return, per test and bank, how much more other banks' scores vary than modelled."""
-        local = compute_median(np.abs(self._scores)[:, residuals.peers]) / PEER_MEDIAN
-        spread = np.fmax(local, np.maximum(compute_spread(self._scores), 1)[:, None])
-        bank_counts = np.maximum(count_present(self._scores), SMALL_SAMPLE_BANKS)[:, None]
-        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / bank_counts))
+        local = compute_peer_medians(self._absolute_scores, residuals.peers) / PEER_MEDIAN
+        spread = np.fmax(local, self._spreads)
+        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / self._bank_counts))
 
     def _subtract_expected(
         self, signatures: Floats, banks: DetectorState, peers: NDArray[np.int64]
@@ -112,7 +120,7 @@ class Reference:
         compared = np.where(np.isnan(self._center) | (banks.accepted > 0), np.nan, values)
         return {
             "consortium": compared - self._center,
-            "peers": compared - compute_median(self._state.latest[:STATISTIC_COUNT, peers]),
+            "peers": compared - compute_peer_medians(self._peer_values, peers),
             "history": values - banks.baseline - self.shift,
         }
 
@@ -122,7 +130,8 @@ class Reference:
             for comparison, population in self._populations.items()
         }
         prior = (
-            PRIOR_SAMPLING * sampling + PRIOR_SHARE * self._populations["peers"].variance[:, None]
+            PRIOR_SAMPLING * sampling
+            + PRIOR_SHARE * self._populations["consortium"].variance[:, None]
         )
         variances["history"] += prior / (1 + self._populations["history"].bank_count[:, None])
         return variances

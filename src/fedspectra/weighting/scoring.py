@@ -8,7 +8,7 @@ from fedspectra.protocol.signature import FAULT_KINDS
 from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
 from fedspectra.weighting.reference import Reference, Residuals
 from fedspectra.weighting.state import DetectorState
-from fedspectra.weighting.statistics import NAME_INDEX, Floats
+from fedspectra.weighting.statistics import NAME_INDEX, Floats, replace_absent
 
 NOISE_SHARES: dict[Comparison, float] = {"consortium": 0.6, "peers": 0.6, "history": 0.3}
 """The part of a hypothesis's `relative` deviation that remains once the peers have reported."""
@@ -19,6 +19,10 @@ FIX_MULTIPLE = 2.0
 _SHOWS_FIX = [
     test.hypothesis.role == "reversible" and test.comparison == "history" for test in TESTS
 ]
+_IS_ADDITION, _IS_REMOVAL = (
+    [test.hypothesis.role == "difference" and test.hypothesis.kind == kind for test in TESTS]
+    for kind in ("phantom", "drop")
+)
 _FOLLOWS_FIX = np.array(
     [
         [test.hypothesis.kind == "drop" and test.hypothesis.role in ("count", "difference")]
@@ -55,16 +59,21 @@ def score_signatures(reference: Reference, signatures: Floats, banks: DetectorSt
             banks.flag_kind == FAULT_KINDS.index(hypothesis.kind)
         )
         is_early = is_first & ~is_continued
-        relative = np.square(hypothesis.relative * np.nan_to_num(expected))
+        relative = np.square(hypothesis.relative * replace_absent(expected))
         unseen = np.square(reference.shift[test.indices]) + np.square(hypothesis.unseen) + relative
         extra = is_early * unseen + np.square(NOISE_SHARES[test.comparison]) * relative
         estimate = reference.estimate_fault(test, residuals, extra / calibrations[index])
         variance = calibrations[index] * estimate.variance + _compute_allowance(test, residuals)
-        is_valid = ~is_early | (test.comparison != "peers") | (banks.flag_count > 0)
-        if hypothesis.role == "difference":
-            is_valid &= (banks.flag_count == 0) | (is_continued & (hypothesis.kind == "drop"))
-        sizes[index] = np.nan_to_num(estimate.size)
-        scores[index] = np.nan_to_num(is_valid * estimate.size / np.sqrt(variance))
+        is_valid = ~is_first | (banks.flag_count > 0) | (test.comparison != "peers")
+        sizes[index] = replace_absent(estimate.size)
+        scores[index] = replace_absent(is_valid * estimate.size / np.sqrt(variance))
+
+    # After a flagged snapshot, a fix mostly adds rows or removes rows. A lasting fault does both.
+    added, removed = (scores[mask].max(axis=0) for mask in (_IS_ADDITION, _IS_REMOVAL))
+    is_flagged, was_drop = banks.flag_count > 0, banks.flag_kind == FAULT_KINDS.index("drop")
+    limits = np.where(was_drop, [[0.0], [np.inf]], np.minimum(added, removed) * [[1], [0]])
+    for mask, limit in zip((_IS_ADDITION, _IS_REMOVAL), limits, strict=True):
+        scores[mask] = np.minimum(scores[mask], np.where(is_flagged, limit, np.inf))
 
     # Removing duplicates or phantoms that were never detected also removes rows.
     fixed_size = np.where(scores[_SHOWS_FIX] <= FIX_SCORE, -sizes[_SHOWS_FIX], 0).max(axis=0)
@@ -78,7 +87,7 @@ def score_signatures(reference: Reference, signatures: Floats, banks: DetectorSt
 
 def _compute_allowance(test: FaultTest, residuals: Residuals) -> Floats:
     """Return the variance of the floor, and of what a change of the bank's size explains."""
-    volume, accounts = np.nan_to_num(
+    volume, accounts = replace_absent(
         residuals.values["history"][[NAME_INDEX[test.prefix + "volume"], NAME_INDEX["accounts"]]]
     )
     allowance = np.square(test.floor) + np.square(test.hypothesis.volume * volume)

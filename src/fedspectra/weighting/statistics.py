@@ -1,6 +1,7 @@
 """Signatures as a matrix with one row per name and one column per bank. NaN is absent."""
 
 from collections.abc import Sequence
+from itertools import chain, repeat
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,12 +21,18 @@ STATISTIC_COUNT = len(STATISTIC_NAMES)
 """The statistics are the first rows of the matrix; the reported standard errors follow."""
 MINIMUM_BANK_COUNT = 5
 """Fewer banks do not form a reference."""
+SPREAD_PERCENT = 70
+SPREAD_QUANTILE = 1.0
+"""About the 70th percentile of the absolute value of a standard normal variable."""
+TAIL_QUANTILE = 1.2
 
 
 def stack_signatures(signatures: Sequence[Signature]) -> Floats:
     """Return the matrix of `signatures`, rounded to the state's float32 precision."""
-    rows = [[scores.get(name, np.nan) for name in SIGNATURE_NAMES] for scores in signatures]
-    matrix = np.array(rows, np.float32).reshape(len(signatures), len(SIGNATURE_NAMES))
+    values = chain.from_iterable(
+        map(each.get, SIGNATURE_NAMES, repeat(np.nan)) for each in signatures
+    )
+    matrix = np.fromiter(values, np.float32).reshape(len(signatures), len(SIGNATURE_NAMES))
     return np.ascontiguousarray(matrix.T, np.float64)
 
 
@@ -42,7 +49,7 @@ def compute_sampling_variances(signatures: Floats) -> Floats:
             1.0 if name.endswith(("volume", "growth")) else np.fmin(np.abs(signatures[index]), 1)
         )
         variances[index] = np.minimum(share + 4 / row_count, 1) / row_count
-    return np.nan_to_num(variances)
+    return replace_absent(variances)
 
 
 def compute_median(values: Floats) -> Floats:
@@ -57,19 +64,26 @@ def compute_center(values: Floats) -> Floats:
 
 
 def compute_spread(values: Floats) -> Floats:
-    """Return each row's robust standard deviation; 0 if it has no center.
+    """Return each row's robust standard deviation; 0 if it has no center."""
+    deviations = np.sort(np.abs(values - compute_center(values)[:, None]))
+    rank = np.maximum(SPREAD_PERCENT * count_present(values) // 100 - 1, 0)
+    return replace_absent(_take(deviations, rank)) / SPREAD_QUANTILE
 
-    It comes from the largest deviation that remains after setting aside two banks and a tenth of
-    all. The median absolute deviation would ignore a kind of healthy banks of any size below half.
+
+def compute_upper_spread(scores: Floats) -> Floats:
+    """Return the standard deviation that each row's upper tail implies; 0 if it is too short.
+
+    Two banks and a tenth of all are set aside as corrupted. A larger group is a kind of bank.
     """
-    deviations = np.abs(values - compute_center(values)[:, None])
-    count = count_present(values)
-    outlier_count = np.minimum(2 + count // 10, count)
-    deviation = _take(np.sort(deviations), np.maximum(count - 1 - outlier_count, 0))
-    tail = (outlier_count + 1) / (2 * count + 3)
-    # Tukey's approximation of the normal quantile, in a form that needs only square roots.
-    low, high = np.sqrt(np.sqrt(np.sqrt([tail, 1 - tail])))
-    return np.asarray(np.nan_to_num(deviation / (5.4 * (high - low))))
+    count = count_present(scores)
+    outlier_count = 2 + count // 10
+    score = _take(np.sort(scores), np.maximum(count - 1 - outlier_count, 0))
+    return np.where(count >= MINIMUM_BANK_COUNT, score / TAIL_QUANTILE, 0)
+
+
+def replace_absent(values: Floats) -> Floats:
+    """Return `values` with 0 in place of NaN."""
+    return np.where(np.isnan(values), 0.0, values)
 
 
 def count_present(values: Floats) -> NDArray[np.int64]:

@@ -3,15 +3,17 @@
 import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
-from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
-from fedspectra.weighting.detector import Decision, judge_contributions
+from fedspectra.weighting.detector import Decision, PreparedRound, judge_contributions
 from fedspectra.weighting.fedsdr import judge_by_degree_laplacian
+from fedspectra.weighting.history import create_first_state
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.state import DetectorState, decode_state, encode_state
 
@@ -22,6 +24,23 @@ class RoundWeights:
 
     contributors: tuple[Contributor, ...]
     state: bytes
+
+
+def prepare_round(
+    parent_state: bytes, policy: Policy, revoked_clients: Collection[ClientId] = ()
+) -> PreparedRound:
+    """Do the part of `weigh_round` that needs no contribution. The last result is cached."""
+    return _prepare_round(parent_state, policy.weighting, frozenset(revoked_clients))
+
+
+@lru_cache(maxsize=1)
+def _prepare_round(
+    parent_state: bytes, policy: WeightingPolicy, revoked_clients: frozenset[ClientId]
+) -> PreparedRound:
+    parent = decode_state(parent_state)
+    return PreparedRound(
+        parent.select_banks(sorted({*parent.client_ids} - revoked_clients)), policy
+    )
 
 
 def weigh_round(
@@ -46,15 +65,15 @@ def weigh_round(
     elif settings.aggregation == "fedsdr":
         decisions, sizes = judge_by_degree_laplacian(contributions), [1] * count
     else:
-        parent = decode_state(parent_state)
-        parent = parent.select_banks(sorted({*parent.client_ids} - {*revoked_clients}))
+        version = parent_version + 1
+        prepared = prepare_round(parent_state, policy, revoked_clients)
+        if not len(prepared.parent.client_ids):
+            prepared = PreparedRound(create_first_state(contributions, version), settings)
         decisions, advanced = judge_contributions(
-            contributions, parent, settings, parent_version + 1, accepted_baselines
+            contributions, prepared, version, accepted_baselines
         )
         state = encode_state(advanced)
-        bound = settings.clip_multiple * _get_median_norm(
-            parent if len(parent.client_ids) else advanced
-        )
+        bound = settings.clip_multiple * _get_median_norm(prepared.parent)
         clip_factors = [
             bound / each.update_norm if each.update_norm > bound else 1.0 for each in contributions
         ]

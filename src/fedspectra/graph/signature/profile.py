@@ -1,4 +1,4 @@
-"""What kind of bank a graph belongs to, and the shape of its pair multiplicities."""
+"""What kind of bank a graph belongs to."""
 
 import numpy as np
 
@@ -10,20 +10,15 @@ ONE_OFF_WEIGHT = 0.05
 
 
 def measure_profile(sample: WeightedSample) -> Signature:
-    """Return the profile statistics, and `double_pairs`."""
+    """Return the profile statistics."""
     graph, transfers = sample.graph, sample.transfers
     weights = sample.weights * np.where(sample.multiplicity > 1, 1, ONE_OFF_WEIGHT)
     is_inbound = graph.account_rows[transfers.src] < 0
     is_internal = ~is_inbound & (graph.account_rows[transfers.dst] >= 0)
     repeated_count = graph.transfer_count * weights.sum() / sample.weights.sum()
-    _, ones, twos, threes = np.bincount(sample.pairs.sizes, minlength=4)[:4].astype(np.float64)
     return {
         "internal_share": np.average(is_internal, weights=weights),
         "inbound_share": np.average(is_inbound, weights=weights),
         "repeat_depth": -np.log(np.average(1 / sample.multiplicity, weights=weights)),
         "repeat_volume": np.log(repeated_count / (graph.account_count + 1)),
-        # Copies turn one-off pairs into doubles, beyond what the neighbouring counts predict.
-        "double_pairs": (twos - np.sqrt(ones * threes)) / (ones + twos + 1),
-        "double_pairs.error": np.sqrt(twos + (ones * (threes > 0) + threes) / 4 + 1)
-        / (ones + twos + 1),
     }

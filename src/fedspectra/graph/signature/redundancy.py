@@ -1,5 +1,7 @@
 """Per-row scores whose mean is the share of rows that are copies of another row."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,6 +13,7 @@ from fedspectra.graph.signature.grouping import (
     hash_columns,
 )
 from fedspectra.graph.signature.sampling import Sample
+from fedspectra.protocol.signature import Signature
 
 COPY_WINDOWS = {"identical_rows": 0.0, "near_copies": 1 / 500, "far_copies": 1 / 20}
 """The largest delay of a copy, as a share of the time span."""
@@ -33,6 +36,16 @@ def score_redundancy(sample: Sample) -> dict[str, Floats]:
     if transfers.timestamp is not None:
         scores |= _score_delays(content_keys, equal_counts - 1, transfers.timestamp)
     return scores
+
+
+def measure_double_pairs(pair_sizes: NDArray[np.intp]) -> Signature:
+    """Return the excess of pairs with exactly two rows, into which copies turn one-off pairs."""
+    _, ones, twos, threes = np.bincount(pair_sizes, minlength=4)[:4].tolist()
+    variance = twos + (ones * (threes > 0) + threes) / 4 + 1
+    return {
+        "double_pairs": (twos - math.sqrt(ones * threes)) / (ones + twos + 1),
+        "double_pairs.error": math.sqrt(variance) / (ones + twos + 1),
+    }
 
 
 def _score_delays(

@@ -1,11 +1,17 @@
 """From per-row scores to statistics on the scale of `ln(1 + fault rate)`."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 
+from fedspectra.graph.compute import run_concurrently
+from fedspectra.graph.signature.affinity import score_structure
+from fedspectra.graph.signature.energy import score_energies
 from fedspectra.graph.signature.grouping import Floats, Mask
+from fedspectra.graph.signature.redundancy import score_redundancy
 from fedspectra.graph.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import (
     AFFINITY_NAMES,
@@ -14,6 +20,8 @@ from fedspectra.protocol.signature import (
     ERROR_SUFFIX,
     Signature,
 )
+
+T = TypeVar("T")
 
 MINIMUM_ROW_COUNT = 20
 """A mean over fewer rows is noise, and describes individual transfers."""
@@ -27,6 +35,20 @@ class _LogAffinity:
     influences: Floats
     """Each sender's share in the error of `value`."""
     floor_error: float
+
+
+def merge_concurrently(*functions: Callable[[], dict[str, T]]) -> dict[str, T]:
+    """Return the union of the results of `functions`, which run on several threads."""
+    return {name: value for part in run_concurrently(*functions) for name, value in part.items()}
+
+
+def score_rows(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
+    """Return every per-row score. The costly ones prefer the rows from `first_row` on."""
+    return merge_concurrently(
+        lambda: score_energies(sample, first_row),
+        lambda: score_redundancy(sample),
+        lambda: score_structure(sample),
+    )
 
 
 def summarize_rows(
