@@ -56,6 +56,14 @@ def test_missing_values_become_nan_and_unlabelled():
     np.testing.assert_array_equal(graph.features, [[0.5, 3], [np.nan, 3]])
 
 
+def test_accounts_without_transfers_are_nodes():
+    accounts = pl.DataFrame({"account_id": range(100)})
+    graph = build_graph(accounts, pl.DataFrame({"src": [0], "dst": [1]}))
+    assert graph.node_count == len(graph.out_degree) == len(graph.in_degree) == 100
+    sample = graph.sample_transfers(graph.account_nodes, "incoming", fanout=2, seed=0)
+    assert np.diff(sample.offsets).tolist() == [0, 1] + [0] * 98
+
+
 def test_empty_graph_has_no_nodes():
     graph = build_graph(pl.DataFrame(schema={"account_id": pl.String}), NO_TRANSFERS)
     assert (graph.node_count, graph.transfer_count, len(graph.out_degree)) == (0, 0, 0)

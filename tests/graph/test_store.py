@@ -278,7 +278,7 @@ def test_damaged_or_newer_store_is_refused(bank):
     (path,) = (bank.store.directory / "snapshots").iterdir()
     content = path.read_text()
     for damaged, message in [
-        (json.dumps({"format_version": 2}), "format version 2, not 1"),
+        (json.dumps({"format_version": 99}), "format version 99, not 2"),
         (content.replace('"length":300', '"length":299'), "checksum"),
     ]:
         path.write_text(damaged)
@@ -288,6 +288,37 @@ def test_damaged_or_newer_store_is_refused(bank):
     next((bank.store.directory / "arrays").glob("amount-*")).write_bytes(b"")
     with pytest.raises(StorageError, match="shorter than 1200 bytes"):
         GraphStore(bank.store.directory).get_latest()
+
+
+def test_flipped_bit_in_any_array_is_detected_on_opening(bank):
+    bank.ingest()
+    bank.add_accounts(3)
+    bank.add_transfers(10)
+    bank.ingest()
+    paths = list((bank.store.directory / "arrays").iterdir())
+    assert len(paths) >= 18
+    for path in paths:
+        content = path.read_bytes()
+        for position in (0, len(content) - 1):
+            damaged = bytearray(content)
+            damaged[position] ^= 0x80
+            path.write_bytes(damaged)
+            with pytest.raises(StorageError, match=f"{path.name} does not match its checksum"):
+                GraphStore(bank.store.directory).get_latest()
+        path.write_bytes(content)
+
+
+def test_compaction_does_not_copy_damaged_rows(bank, monkeypatch):
+    monkeypatch.setattr(storage, "_MIN_MAPPED_BYTES", 0)
+    bank.add_transfers(100)
+    bank.ingest()
+    bank.expire_oldest_part()
+    bank.ingest()
+    with next((bank.store.directory / "arrays").glob("amount-*")).open("r+b") as file:
+        file.seek(-4, os.SEEK_END)
+        file.write(bytes(4))
+    with pytest.raises(StorageError, match="checksum"):
+        bank.store.compact()
 
 
 def test_readers_see_whole_versions_during_ingest_and_clean_up(bank):

@@ -15,11 +15,12 @@ from fedspectra.graph.storage import create_damage_error
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.files import write_atomically
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True):
     layout: SnapshotLayout
+    checksums: dict[str, int]
     source: IngestedSource
     initial_node_count: int
     """The nodes after the most recent ingest that read every file."""

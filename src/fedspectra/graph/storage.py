@@ -6,7 +6,7 @@ import secrets
 import sys
 from abc import ABC, abstractmethod
 from collections import defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from fedspectra.graph.checksums import CHECKSUM_MODULUS, compute_checksum
 from fedspectra.graph.layout import ArrayReference
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
@@ -85,6 +86,7 @@ class FileStorage(ArrayStorage):
         self._original_sizes: dict[Path, int] = {}
         self._pool = ThreadPoolExecutor(_WRITER_COUNT, "writer")
         self._writes: deque[tuple[Path, Future[None], int]] = deque()
+        self._checksum_terms: list[tuple[str, int]] = []
         self._syncs: dict[Path, Future[None]] = {}
 
     def sync_writes(self) -> None:
@@ -94,6 +96,13 @@ class FileStorage(ArrayStorage):
         list(self._pool.map(_sync_file, self._original_sizes))
         self._pool.shutdown()
         sync_directory(self.directory)
+
+    def extend_checksums(self, checksums: Mapping[str, int]) -> dict[str, int]:
+        """Return the arrays' `checksums` with the synced writes of this object added."""
+        extended = dict(checksums)
+        for name, term in self._checksum_terms:
+            extended[name] = (extended.get(name, 0) + term) % CHECKSUM_MODULUS
+        return extended
 
     def discard_writes(self) -> None:
         """Free the space of everything that was written through this object."""
@@ -108,12 +117,17 @@ class FileStorage(ArrayStorage):
         path = self.directory / array.name
         offset = array.length * values.itemsize
         self._original_sizes.setdefault(path, offset)
-        if values.nbytes < _MIN_BACKGROUND_BYTES:
+
+        def write_values() -> None:
+            self._checksum_terms.append((array.name, compute_checksum(values, array.length)))
             _write_bytes(path, offset, values.data)
+
+        if values.nbytes < _MIN_BACKGROUND_BYTES:
+            write_values()
             return
         while sum(size for _, _, size in self._writes) > _MAX_PENDING_BYTES:
             self._writes.popleft()[1].result()
-        write = self._pool.submit(_write_bytes, path, offset, values.data)
+        write = self._pool.submit(write_values)
         self._writes.append((path, write, values.nbytes))
         # Keep the disk busy from the start, so that the final fsync has little left to do.
         if offset >= _MIN_EARLY_SYNC_BYTES and (
@@ -141,6 +155,32 @@ class FileStorage(ArrayStorage):
             with suppress(OSError):  # The kernel may be built without huge pages.
                 mapping.madvise(mmap.MADV_HUGEPAGE)
         return np.frombuffer(mapping, array.dtype)
+
+
+class ArrayVerifier:
+    """Checks stored arrays, and reads each byte only once although snapshots share them."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._prefixes: dict[str, tuple[int, int]] = {}
+        """The length and the checksum of the longest verified prefix of each array."""
+
+    def verify_arrays(self, arrays: Arrays, checksums: Mapping[str, int]) -> None:
+        """Raise `StorageError` unless each array has its checksum."""
+        for array, values in arrays.items():
+            length, checksum = self._prefixes.get(array.name, (0, 0))
+            if array.length < length:
+                continue
+            checksum = (checksum + compute_checksum(values[length:], length)) % CHECKSUM_MODULUS
+            if checksum != checksums.get(array.name, 0):
+                raise create_damage_error(
+                    self._directory / array.name, "does not match its checksum"
+                )
+            self._prefixes[array.name] = (array.length, checksum)
+
+    def accept_arrays(self, arrays: Iterable[ArrayReference], checksums: Mapping[str, int]) -> None:
+        """Trust `arrays`, which this process has just written, and forget all others."""
+        self._prefixes = {array.name: (array.length, checksums[array.name]) for array in arrays}
 
 
 def _write_bytes(path: Path, offset: int, content: memoryview) -> None:

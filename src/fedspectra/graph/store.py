@@ -31,7 +31,7 @@ from fedspectra.graph.records import (
 )
 from fedspectra.graph.segments import compact_transfers, estimate_compaction_bytes
 from fedspectra.graph.snapshot import Snapshot
-from fedspectra.graph.storage import FileStorage, create_damage_error
+from fedspectra.graph.storage import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import Overlay
 from fedspectra.graph.version import Graph
@@ -55,6 +55,7 @@ class GraphStore:
         for path in (self._arrays, self._snapshots, self._overlays):
             path.mkdir(exist_ok=True)
         sync_directory(directory)
+        self._verifier = ArrayVerifier(self._arrays)
         self._latest: Graph | None = None
         self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
         # After a compaction, two objects can have the same version.
@@ -122,14 +123,16 @@ class GraphStore:
             record = self._read_latest_record()
             if record is None or not (size := estimate_compaction_bytes(record.layout.transfers)):
                 return
-            node_table = self._open_latest(record).storage.node_table
+            snapshot = self._open_latest(record).storage
             with self._write_arrays() as storage:
                 check_free_space(self.directory, size, "compaction")
                 layout = record.layout
                 transfers = compact_transfers(storage, layout.transfers, layout.node_keys.length)
-            self._publish_record(
-                replace(record, layout=replace(layout, transfers=transfers)), node_table
-            )
+                if transfers.columns != layout.transfers.columns:
+                    # The copy would give a valid checksum to damage since the store was opened.
+                    ArrayVerifier(self._arrays).verify_arrays(snapshot.arrays, record.checksums)
+            record = replace(record, layout=replace(layout, transfers=transfers))
+            self._publish_record(record, storage, snapshot.node_table)
 
     def collect_garbage(self, keep: Collection[str] = ()) -> None:
         """Delete every version except `keep`, the latest snapshot, and those still in use.
@@ -168,12 +171,19 @@ class GraphStore:
             number = record.layout.snapshot + 1 if record else 1
             layout = builder.finish_snapshot(number, kept_row_count)
         node_count = initial_node_count if base else layout.node_keys.length
-        return self._publish_record(
-            SnapshotRecord(layout, ingested, node_count), builder.node_table
-        )
+        record = SnapshotRecord(layout, record.checksums if record else {}, ingested, node_count)
+        return self._publish_record(record, storage, builder.node_table)
 
-    def _publish_record(self, record: SnapshotRecord, node_table: NodeTable | None) -> Graph:
+    def _publish_record(
+        self, record: SnapshotRecord, storage: FileStorage, node_table: NodeTable | None
+    ) -> Graph:
+        """Publish `record`, whose checksums are those from before the writes of `storage`."""
+        checksums = storage.extend_checksums(record.checksums)
+        arrays = list(iter_references(record.layout))
+        checksums = {array.name: checksums.get(array.name, 0) for array in arrays}
+        record = replace(record, checksums=checksums)
         write_record(self._snapshots, record)
+        self._verifier.accept_arrays(arrays, checksums)
         self._latest = self._open_record(record, node_table)
         return self._latest
 
@@ -189,6 +199,7 @@ class GraphStore:
 
     def _open_record(self, record: SnapshotRecord, node_table: NodeTable | None = None) -> Graph:
         snapshot = Snapshot(record.layout, FileStorage(self._arrays), node_table)
+        self._verifier.verify_arrays(snapshot.arrays, record.checksums)
         return self._track_graph(Graph(snapshot))
 
     def _track_graph(self, graph: Graph) -> Graph:

@@ -4,6 +4,7 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.checksums import compute_checksum
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.transfers import Overlay
 
@@ -14,4 +15,5 @@ def compile_graph_kernels() -> None:
     graph = build_graph(accounts, pl.DataFrame({"src": ["a", "b"], "dst": ["b", "a"]}))
     graph = graph.with_overlay(Overlay(np.array([0], np.uint32)))
     graph.sample_transfers(graph.account_nodes, "outgoing", fanout=1, seed=0)
+    compute_checksum(graph.node_keys)
     gather_values(graph.out_degree, graph.account_nodes)

@@ -1,0 +1,62 @@
+"""The thread pool, the node table, checksums, and offsets past 32 bits."""
+
+import mmap
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedspectra.graph.checksums import compute_checksum
+from fedspectra.graph.compute import run_concurrently, run_in_parallel
+from fedspectra.graph.gather import gather_columns, gather_values
+from fedspectra.graph.node_table import MISSING, NodeTable
+
+# Small keys share a home slot, and the largest ones wrap around the end of the table.
+KEYS = st.integers(0, 20) | st.integers(2**64 - 20, 2**64 - 1) | st.integers(0, 2**64 - 1)
+
+
+@settings(deadline=None, derandomize=True)
+@given(st.lists(st.lists(KEYS, max_size=30), max_size=5), KEYS)
+def test_node_table_agrees_with_a_dictionary(batches, probe):
+    table, expected = NodeTable(np.empty(0, np.uint64)), {}
+    for batch in batches:
+        old_count = len(expected)
+        nodes, new_keys = table.assign_nodes(np.array(batch, np.uint64))
+        assert nodes.tolist() == [expected.setdefault(key, len(expected)) for key in batch]
+        assert new_keys.tolist() == list(expected)[old_count:]
+    assert table.find_nodes(np.array([probe], np.uint64))[0] == expected.get(probe, MISSING)
+
+
+@pytest.mark.parametrize("dtype", [np.uint8, np.int16, np.float32, np.uint64])
+def test_checksum_of_an_append_adds_up_and_depends_on_order(dtype):
+    values = np.random.default_rng(0).integers(200, size=4_200_001).astype(dtype)
+    head, tail = compute_checksum(values[:77]), compute_checksum(values[77:], 77)
+    assert (
+        (head + tail) % 2**64 == compute_checksum(values) != compute_checksum(values[::-1].copy())
+    )
+
+
+def test_nested_parallel_calls_return_results_in_order():
+    def list_chunks():
+        return run_in_parallel(lambda start, stop: (start, stop), 5, chunk_size=2)
+
+    results = run_concurrently(*[lambda: run_concurrently(*[list_chunks] * 40)] * 40)
+    assert results == [[[(0, 2), (2, 4), (4, 5)]] * 40] * 40
+
+
+def test_error_in_any_chunk_reaches_the_caller():
+    with pytest.raises(ZeroDivisionError):
+        run_in_parallel(lambda start, _: 1 / (start - 50), 100, chunk_size=1)
+
+
+def test_gathers_address_elements_past_32_bits(tmp_path):
+    path = tmp_path / "sparse"
+    with path.open("w+b") as file:
+        file.truncate((2**31 + 16) * 8)
+        values = np.frombuffer(mmap.mmap(file.fileno(), 0), np.float64)
+    path.unlink()
+    values[-1] = 7
+    last_row = np.array([len(values) - 1], np.uint32)
+    assert gather_columns([(values, values[:0])], last_row)[0].tolist() == [7]
+    assert gather_values(values.reshape(-1, 16), last_row // 16)[0, -1] == 7
