@@ -205,7 +205,7 @@ def test_half_written_part_waits_while_finished_parts_are_ingested(bank):
 @pytest.mark.parametrize(
     ("table", "columns", "message"),
     [
-        ("accounts", {"account_id": ["900", "7"], "x": 0.0}, "duplicate account_id 7 "),
+        ("accounts", {"account_id": ["900", "7"], "x": 0.0}, "duplicate account_id '7' "),
         ("transfers", {"src": [900], "dst": [901]}, "earlier part files have src, dst, amount"),
         ("transfers", {"src": [900], "amount": [1.0]}, '"dst"'),
     ],
