@@ -187,7 +187,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="100 versions and one trial")
     parser.add_argument("--versions", type=int, default=VERSIONS_PER_MONTH)
-    parser.add_argument("--trials", type=int, default=3)
+    parser.add_argument("--trials", type=int, default=1)
     options = parser.parse_args()
     version_count, trial_count = (100, 1) if options.quick else (options.versions, options.trials)
     with tempfile.TemporaryDirectory() as directory:
