@@ -24,8 +24,8 @@ import uvloop
 
 from tests.faults.checker.record import Record
 from tests.faults.cluster import ClusterSettings, create_account_counts, create_policy, run_cluster
-from tests.faults.faults import find_aggregator
 from tests.faults.history import Training
+from tests.faults.injection.targets import find_aggregator
 from tests.faults.load import Workload
 from tests.faults.workload import create_parameters
 

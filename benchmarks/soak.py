@@ -20,8 +20,8 @@ from random import Random
 import uvloop
 
 from tests.faults.cluster import Cluster, ClusterSettings, run_cluster
-from tests.faults.faults import FAULT_GROUPS, FAULTS, inject_fault
 from tests.faults.history import Fault
+from tests.faults.injection.catalog import FAULT_GROUPS, FAULTS, inject_fault
 from tests.faults.load import Workload
 
 WORKLOAD = Workload(training_time=0.03, delay_probability=0.005)

@@ -4,7 +4,7 @@ import signal
 import pytest
 
 from tests.faults.cluster import create_account_counts, create_policy, run_cluster
-from tests.faults.faults import OUTAGE_DURATION, find_aggregator
+from tests.faults.injection.targets import OUTAGE_DURATION, find_aggregator
 from tests.faults.manual_rounds import create_banks, create_settings, read_contributors, run_round
 from tests.faults.recorder import UPDATES_PATH
 

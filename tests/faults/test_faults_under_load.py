@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from tests.faults.cluster import ClusterSettings, create_policy, run_cluster
-from tests.faults.faults import FAULT_GROUPS, inject_fault
+from tests.faults.injection.catalog import FAULT_GROUPS, inject_fault
 from tests.faults.load import Workload
 
 

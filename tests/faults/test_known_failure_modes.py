@@ -12,7 +12,7 @@ import pytest
 from fedspectra.client.participant import Participant
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from tests.faults.cluster import create_account_counts, create_policy, run_cluster
-from tests.faults.faults import kill_all
+from tests.faults.injection.targets import kill_all
 from tests.faults.manual_rounds import create_banks, create_settings, read_contributors, run_round
 from tests.faults.workload import create_update
 

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from tests.faults.cluster import run_cluster
-from tests.faults.faults import OUTAGE_DURATION, kill_all
+from tests.faults.injection.targets import OUTAGE_DURATION, kill_all
 from tests.faults.manual_rounds import create_banks, create_settings, read_waiting_round, run_round
 from tests.faults.seeded_bugs import SEEDED_BUGS
 

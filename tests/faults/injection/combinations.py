@@ -1,0 +1,60 @@
+"""Faults that coincide with each other or with an operator's change."""
+
+import asyncio
+import signal
+from random import Random
+
+from fedspectra.client.operator import OperatorClient
+from tests.faults import history
+from tests.faults.cluster import Cluster
+from tests.faults.injection.crashes import kill_all_replicas
+from tests.faults.injection.messages import impair_transactions
+from tests.faults.injection.targets import (
+    split_replicas,
+)
+from tests.faults.manual_rounds import change_account_count
+from tests.faults.observer import TIMEOUT
+
+
+async def change_enrolment(cluster: Cluster, random: Random) -> None:
+    """Revoke a bank, kill every replica, and enrol the bank again with another size."""
+    client = random.choice(list(cluster.settings.account_counts))
+    await change_account_count(cluster, client, 0)
+    await kill_all_replicas(cluster, random)
+    await cluster.recover()
+    await cluster.wait_for_commits()
+    await change_account_count(cluster, client, random.randint(1_000_000, 40_000_000))
+
+
+async def roll_back_model(cluster: Cluster, random: Random) -> None:
+    """Publish an older model in the middle of a round, while etcd's replies are being lost."""
+    source_version = random.randint(0, cluster.observer.latest_version)
+    with impair_transactions(cluster):
+        async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
+            version = await operator.roll_back(source_version)
+    cluster.history.write_event(history.Rollback(source_version, version))
+
+
+async def overlap_faults(cluster: Cluster, random: Random) -> None:
+    """Inject faults without waiting for recovery in between. A minority loses disks."""
+    victims = split_replicas(cluster, random)[0]
+    await victims[0].copy_disk()
+    disk_faults = [victims[0].roll_back_disk, *(victim.destroy for victim in victims)]
+    random.shuffle(disk_faults)
+    for _ in range(16):
+        replica, other = random.sample(cluster.replicas, 2)
+        match random.choice(["kill", "pause", "partition", "heal", *2 * ["disk", "start"]]):
+            case "kill":
+                await replica.kill()
+            case "pause":
+                replica.send_signal(signal.SIGSTOP)
+            case "partition":
+                cluster.network.block_links([(replica.name, other.name)])
+            case "heal":
+                cluster.network.heal()
+            case "disk" if disk_faults:
+                await disk_faults.pop(0)()
+            case "start":
+                await cluster.start_processes()
+        await asyncio.sleep(random.uniform(0, 1))
+    victims[0].discard_copy()
