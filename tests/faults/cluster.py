@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import secrets
 import shlex
 import shutil
 import signal
@@ -12,7 +11,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fedspectra.coordinator.consortium import create_consortium
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
@@ -27,18 +26,6 @@ from tests.faults.observer import Observer, wait_until
 from tests.faults.processes import ControlledProcess
 from tests.faults.replica import Replica
 from tests.faults.workload import create_parameters
-
-FIRST_PORT = 21_300
-
-
-def create_addresses(replica_count: int) -> list[ReplicaAddress]:
-    """Return addresses on a loopback host of their own, with a spare port after each peer port.
-
-    A port of 127.0.0.1 could be taken by another test while its replica is down.
-    """
-    host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
-    ports = range(FIRST_PORT, FIRST_PORT + 3 * replica_count, 3)
-    return [ReplicaAddress(f"replica-{i}", host, p, p + 1) for i, p in enumerate(ports, start=1)]
 
 
 def create_account_counts(client_count: int) -> dict[str, int]:
@@ -104,7 +91,7 @@ class Cluster:
                 etcd_binary = await self._proxy_etcd(address, etcd_binary)
                 for peer in set(self.addresses) - {address}:
                     proxy_ports[peer.name] = await self.network.add_proxy(
-                        peer.name, peer.port, lambda _, source=address.name: source
+                        peer.name, (peer.host, peer.port), lambda _, source=address.name: source
                     )
             bug = self.settings.seeded_bug
             self.replicas.append(
@@ -198,11 +185,13 @@ class Cluster:
 
     async def _proxy_etcd(self, address: ReplicaAddress, etcd_binary: Path) -> Path:
         """Put a proxy on the advertised peer port; return an etcd that listens behind it."""
-        hidden_port = address.peer_port + 1
+        (hidden,) = allocate_local_addresses(1)
         find_source = functools.partial(self._find_etcd_source, (address.host, address.peer_port))
-        await self.network.add_proxy(address.name, hidden_port, find_source, address.peer_port)
+        await self.network.add_proxy(
+            address.name, (hidden.host, hidden.peer_port), find_source, address.peer_port
+        )
         script = self.directory / f"etcd-{address.name}"
-        flag = f"--listen-peer-urls=https://{address.host}:{hidden_port}"
+        flag = f"--listen-peer-urls={hidden.peer_url}"
         script.write_text(f'#!/bin/sh\nexec {shlex.quote(str(etcd_binary))} "$@" {flag}\n')
         script.chmod(0o700)
         return script
@@ -230,7 +219,7 @@ async def observe_cluster(directory: Path, settings: ClusterSettings) -> AsyncIt
 @contextlib.asynccontextmanager
 async def run_cluster(directory: Path, settings: ClusterSettings) -> AsyncIterator[Cluster]:
     """Yield a new, ready cluster on this machine, without load."""
-    write_consortium(directory, settings, create_addresses(settings.replica_count))
+    write_consortium(directory, settings, allocate_local_addresses(settings.replica_count))
     async with observe_cluster(directory, settings) as cluster:
         await cluster.start_replicas()
         yield cluster

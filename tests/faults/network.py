@@ -74,13 +74,13 @@ class Network:
         self._tasks: set[asyncio.Task] = set()
 
     async def add_proxy(
-        self, target: str, target_port: int, find_source: SourceFinder, port: int = 0
+        self, target: str, address: Address, find_source: SourceFinder, port: int = 0
     ) -> int:
-        """Forward `port` to `target_port` and return it. `find_source` names the sender."""
+        """Forward `port` to `address` and return it. `find_source` names the sender."""
 
         def accept_connection() -> _Endpoint:
             endpoint = _Endpoint(self)
-            task = asyncio.create_task(self._connect(endpoint, target, target_port, find_source))
+            task = asyncio.create_task(self._connect(endpoint, target, address, find_source))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
             return endpoint
@@ -110,14 +110,14 @@ class Network:
         await asyncio.sleep(0)
 
     async def _connect(
-        self, inbound: _Endpoint, target: str, port: int, find_source: SourceFinder
+        self, inbound: _Endpoint, target: str, address: Address, find_source: SourceFinder
     ) -> None:
         await inbound.connected
         source = outbound = None
         with contextlib.suppress(OSError):
             source_address = inbound.transport.get_extra_info("peername") or (self._host, 0)
             loop = asyncio.get_running_loop()
-            _, outbound = await loop.create_connection(lambda: _Endpoint(self), self._host, port)
+            _, outbound = await loop.create_connection(lambda: _Endpoint(self), *address)
             source = find_source(source_address)
         endpoints = [inbound, outbound] if outbound else [inbound]
         if source is None:
