@@ -34,7 +34,8 @@ def measure_size(dataset: Dataset, include_rooflines: bool) -> dict:
             "restart_s": restart["elapsed_s"],
             "signature_s": background["signature_s"],
             "inference_and_repair_s": background["inference_and_repair_s"],
-            "repair_removed_count": repair["removed_count"],
+            "concurrent_repair_s": repair["seconds"],
+            "is_repair_applied": repair["is_applied"],
             "background_peak_anonymous_gib": background["peak_anonymous_gib"],
         }
         if include_rooflines:

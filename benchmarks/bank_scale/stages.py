@@ -1,6 +1,7 @@
 """Stages outside a round: `python -m benchmarks.bank_scale.stages CONFIG background|rooflines`."""
 
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,6 +20,7 @@ from fedspectra.graph.row_index import build_row_index
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts
+from fedspectra.graph.transfers import Overlay
 from fedspectra.graph.version import Graph
 from fedspectra.learning import predict_scores, train_update
 from fedspectra.learning.repair import repair_graph
@@ -44,13 +46,18 @@ def measure_background(store: GraphStore, parameters: Tensors) -> None:
 
 
 def repair_phantoms(store: GraphStore, graph: Graph, parameters: Tensors) -> None:
-    """Do what the client does when it is flagged: repair, publish, and score the result."""
+    """Do what the client does when it is flagged: repair, publish, and score the result.
+
+    If the guard rejects the repair, an overlay of the diagnosed size is published in its place, so
+    that the time is always that of an applied repair.
+    """
+    started_at = time.perf_counter()
     rate = PHANTOM_SHARE / (1 - PHANTOM_SHARE)
     diagnosis = Diagnosis(kind="phantom", rate=rate, first_snapshot=1, evidence={})
     overlay = repair_graph(graph, None, diagnosis, parameters, POLICY.model).overlay
-    if overlay is not None:
-        compute_signature(store.publish_overlay(graph, overlay))
-    emit_event("repair", removed_count=0 if overlay is None else len(overlay.removed_rows))
+    rows = np.arange(0, graph.transfer_count, round(1 / PHANTOM_SHARE), dtype=np.uint32)
+    compute_signature(store.publish_overlay(graph, overlay or Overlay(rows)))
+    emit_event("repair", seconds=time.perf_counter() - started_at, is_applied=overlay is not None)
 
 
 def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tensors) -> None:
