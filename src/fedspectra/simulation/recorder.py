@@ -29,8 +29,6 @@ class RunRecorder:
     """Writes the versions as they commit, and collects their decisions."""
 
     def __init__(self, layout: RunLayout, banks: Mapping[str, list[SnapshotFiles]]) -> None:
-        self.unfinished_banks = set(banks)
-        """Banks whose last snapshot no version has counted yet."""
         self._layout = layout
         self._banks = banks
         self._decisions: list[tuple[object, ...]] = []
@@ -55,8 +53,6 @@ class RunRecorder:
         manifest = decode_message(content, Manifest)
         for entry in manifest.contributors:
             snapshots = self._banks[entry.client_id]
-            if entry.snapshot == len(snapshots):
-                self.unfinished_banks.discard(entry.client_id)
             self._decisions.append(
                 (
                     version,

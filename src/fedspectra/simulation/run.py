@@ -14,6 +14,7 @@ from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
 from fedspectra.protocol.wire import VersionHeader
 from fedspectra.simulation.cluster import REPLICA_COUNT, LocalCluster, select_stragglers
+from fedspectra.simulation.completion import CompletionTracker
 from fedspectra.simulation.dataset import list_banks
 from fedspectra.simulation.prepare import compile_kernels
 from fedspectra.simulation.processes import NodeSpec, ProcessSupervisor
@@ -106,17 +107,25 @@ class _Simulation:
     async def _record_versions(self, operator: OperatorClient) -> int:
         """Record the versions of the run, and return the last one's number."""
         await self._recorder.record_version(operator, 0)
-        # Banks that missed rounds get extra ones in which to report their remaining snapshots.
-        version_limit = self._round_count + self._policy.rounds.staleness_limit
-        previous_commit_time = time.time()
-        for version in range(1, version_limit + 1):
+        completion = CompletionTracker(
+            {bank_id: len(snapshots) for bank_id, snapshots in self._banks.items()},
+            self._round_count,
+            # An update that is not stale counts within this many rounds of the previous one.
+            idle_round_limit=self._policy.rounds.staleness_limit + 1,
+        )
+        version, previous_commit_time = 0, time.time()
+        while not completion.is_complete:
+            version += 1
             if version == self._settings.kill_coordinator_in_round:
                 await self._kill_aggregator(operator)
             header, manifest = await self._recorder.record_version(operator, version)
             self._log_version(header, manifest, header.committed_at - previous_commit_time)
             previous_commit_time = header.committed_at
-            if version >= self._round_count and not self._recorder.unfinished_banks:
-                break
+            completion.observe_version(
+                version, {entry.client_id: entry.snapshot for entry in manifest.contributors}
+            )
+        if banks := completion.unfinished_banks:
+            logger.warning("No version counted the last snapshot of %s", ", ".join(banks))
         return version
 
     async def _kill_aggregator(self, operator: OperatorClient) -> None:
