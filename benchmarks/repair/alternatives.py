@@ -75,7 +75,9 @@ def compare_alternatives(source: Source, seed: int) -> list[dict]:
 def _hide_earlier_fraud(trial: Trial) -> Trial:
     """Let every unlabelled fraud account start in the current window, where no guard sees it."""
     accounts = trial.current.accounts
-    ids = accounts["account_id"].filter(accounts["label"].is_null() & (trial.true_labels == 1))
+    ids = accounts["account_id"].filter(
+        accounts["label"].is_null().to_numpy() & (trial.true_labels == 1)
+    )
     has_fraud = pl.col("src").is_in(ids.implode()) | pl.col("dst").is_in(ids.implode())
     rows = trial.earlier.clean_transfers.filter(~has_fraud | (pl.len().over("src", "dst") > 1))
     return replace(trial, earlier=replace(trial.earlier, clean_transfers=rows))
@@ -145,6 +147,8 @@ def _score_restoring_designs(trial: Trial, model: GlobalModel, snapshot: Graph, 
     yield "product", _score_product(trial, model, snapshot, trusted)
     with mock.patch.dict(procedure.REQUIRED_EVIDENCE, imputed=np.inf):
         yield "without imputation", _score_product(trial, model, snapshot, trusted)
+    with mock.patch.object(procedure, "MIN_PERSISTENCE", -np.inf):
+        yield "without persistence test", _score_product(trial, model, snapshot, trusted)
     earlier = build_graph(trial.current.accounts, trial.earlier.clean_transfers)
     yield "roll back to the trusted snapshot", model.predict_fraud(earlier)
     missing_count = trial.current.clean_transfers.height - snapshot.transfer_count

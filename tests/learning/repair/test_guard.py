@@ -20,20 +20,20 @@ from tests.learning.small_banks import train_federated
 
 
 class TrainedBank:
-    """The last two snapshots of one generated bank, and a model trained on the first."""
+    """The last two snapshots of one generated bank, a disjoint one, and a trained model."""
 
     def __init__(self):
         settings = GenerationSettings(
             bank_count=1,
             min_account_count=5000,
             size_ratio=1,
-            snapshot_count=2,
+            snapshot_count=5,
             fraud_share=0.05,
             event_share=0,
             faults=FaultSettings(corrupted_share=0),
         )
         (bank,) = generate_consortium(settings)
-        self.first, self.last = bank.snapshots
+        self.disjoint, _, _, self.first, self.last = bank.snapshots
         self.labels = bank.labels.filter("withheld")
         self.trusted = build_graph(self.first.accounts, self.first.transfers)
         self.model = ModelSpec(feature_names=self.trusted.feature_names)
@@ -82,6 +82,17 @@ def test_guard_does_not_undo_the_fix_of_an_undetected_fault(bank, mode, kind, re
     trusted = bank.create_graph(bank.corrupt_rows(bank.first, mode), bank.first.accounts)
     result = bank.repair_snapshot(bank.create_graph(bank.last.transfers), trusted, kind)
     assert [each.is_applied for each in result.decisions if each.reason == reason] == [False]
+
+
+@pytest.mark.parametrize("is_fraud_new", [False, True])
+def test_old_rows_are_imputed_only_if_undetected_fraud_is_old_too(bank, is_fraud_new):
+    rows = bank.disjoint.transfers
+    if is_fraud_new:
+        ids = bank.labels.filter(label=1)["account_id"].implode()
+        rows = rows.filter(~pl.col("src").is_in(ids), ~pl.col("dst").is_in(ids))
+    snapshot = bank.create_graph(bank.corrupt_rows(bank.last, "random_drop"))
+    result = bank.repair_snapshot(snapshot, bank.create_graph(rows, bank.disjoint.accounts), "drop")
+    assert ("imputed" in [change.reason for change in result.changes]) != is_fraud_new
 
 
 def test_without_labels_only_lossless_changes_apply(bank):

@@ -16,6 +16,8 @@ from fedspectra.protocol.tensors import Tensors
 MIN_CLASS_SIZE = 8
 _TARGET_CLASS_SIZE = 300
 _SAMPLE_SIZE = 16384
+_SUSPECT_COUNT = 2048
+_MIN_UNLABELLED_SHARE = 0.05
 
 Precisions = NDArray[np.float64]
 
@@ -23,12 +25,12 @@ Precisions = NDArray[np.float64]
 class Guard:
     """Compares graph versions by the precision at each fraud account, whose mean is the AUPRC.
 
-    It uses the held-out labels. A class with too few of them is filled up with training labels;
+    It uses the held-out labels. If a class has too few of them, it uses the training labels too;
     an account's score never depends on its own label.
     """
 
     def __init__(self, snapshot: Graph, parameters: Tensors, model: ModelSpec) -> None:
-        self._parameters, self._model = parameters, model
+        self._snapshot, self._parameters, self._model = snapshot, parameters, model
         labels = resolve_labels(snapshot, model.class_count)
         training_rows, class_rows = group_labelled_accounts(snapshot, labels, model.class_count)
         if min(map(len, class_rows)) < _TARGET_CLASS_SIZE:
@@ -50,6 +52,40 @@ class Guard:
             totals = np.bincount(thresholds, self._weights).cumsum()
             precisions.append((positives / totals)[thresholds[is_positive]])
         return np.concatenate(precisions)
+
+    def measure_persistence(self, earlier: Graph) -> float:
+        """Return how far unlabelled suspects were suspects in `earlier`, relative to labelled ones.
+
+        Labels arrive late, so labelled fraud is old and gains from old rows. The result is near 1
+        if that holds for the undetected fraud too, and near 0 if that fraud is new.
+        """
+        labels = self._snapshot.labels
+        is_unlabelled = labels < 0
+        rows = np.flatnonzero(
+            is_unlabelled if is_unlabelled.mean() > _MIN_UNLABELLED_SHARE else labels <= 0
+        )
+        rows = np.random.default_rng(0).choice(rows, min(len(rows), _SAMPLE_SIZE), replace=False)
+        unlabelled_score = self._average_earlier_scores(earlier, rows, np.ones(len(rows)))
+        labelled_score = self._average_earlier_scores(earlier, self._rows, self._weights)
+        return unlabelled_score / max(labelled_score, 1e-9)
+
+    def _average_earlier_scores(
+        self, earlier: Graph, rows: NDArray[np.int64], weights: NDArray[np.float64]
+    ) -> float:
+        """Return the mean score in `earlier` of `rows`, weighted toward the present suspects."""
+        snapshot = self._snapshot
+        probabilities = predict_accounts(snapshot, self._parameters, self._model, rows)
+        classes = 1 + probabilities[:, 1:].argmax(axis=1)
+        weights = weights * probabilities[:, 1:].max(axis=1) ** 2
+        suspects = np.argsort(-weights)[:_SUSPECT_COUNT]
+        total_weight = max(weights[suspects].sum(), 1e-30)
+        nodes = earlier.find_nodes(snapshot.node_keys[snapshot.account_nodes[rows[suspects]]])
+        earlier_rows = np.where(nodes >= 0, earlier.account_rows[nodes], -1)
+        suspects, earlier_rows = suspects[earlier_rows >= 0], earlier_rows[earlier_rows >= 0]
+        scores = predict_accounts(earlier, self._parameters, self._model, earlier_rows)
+        return float(
+            weights[suspects] @ scores[np.arange(len(scores)), classes[suspects]] / total_weight
+        )
 
 
 def compute_evidence(before: Precisions, after: Precisions) -> float:

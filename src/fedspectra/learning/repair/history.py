@@ -45,6 +45,7 @@ class History:
         trusted_keys = extend_keys(trusted_pairs, self.sample, self._identity_columns)
         self.overlap = find_overlap(sample, keys, self.sample, trusted_keys)
         is_inside = self.overlap.current.contains(sample)
+        self.overlap_share = np.count_nonzero(is_inside) / max(len(keys), 1)
         self.conflict_share = np.sum(match_keys(keys[is_inside], trusted_keys) < 0) / max(
             len(keys), 1
         )

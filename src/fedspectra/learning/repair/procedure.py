@@ -33,6 +33,8 @@ REQUIRED_EVIDENCE: dict[Reason, float] = {
 """The guard's z-score that a change needs. It is lower where the rows themselves are evidence."""
 MAX_ADDED_ROW_COUNT = 1 << 27
 """An added row takes up to 32 bytes of memory."""
+MIN_PERSISTENCE = 0.5
+_MAX_IMPUTED_OVERLAP_SHARE = 0.5
 _LOSSLESS_REASONS = ("repeated_id", "restored")
 _MIN_CHANGED_SHARE = 0.002
 _MIN_CONFLICT_SHARE = 0.01
@@ -77,14 +79,18 @@ def repair_graph(
     if repair.is_significant(phantom_count):
         rows = select_phantoms(survey, phantom_count, parameters, model)
         repair.try_change(Change("phantom", rows))
-    if donor is not None:
+    # Where the overlap is most of the window, imputation gains as little as it can lose.
+    if donor is not None and donor.overlap_share < _MAX_IMPUTED_OVERLAP_SHARE:
         # A wrong join replaces real rows, so each phantom can stand for a missing row too.
         lost_count = donor.graph.transfer_count - repair.count_remaining_rows()
         row_count = max(lost_count, repair.count_unexplained_rows("drop"), phantom_count)
         row_count = min(
             row_count, MAX_ADDED_ROW_COUNT - repair.count_changed_rows(is_addition=True)
         )
-        if repair.is_significant(row_count):
+        if (
+            repair.is_significant(row_count)
+            and repair.guard.measure_persistence(donor.graph) > MIN_PERSISTENCE
+        ):
             repair.try_change(select_imputed_rows(survey, donor, row_count))
     return repair.create_result()
 
