@@ -27,6 +27,33 @@ def test_unchanged_files_keep_the_snapshot(files, graphs):
     assert graphs.current is first
 
 
+@pytest.mark.parametrize("change", ["labels", "expiry"])
+def test_snapshot_without_new_transfers_is_not_new_evidence(tmp_path, files, graphs, change):
+    files.append_part(replayed_row_count=200)
+    graphs.ingest_snapshot(files.source, is_current_trusted=True)
+    files.append_part(replayed_row_count=200)
+    graphs.ingest_snapshot(files.source)
+    flagged = graphs.current.report
+    if change == "labels":
+        files.accounts.with_columns(label=0).write_parquet(files.source.accounts)
+    else:
+        (files.source.transfers / "0.parquet").unlink()
+
+    graphs.ingest_snapshot(files.source)
+    graphs.compact_store()
+    restarted = ScoredGraphs(tmp_path)
+    restarted.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+
+    report = restarted.current.report
+    assert report.snapshot == restarted.current.graph.snapshot == flagged.snapshot + 1
+    assert report.snapshot_id == flagged.snapshot_id
+    assert report.repaired_scores is not None
+
+    files.append_part()
+    restarted.ingest_snapshot(files.source)
+    assert restarted.current.report.snapshot_id != flagged.snapshot_id
+
+
 def test_repaired_version_has_both_signatures_and_survives_a_restart(tmp_path, files, graphs):
     previous = graphs.current.graph
     files.append_part(replayed_row_count=200)

@@ -136,7 +136,8 @@ class Client:
 
     def _start_ingest(self, model_version: ModelVersion) -> None:
         current, entry = self.graphs.current, self._entry
-        if current and not (entry and entry.snapshot_id == current.report.snapshot_id):
+        counted = (entry.snapshot, entry.snapshot_id) if entry else None
+        if current and counted != (current.report.snapshot, current.report.snapshot_id):
             return
         source = self.select_source(model_version)
         is_trusted = bool(current and entry and not entry.flagged)
@@ -151,11 +152,11 @@ class Client:
                 return
             # Early versions are poor judges, so a lasting snapshot is repaired again each time
             # that the version number has doubled.
-            is_repaired = current.report.snapshot_id == self._repaired_snapshot_id
+            is_repaired = current.graph.snapshot_id == self._repaired_snapshot_id
             if is_repaired and model_version.version < 2 * self._repair_version:
                 return
             self.graphs.repair_snapshot(diagnosis, model_version)
-            self._repaired_snapshot_id = current.report.snapshot_id
+            self._repaired_snapshot_id = current.graph.snapshot_id
             self._repair_version = model_version.version
 
         self._start_step("repair", repair_if_due, after=self._steps.get("ingest"))

@@ -83,34 +83,22 @@ class ScoredGraphs:
 
     def ingest_snapshot(self, source: BankSource, *, is_current_trusted: bool = False) -> None:
         """Publish the next snapshot, if the files of `source` have changed."""
-        record = self._record
-        previous_id = record.report.snapshot_id if record else None
+        current_id = self.current.graph.snapshot_id if self.current else None
         snapshot = self.store.get_latest()
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
         if (
             snapshot is None
-            or snapshot.snapshot_id == previous_id
+            or snapshot.snapshot_id == current_id
             or snapshot.account_count < MINIMUM_ACCOUNT_COUNT
         ):
             snapshot = self.store.ingest(source) or snapshot
         if snapshot is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
-        if snapshot.snapshot_id == previous_id:
+        if snapshot.snapshot_id == current_id:
             return
         with locate_input_errors(source.accounts):
             check_reportable(snapshot.account_count)
-        report = ScoreReport(
-            graph_version=snapshot.version,
-            snapshot=snapshot.snapshot,
-            snapshot_id=snapshot.snapshot_id,
-            scores=compute_signature(snapshot, self._open_snapshot(previous_id)),
-        )
-        trusted_id = record.trusted_snapshot_id if record else None
-        record = _Record(
-            report=report,
-            previous_snapshot_id=previous_id,
-            trusted_snapshot_id=previous_id if is_current_trusted else trusted_id,
-        )
+        record = self._score_snapshot(snapshot, is_current_trusted)
         with self._lock:
             self._publish(snapshot, record)
         logger.info(
@@ -124,8 +112,8 @@ class ScoredGraphs:
         """Replace the current overlay with a new repair, unless a later snapshot comes first."""
         with self._lock:
             record = self._record
-            assert record is not None
-            snapshot = self.store.open_version(record.report.snapshot_id)
+            assert record is not None and self.current is not None
+            snapshot = self.store.open_version(self.current.graph.snapshot_id)
             previous = self._open_snapshot(record.previous_snapshot_id)
             trusted = self._open_snapshot(record.trusted_snapshot_id)
         result = repair_graph(
@@ -159,8 +147,8 @@ class ScoredGraphs:
         """Return to the ingested snapshot."""
         with self._lock:
             record = self._record
-            assert record is not None
-            snapshot = self.store.open_version(record.report.snapshot_id)
+            assert record is not None and self.current is not None
+            snapshot = self.store.open_version(self.current.graph.snapshot_id)
             report = replace(record.report, graph_version=snapshot.version, repaired_scores=None)
             self._publish(snapshot, replace(record, report=report))
 
@@ -177,6 +165,27 @@ class ScoredGraphs:
                 record.trusted_snapshot_id,
             )
             self.store.collect_garbage([version for version in versions if version])
+
+    def _score_snapshot(self, snapshot: Graph, is_current_trusted: bool) -> _Record:
+        """Return the record of `snapshot`, which follows the current snapshot."""
+        evidence_id, previous_id, trusted_id = snapshot.snapshot_id, None, None
+        if (record := self._record) and (current := self.current):
+            previous_id, trusted_id = record.previous_snapshot_id, record.trusted_snapshot_id
+            if 0 < snapshot.new_row_start == snapshot.transfer_count:
+                # It has no new rows, so as new evidence it would release a flagged bank.
+                evidence_id = record.report.snapshot_id
+            else:
+                previous_id = current.graph.snapshot_id
+                trusted_id = previous_id if is_current_trusted else trusted_id
+        report = ScoreReport(
+            graph_version=snapshot.version,
+            snapshot=snapshot.snapshot,
+            snapshot_id=evidence_id,
+            scores=compute_signature(snapshot, self._open_snapshot(previous_id)),
+        )
+        return _Record(
+            report=report, previous_snapshot_id=previous_id, trusted_snapshot_id=trusted_id
+        )
 
     def _publish(self, graph: Graph, record: _Record) -> None:
         write_atomically(self._record_path, msgspec.json.encode(record))

@@ -130,7 +130,7 @@ class ScoreReport(Message, frozen=True, kw_only=True):
     snapshot: int
     """Sequence number of the ingested snapshot, from 1."""
     snapshot_id: str
-    """Graph version of the snapshot without an overlay. A new value is new evidence."""
+    """Id of the latest snapshot that added transfers. A new value is new evidence."""
     scores: Signature
     """Signature of the ingested snapshot."""
     repaired_scores: Signature | None = None
