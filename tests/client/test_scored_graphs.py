@@ -124,3 +124,53 @@ def test_damaged_state_is_rebuilt_from_the_input_files(tmp_path, files, pattern)
     graphs.ingest_snapshot(files.source)
 
     assert graphs.current.graph.transfer_count == files.row_count
+
+
+def _replace_window(files):
+    for path in files.source.transfers.iterdir():
+        path.unlink()
+    files.append_part(replayed_row_count=200)
+
+
+def _damage_files(paths):
+    for path in paths:
+        path.write_bytes(bytes(path.stat().st_size))
+
+
+def test_damaged_earlier_snapshot_stops_neither_repair_nor_ingest(tmp_path, files, graphs):
+    earlier_paths = list(tmp_path.glob("graphs/arrays/*"))
+    _replace_window(files)
+    graphs.ingest_snapshot(files.source, is_current_trusted=True)
+    _damage_files(earlier_paths)
+    files.accounts.with_columns(label=0).write_parquet(files.source.accounts)
+
+    restarted = ScoredGraphs.open_or_reset(tmp_path)
+    restarted.ingest_snapshot(files.source)
+    restarted.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+
+    assert restarted.current.report.snapshot == 3
+    assert restarted.current.report.repaired_scores is not None
+
+
+def test_damaged_unscored_snapshot_is_rebuilt(tmp_path, files, graphs):
+    earlier_paths = set(tmp_path.glob("graphs/arrays/*"))
+    _replace_window(files)
+    expected_row_count = graphs.store.ingest(files.source).transfer_count
+    _damage_files(set(tmp_path.glob("graphs/arrays/*")) - earlier_paths)
+
+    restarted = ScoredGraphs.open_or_reset(tmp_path)
+    restarted.ingest_snapshot(files.source)
+
+    assert restarted.current.graph.transfer_count == expected_row_count
+
+
+def test_damaged_record_of_an_earlier_snapshot_does_not_stop_ingest(tmp_path, files, graphs):
+    files.append_part()
+    graphs.ingest_snapshot(files.source)
+    _damage_files([min(tmp_path.glob("graphs/snapshots/*"))])
+    files.append_part()
+
+    restarted = ScoredGraphs.open_or_reset(tmp_path)
+    restarted.ingest_snapshot(files.source)
+
+    assert restarted.current.graph.transfer_count == files.row_count

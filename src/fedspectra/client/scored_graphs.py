@@ -74,7 +74,11 @@ class ScoredGraphs:
         Nothing is lost: the next ingest rebuilds the graph from the input files.
         """
         try:
-            return cls(state_directory)
+            graphs = cls(state_directory)
+            # Every ingest opens the latest snapshot and reads every snapshot's record.
+            graphs.store.get_latest()
+            graphs._collect_garbage()
+            return graphs
         except StorageError as error:
             logger.warning("Rebuilding the graph store from the input files: %s", error)
         (state_directory / _RECORD_NAME).unlink(missing_ok=True)
@@ -114,8 +118,8 @@ class ScoredGraphs:
             record = self._record
             assert record is not None and self.current is not None
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
-            previous = self._open_snapshot(record.previous_snapshot_id)
-            trusted = self._open_snapshot(record.trusted_snapshot_id)
+            previous = self._open_earlier_snapshot(record.previous_snapshot_id)
+            trusted = self._open_earlier_snapshot(record.trusted_snapshot_id)
         result = repair_graph(
             snapshot,
             trusted,
@@ -155,10 +159,13 @@ class ScoredGraphs:
     def compact_store(self) -> None:
         """Merge the store's segments, and delete the versions that are no longer needed."""
         self.store.compact()
+        self._collect_garbage()
+
+    def _collect_garbage(self) -> None:
         # The lock keeps the stored record from changing, so a crash finds what it names.
         with self._lock:
-            record = self._record
-            assert record is not None
+            if (record := self._record) is None:
+                return
             versions = (
                 record.report.graph_version,
                 record.previous_snapshot_id,
@@ -181,7 +188,7 @@ class ScoredGraphs:
             graph_version=snapshot.version,
             snapshot=snapshot.snapshot,
             snapshot_id=evidence_id,
-            scores=compute_signature(snapshot, self._open_snapshot(previous_id)),
+            scores=compute_signature(snapshot, self._open_earlier_snapshot(previous_id)),
         )
         return _Record(
             report=report, previous_snapshot_id=previous_id, trusted_snapshot_id=trusted_id
@@ -192,8 +199,13 @@ class ScoredGraphs:
         self._record = record
         self.current = ScoredGraph(graph, record.report)
 
-    def _open_snapshot(self, snapshot_id: str | None) -> Graph | None:
-        return self.store.open_version(snapshot_id) if snapshot_id else None
+    def _open_earlier_snapshot(self, snapshot_id: str | None) -> Graph | None:
+        """Return an earlier snapshot. Scoring and repair also work without it."""
+        try:
+            return self.store.open_version(snapshot_id) if snapshot_id else None
+        except StorageError as error:
+            logger.warning("Continuing without an earlier snapshot: %s", error)
+            return None
 
     def _read_record(self) -> _Record:
         try:
