@@ -1,0 +1,69 @@
+# How the promises are checked
+
+## Problem
+
+The five promises allow no violation, and unit tests of the round state machine cannot show that
+etcd, the disks and the supervisor keep them together. The check must run in CI without root, on 2
+cores, next to other tests, and must not share the coordinator's mistakes.
+
+## Failpoints
+
+| Option | Verdict |
+|---|---|
+| `if os.environ[...]` switches in the coordinator | Not built: production would carry code that kills it |
+| Random kills only | Kept for the overlap fault. It cannot hit "after 250 of 400", or the moment between replication and commit, on demand |
+| A launcher that wraps functions by name, then calls the real entry point | Chosen. A rename fails at once with `AttributeError`, as happened when `can_start` moved |
+
+## Partitions without root
+
+HTTPS between replicas is easy: each replica gets a configuration whose peers are per-pair proxies.
+etcd is not, because all members dial one advertised address, and Go ignores proxy variables for
+loopback. The proxy therefore sits on the advertised port and must find out who connected.
+
+| Lookup | Cost per connection | Result |
+|---|---|---|
+| `/proc/net/tcp`, in a thread | 30 ms with 7,000 sockets, far more under load | Failed. After a connection reset, five members reconnected faster than the lookups finished, and never elected a leader |
+| One `sock_diag` query, then the members' descriptor tables | 0.1 ms for the query | Chosen |
+
+The first looked like a product bug: a cluster stayed leaderless for 120 s. Slowing the lookup to
+150 ms reproduced it, with 1,119 connections queued and none of 278 identified. The limits and the
+seed of the test stayed as they were, and a second reader checked the change.
+
+Another failure of the harness: with seven clusters starting at once, two drew the same free port.
+Each cluster now has its own address in 127.0.0.0/8.
+
+## Disks without root
+
+`RLIMIT_FSIZE` of 0, set on the running replica and its etcd, stands for a full disk. It is
+harsher than `ENOSPC`, because overwriting fails too. Random bit flips in etcd's database were a
+weak fault: most of the file is free pages. A second fault changes a digit in each live enrolment
+record, which leaves valid JSON with a wrong quorum denominator.
+
+## The checker
+
+The history holds raw bytes, and the checker parses them itself. Synthetic deltas repeat 61 random
+values, so that 64 KiB updates compress and every one can be kept and summed again.
+
+A general linearizability search was not needed. Versions form one chain, so sorting replies by
+time and comparing each with the highest version seen before its request began decides it. The only
+concurrent operations with a choice of order are enrolment changes; for them the checker computes
+the set of totals that the seal may have seen.
+
+Recomputing a suspicion from the documentation, one bank at a time, is slow but tests the
+documentation too.
+
+## Wrong guesses
+
+- Random disk faults were expected to find recovery bugs. 400 faults in random order found none.
+  The one data loss came from reading the table of survived faults, asking whether two of its rows
+  hold together, and writing that sequence down: a rolled-back and an empty disk among five.
+- The stale-score test first relied on the detector flagging two banks with 40% repeated ids, so
+  that repair would run. In a consortium of 10 it gave them a suspicion of 1.1 to 2.4, and the test
+  failed on its own coverage assertion. The detector was fixed. The test now lowers the flag
+  threshold, so that nearly every bank repairs whatever the detector's power.
+- "Time to the next commit" understates a failover, since a commit in flight can land just after
+  the loss. The benchmark takes the longest of the next three rounds.
+- A restarted replica has no banks until they probe it, so losing it again would cost nothing. The
+  benchmark waits until it has its share.
+- The soak exposed how slowly an empty replica caught up: 50 to 70 s for 2,000 versions. Batched
+  fetches made that 28 s. It is still linear in the number of versions.
