@@ -1,15 +1,17 @@
 """Child processes whose events are timed and whose memory is sampled from outside."""
 
 import json
-import mmap
 import os
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+
+import numpy as np
 
 CORE_COUNT = 8
 _SAMPLE_SECONDS = 0.01
@@ -33,12 +35,10 @@ def limit_memory(limit_gib: float | None) -> Iterator[None]:
     """Occupy the machine's memory beyond `limit_gib`, which limits the page cache as well."""
     total_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     excess_bytes = 0 if limit_gib is None else total_bytes - int(limit_gib * 2**30)
-    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-    with mmap.mmap(-1, max(excess_bytes, 1), flags) as ballast:
-        ballast.madvise(mmap.MADV_HUGEPAGE)
-        for offset in range(0, excess_bytes, mmap.PAGESIZE):
-            ballast[offset] = 1
-        yield
+    with ThreadPoolExecutor(CORE_COUNT) as pool:
+        ballast = list(pool.map(np.ones, [max(excess_bytes, 0) // 8 // CORE_COUNT] * CORE_COUNT))
+    yield
+    del ballast
 
 
 def evict_files(directory: Path) -> None:
@@ -55,6 +55,10 @@ def run_measured(*arguments: object, python: Path | str = sys.executable) -> lis
     command = [str(python), *map(str, arguments)]
     peak_kib = 0
     events = []
+
+    def measure_usage() -> dict[str, float]:
+        return {"elapsed_s": time.monotonic() - started_at, "peak_anonymous_gib": peak_kib / 2**20}
+
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
 
         def sample_memory() -> None:
@@ -70,10 +74,9 @@ def run_measured(*arguments: object, python: Path | str = sys.executable) -> lis
         try:
             for line in process.stdout:
                 if line.startswith('{"name"'):
-                    measured = {"elapsed_s": time.monotonic() - started_at}
-                    events.append(
-                        json.loads(line) | measured | {"peak_anonymous_gib": peak_kib / 2**20}
-                    )
+                    events.append(json.loads(line) | measure_usage())
+                    progress = "{name} at {elapsed_s:.1f} s, {peak_anonymous_gib:.1f} GiB"
+                    print(time.strftime("%X"), progress.format(**events[-1]), file=sys.stderr)
         except BaseException:
             process.kill()
             raise
@@ -82,5 +85,4 @@ def run_measured(*arguments: object, python: Path | str = sys.executable) -> lis
             sampler.join()
     if process.returncode:
         raise subprocess.CalledProcessError(process.returncode, command)
-    duration = {"elapsed_s": time.monotonic() - started_at, "peak_anonymous_gib": peak_kib / 2**20}
-    return [*events, {"name": "exit", **duration}]
+    return [*events, {"name": "exit", **measure_usage()}]

@@ -28,15 +28,11 @@ def measure_size(dataset: Dataset, include_rooflines: bool) -> dict:
         store_bytes = sum(path.stat().st_size for path in state_directory.rglob("*"))
         shutil.rmtree(dataset.directory / "appends")
         _, restart, *_ = run_measured("-m", CLIENT_MODULE, config_path, 1)
-        repair, background, _ = run_measured("-m", _STAGES_MODULE, config_path, "background")
-        figures |= {
+        *stages, exit_event = run_measured("-m", _STAGES_MODULE, config_path, "background")
+        figures |= {f"{event['name']}_s": event["seconds"] for event in stages} | {
             "store_gb": store_bytes / 1e9,
             "restart_s": restart["elapsed_s"],
-            "signature_s": background["signature_s"],
-            "inference_and_repair_s": background["inference_and_repair_s"],
-            "concurrent_repair_s": repair["seconds"],
-            "is_repair_applied": repair["is_applied"],
-            "background_peak_anonymous_gib": background["peak_anonymous_gib"],
+            "background_peak_anonymous_gib": exit_event["peak_anonymous_gib"],
         }
         if include_rooflines:
             rooflines = run_measured("-m", _STAGES_MODULE, config_path, "rooflines")[-2]

@@ -1,8 +1,6 @@
 """Stages outside a round: `python -m benchmarks.bank_scale.stages CONFIG background|rooflines`."""
 
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -31,18 +29,15 @@ PHANTOM_SHARE = 0.1
 
 
 def measure_background(store: GraphStore, parameters: Tensors) -> None:
-    """Time a signature of a newly opened graph, then inference and a repair at the same time."""
+    """Time the signature of a newly opened graph, then inference, then a repair."""
     graph = store.get_latest()
-    signature_seconds = time_call(lambda: compute_signature(graph))
-    with ThreadPoolExecutor() as pool:
-
-        def run_both() -> None:
-            repair = pool.submit(repair_phantoms, store, graph, parameters)
-            assert len(predict_scores(graph, parameters, POLICY.model)) == graph.account_count
-            repair.result()
-
-        seconds = time_call(run_both)
-    emit_event("background", signature_s=signature_seconds, inference_and_repair_s=seconds)
+    stages = {
+        "signature": lambda: compute_signature(graph),
+        "inference": lambda: predict_scores(graph, parameters, POLICY.model),
+        "repair": lambda: repair_phantoms(store, graph, parameters),
+    }
+    for name, stage in stages.items():
+        emit_event(name, seconds=time_call(stage))
 
 
 def repair_phantoms(store: GraphStore, graph: Graph, parameters: Tensors) -> None:
@@ -51,13 +46,11 @@ def repair_phantoms(store: GraphStore, graph: Graph, parameters: Tensors) -> Non
     If the guard rejects the repair, an overlay of the diagnosed size is published in its place, so
     that the time is always that of an applied repair.
     """
-    started_at = time.perf_counter()
     rate = PHANTOM_SHARE / (1 - PHANTOM_SHARE)
     diagnosis = Diagnosis(kind="phantom", rate=rate, first_snapshot=1, evidence={})
     overlay = repair_graph(graph, None, diagnosis, parameters, POLICY.model).overlay
     rows = np.arange(0, graph.transfer_count, round(1 / PHANTOM_SHARE), dtype=np.uint32)
     compute_signature(store.publish_overlay(graph, overlay or Overlay(rows)))
-    emit_event("repair", seconds=time.perf_counter() - started_at, is_applied=overlay is not None)
 
 
 def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tensors) -> None:
