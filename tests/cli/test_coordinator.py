@@ -11,7 +11,7 @@ from fedspectra.coordinator.consortium import allocate_local_addresses, create_c
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
-from tests.coordinator.cluster import wait_until
+from tests.polling import is_running, wait_until
 
 
 @pytest.fixture
@@ -34,13 +34,6 @@ def replica(tmp_path, address):
             process.kill()
 
 
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
-
-
 @pytest.mark.parametrize(
     ("signal_number", "exit_code"), [(signal.SIGKILL, -9), (signal.SIGTERM, 0), (signal.SIGINT, 0)]
 )
@@ -48,7 +41,7 @@ async def test_etcd_never_outlives_its_replica(replica, signal_number, exit_code
     [etcd] = psutil.Process(replica.pid).children()
     replica.send_signal(signal_number)
     assert replica.wait() == exit_code
-    await wait_until(lambda: has_exited(etcd))
+    await wait_until(lambda: not is_running(etcd))
 
 
 def test_killed_etcd_is_started_again(replica):

@@ -1,4 +1,3 @@
-import asyncio
 import contextlib
 import threading
 
@@ -12,6 +11,7 @@ from fedspectra.coordinator.consortium import allocate_local_addresses, create_c
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.policy import RoundPolicy
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+from tests.polling import wait_until
 
 
 @pytest.fixture
@@ -53,11 +53,6 @@ def run_rounds(client, monkeypatch):
             await client.run()
 
     return run
-
-
-async def wait_until(condition):
-    while not condition():
-        await asyncio.sleep(0.01)
 
 
 def get_metric(client, name, **labels):

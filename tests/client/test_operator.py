@@ -11,7 +11,8 @@ from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import EnrolmentChange, RollbackRequest
 from fedspectra.protocol.wire import RejectedError
-from tests.coordinator.cluster import TIMEOUT, run_cluster
+from tests.coordinator.cluster import run_cluster
+from tests.polling import TIMEOUT
 
 
 @pytest.fixture

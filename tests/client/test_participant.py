@@ -9,7 +9,8 @@ import pytest
 from fedspectra.client.participant import Participant
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.wire import RejectedError
-from tests.coordinator.cluster import create_update, run_cluster, wait_until
+from tests.coordinator.cluster import create_update, run_cluster
+from tests.polling import wait_until
 
 
 class Bank:

@@ -21,8 +21,8 @@ from fedspectra.protocol.status import ClusterStatus
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import Receipt, UpdateMetadata, decode_message
+from tests.polling import TIMEOUT, wait_until
 
-TIMEOUT = 90
 INITIAL_PARAMETERS = {"bias": np.zeros(3, np.float32), "weight": np.zeros((4, 5), np.float32)}
 TRAINING = TrainingSpec(server_learning_rate=1.0, server_momentum=0.0)
 
@@ -51,12 +51,6 @@ def encode_update(client_id, base_version, update=None):
         validation=update.validation,
     )
     return encode_tensors(update.delta) + msgspec.json.encode(metadata)
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT):
-        while not predicate():
-            await asyncio.sleep(0.02)
 
 
 class Cluster:

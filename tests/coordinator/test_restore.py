@@ -6,7 +6,8 @@ from fedspectra.client.backup import write_backup
 from fedspectra.client.operator import OperatorClient
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.protocol.errors import ConfigurationError, StorageError
-from tests.coordinator.cluster import TIMEOUT, run_cluster, wait_until
+from tests.coordinator.cluster import run_cluster
+from tests.polling import TIMEOUT, wait_until
 
 
 @pytest.fixture

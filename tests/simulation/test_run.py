@@ -18,6 +18,7 @@ from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.run_verification import verify_run
 from tests.guides import read_code_blocks
+from tests.polling import is_running
 
 BANK_IDS = ["bank-000", "bank-001", "bank-002"]
 
@@ -68,13 +69,6 @@ def wait_for_path(path, process):
 
 def read_nodes(output):
     return json.loads((output / "cluster.json").read_text())["processes"]
-
-
-def is_running(process):
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 def test_run_survives_killed_nodes_and_writes_every_output(dataset, output, start_command):

@@ -19,7 +19,12 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.graph.tables import BankSource
 from fedspectra.learning import train_update
-from fedspectra.protocol.errors import ConfigurationError, FedspectraError, StorageError
+from fedspectra.protocol.errors import (
+    ConfigurationError,
+    FedspectraError,
+    StorageError,
+    unwrap_exception_group,
+)
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import Diagnosis
@@ -67,12 +72,9 @@ class Client:
             if self.config.metrics_port is not None:
                 stack.enter_context(self.metrics.serve_metrics(self.config.metrics_port))
             participant = Participant(self.config.kit_directory, self.config.state_directory)
-            try:
+            with unwrap_exception_group():
                 async with self._task_group:
                     await participant.run(self.produce_update, self.observe_version)
-            except ExceptionGroup as group:
-                error = group.exceptions[0]
-                raise error from error.__cause__
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Record the decision about the bank, and use the time until the round starts."""

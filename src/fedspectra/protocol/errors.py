@@ -43,3 +43,13 @@ def locate_input_errors(location: object) -> Iterator[None]:
         yield
     except InputError as error:
         raise InputError(f"{location}: {error}") from error
+
+
+@contextmanager
+def unwrap_exception_group() -> Iterator[None]:
+    """Raise the first error of a task group in the block instead of the group."""
+    try:
+        yield
+    except ExceptionGroup as group:
+        error = group.exceptions[0]
+        raise error from error.__cause__

@@ -1,5 +1,6 @@
-"""Durable file replacement."""
+"""Durable file replacement, and file locks."""
 
+import fcntl
 import os
 import tempfile
 from pathlib import Path
@@ -27,3 +28,12 @@ def write_atomically(path: Path, content: bytes) -> None:
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def try_lock_file(descriptor: int) -> bool:
+    """Return whether `descriptor` got the exclusive lock, which lasts until it is closed."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

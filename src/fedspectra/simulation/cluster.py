@@ -14,7 +14,7 @@ from fedspectra.coordinator.replica import serve_replica
 from fedspectra.graph.compute import get_thread_count
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.policy import Policy
-from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.simulation.dataset import SnapshotFiles, count_banks
 from fedspectra.simulation.processes import NodeSpec
 from fedspectra.simulation.run_layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
@@ -101,5 +101,5 @@ class LocalCluster:
 
 def select_stragglers(bank_ids: list[str], settings: SimulationSettings) -> list[str]:
     """Return the banks that `settings` slows down."""
-    count = math.ceil(round(settings.straggler_share * len(bank_ids), 9))
+    count = count_banks(settings.straggler_share, len(bank_ids))
     return sorted(random.Random(settings.seed).sample(bank_ids, count))

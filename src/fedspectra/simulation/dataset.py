@@ -8,6 +8,7 @@
 A simulation reads `banks/` only.
 """
 
+import math
 import shutil
 import tempfile
 from collections.abc import Iterable
@@ -87,6 +88,11 @@ def check_setting_ranges(settings: object) -> None:
 def format_bank_id(bank_index: int) -> str:
     """Return the id of a simulated bank. Ids sort like their indices."""
     return f"bank-{bank_index:03d}"
+
+
+def count_banks(share: float, bank_count: int) -> int:
+    """Return `share` of `bank_count`, rounded up. A float error alone does not add a bank."""
+    return math.ceil(round(share * bank_count, 9))
 
 
 def list_banks(dataset: Path) -> dict[str, list[SnapshotFiles]]:

@@ -1,6 +1,5 @@
 """Which banks have which fault in which snapshots."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal, get_args
@@ -8,6 +7,7 @@ from typing import Literal, get_args
 import numpy as np
 
 from fedspectra.protocol.errors import InputError
+from fedspectra.simulation.dataset import count_banks
 from fedspectra.simulation.injection import FAULT_KINDS, Fault, FaultMode
 
 Timing = Literal["from_start", "later", "ramp", "intermittent", "recovering"]
@@ -47,7 +47,7 @@ def schedule_faults(
 ) -> list[list[Fault | None]]:
     """Return the fault of each bank in each snapshot."""
     bank_count = len(account_counts)
-    corrupted_count = math.ceil(round(settings.corrupted_share * bank_count, 9))
+    corrupted_count = count_banks(settings.corrupted_share, bank_count)
     if settings.corrupt_largest:
         candidates = np.argsort(account_counts)[::-1]
     else:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from fedspectra.client.operator import OperatorClient
 from fedspectra.client.state_lock import try_lock_state
-from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.errors import InputError, unwrap_exception_group
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
@@ -73,10 +73,8 @@ class _Simulation:
                 cluster = LocalCluster(
                     directory / "cluster", self._policy, self._account_counts, self._settings.seed
                 )
-                asyncio.run(self._run_cluster(cluster))
-            except ExceptionGroup as group:
-                error = group.exceptions[0]
-                raise error from error.__cause__
+                with unwrap_exception_group():
+                    asyncio.run(self._run_cluster(cluster))
             finally:
                 self._supervisor.stop_nodes()
                 shutil.rmtree(directory, ignore_errors=True)

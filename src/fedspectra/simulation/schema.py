@@ -7,11 +7,9 @@ from dataclasses import dataclass
 from fedspectra.graph.tables import BankSource, iter_account_parts
 from fedspectra.protocol.errors import InputError, locate_input_errors
 from fedspectra.protocol.kit import validate_name
-from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.model import MAX_CLASS_COUNT, ModelSpec
 from fedspectra.protocol.signature import check_reportable
 from fedspectra.simulation.dataset import SnapshotFiles
-
-MAX_CLASS_COUNT = 256
 
 
 @dataclass(frozen=True)

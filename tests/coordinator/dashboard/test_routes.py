@@ -7,7 +7,8 @@ from playwright.sync_api import expect
 from fedspectra.client.dashboard_proxy import serve_dashboard
 from fedspectra.protocol.wire import RejectedError
 from tests.browser import open_page
-from tests.coordinator.cluster import run_cluster, wait_until
+from tests.coordinator.cluster import run_cluster
+from tests.polling import wait_until
 
 BANKS = {"bank-9": 9000, "bank-10": 10_000, "bank-2": 200}
 

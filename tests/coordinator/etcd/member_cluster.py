@@ -16,8 +16,7 @@ from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
-
-READY_TIMEOUT = 90
+from tests.polling import TIMEOUT, wait_until
 
 
 class MemberCluster:
@@ -61,15 +60,16 @@ class MemberCluster:
 
     async def wait_for_exit(self, index):
         del self.members[index]
-        await asyncio.wait_for(self._tasks.pop(index), READY_TIMEOUT)
+        await asyncio.wait_for(self._tasks.pop(index), TIMEOUT)
 
     async def wait_until_ready(self):
-        async with asyncio.timeout(READY_TIMEOUT):
-            while not all(member.is_ready for member in self.members.values()):
-                for task in self._tasks.values():
-                    if task.done():
-                        task.result()
-                await asyncio.sleep(0.01)
+        def are_members_ready():
+            for task in self._tasks.values():
+                if task.done():
+                    task.result()
+            return all(member.is_ready for member in self.members.values())
+
+        await wait_until(are_members_ready)
 
     async def write(self, index, key, value):
         await self.retry(lambda: self.members[index].gateway.transact(success=[Put(key, value)]))
@@ -92,7 +92,7 @@ class MemberCluster:
         return self.configs[index].data_directory / "etcd" / "current"
 
     async def retry(self, request):
-        async with asyncio.timeout(READY_TIMEOUT):
+        async with asyncio.timeout(TIMEOUT):
             while True:
                 with contextlib.suppress(EtcdUnavailableError):
                     return await request()

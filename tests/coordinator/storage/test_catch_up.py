@@ -3,7 +3,8 @@ import shutil
 import pytest
 
 from fedspectra.coordinator.storage import repair, replication
-from tests.coordinator.cluster import run_cluster, wait_until
+from tests.coordinator.cluster import run_cluster
+from tests.polling import wait_until
 
 VERSION_COUNT = 7
 

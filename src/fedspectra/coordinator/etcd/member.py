@@ -19,6 +19,7 @@ from fedspectra.coordinator.etcd.quorums import NO_LOG, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
 from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.errors import unwrap_exception_group
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +78,8 @@ class EtcdMember:
             while True:
                 flags = await self._wait_for_admission(admission)
                 try:
-                    await self._run_process(flags, verifier)
+                    with unwrap_exception_group():
+                        await self._run_process(flags, verifier)
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
@@ -127,8 +129,6 @@ class EtcdMember:
                 await verifier.wait_until_verified()
                 self._enable_gateway(session)
                 await verifier.monitor_state()
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
         finally:
             self._ready.clear()
             self.gateway.disable()

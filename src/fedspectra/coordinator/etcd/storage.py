@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import shutil
 import time
@@ -15,7 +14,7 @@ import msgspec
 from fedspectra.coordinator.etcd.wal import LogSummary, read_log_summary
 from fedspectra.protocol.base import Message, compute_digest
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.files import sync_directory, write_atomically
+from fedspectra.protocol.files import sync_directory, try_lock_file, write_atomically
 
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"
@@ -113,7 +112,7 @@ async def open_member_storage(replica_data_directory: Path) -> AsyncIterator[Mem
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         deadline = time.monotonic() + LOCK_TIMEOUT
-        while not _try_lock(descriptor):
+        while not try_lock_file(descriptor):
             if time.monotonic() > deadline:
                 raise ConfigurationError(
                     f"{replica_data_directory} is in use by another coordinator. "
@@ -123,11 +122,3 @@ async def open_member_storage(replica_data_directory: Path) -> AsyncIterator[Mem
         yield MemberStorage(directory, descriptor)
     finally:
         os.close(descriptor)
-
-
-def _try_lock(descriptor: int) -> bool:
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True
