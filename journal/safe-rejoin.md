@@ -29,7 +29,7 @@ Without a leader, a write that a quorum Q lacks must be on every member outside 
 rolled-back disk. So Q is safe if its best log is at least as recent as some log outside it. A
 member starts if that holds for every quorum it could complete. Stopped members of lower rank are
 left out, because they make the same check when their turn comes; without this tie-break nobody
-behind the best log would start. `test_quorums.py` searches every start order and every set of
+behind the best log would start. `test_start_rule.py` searches every start order and every set of
 answers for 3 and 5 replicas, for safety and for progress.
 
 etcd reports its commit index but not its last log index, and only with a quorum, so `wal.py` reads

@@ -12,7 +12,7 @@ from fedspectra.coordinator.consortium import allocate_local_addresses, create_c
 from fedspectra.pki import authority
 from fedspectra.pki.identity import get_peer_identity
 from fedspectra.pki.keys import CertificateError
-from fedspectra.pki.signing import Signer, Verifier
+from fedspectra.pki.signing import HeaderSigner, HeaderVerifier
 from fedspectra.pki.tls import create_client_context, create_server_context
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import read_kit
@@ -40,14 +40,14 @@ def foreign_kits(tmp_path):
 async def exchange_identity(server_kit, client_context):
     """Return the role and name that a server sees, or b"" if it refuses the client."""
 
-    def reply(_, writer):
+    def send_identity(_, writer):
         identity = get_peer_identity(writer.transport)
         writer.write(f"{identity.role} {identity.name}".encode())
         writer.close()
 
     context = create_server_context(server_kit)
     host = read_kit(server_kit).replicas[0].host
-    async with await asyncio.start_server(reply, host, ssl=context) as server:
+    async with await asyncio.start_server(send_identity, host, ssl=context) as server:
         address = server.sockets[0].getsockname()
         reader, writer = await asyncio.open_connection(*address, ssl=client_context)
         content = b""
@@ -58,7 +58,7 @@ async def exchange_identity(server_kit, client_context):
         return content
 
 
-async def test_server_accepts_only_the_consortium_s_certificates(kits, foreign_kits):
+async def test_server_accepts_only_certificates_of_the_consortium(kits, foreign_kits):
     replica_kit = kits / "replicas" / "replica-1"
     context = create_client_context(kits / "banks" / "a")
     context.verify_flags |= ssl.VERIFY_X509_STRICT
@@ -106,7 +106,7 @@ def test_certificate_of_another_consortium_is_not_renewed(kits, foreign_kits):
 
 
 def test_replicas_sign_alike_and_only_their_consortium_accepts_it(kits, foreign_kits):
-    [signature] = {Signer(kit).sign(b"header") for kit in (kits / "replicas").iterdir()}
-    assert Verifier(kits / "banks" / "a").is_valid(b"header", signature)
-    assert not Verifier(kits / "banks" / "a").is_valid(b"other", signature)
-    assert not Verifier(foreign_kits / "banks" / "a").is_valid(b"header", signature)
+    [signature] = {HeaderSigner(kit).sign(b"header") for kit in (kits / "replicas").iterdir()}
+    assert HeaderVerifier(kits / "banks" / "a").is_valid(b"header", signature)
+    assert not HeaderVerifier(kits / "banks" / "a").is_valid(b"other", signature)
+    assert not HeaderVerifier(foreign_kits / "banks" / "a").is_valid(b"header", signature)

@@ -47,14 +47,14 @@ def output(tmp_path):
 def start_command():
     processes = []
 
-    def start(*arguments):
+    def start_process(*arguments):
         command = [sys.executable, "-m", "fedspectra", *map(str, arguments)]
         processes.append(
             psutil.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         )
         return processes[-1]
 
-    yield start
+    yield start_process
     for process in processes:
         with process:
             if process.poll() is None:

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.client.transport import Transport
-from fedspectra.pki.signing import Verifier
+from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.connection import Response
 from fedspectra.protocol.errors import VerificationError
@@ -56,7 +56,7 @@ class VersionClient:
     def __init__(self, transport: Transport, kit_directory: Path) -> None:
         self.known: KnownVersion | None = None
         self._transport = transport
-        self._verifier = Verifier(kit_directory)
+        self._verifier = HeaderVerifier(kit_directory)
         self._policies: dict[Digest, Policy] = {}
 
     async def request(

@@ -47,7 +47,7 @@ class OperatorClient:
 
     async def get_status(self) -> ClusterStatus:
         """Return the cluster as one replica sees it."""
-        return await self._call("GET", "/v1/status", ClusterStatus)
+        return await self._request_json("GET", "/v1/status", ClusterStatus)
 
     async def wait_for_version(self, version: int) -> VersionHeader:
         """Return the header of a committed version that is at least `version`."""
@@ -58,30 +58,32 @@ class OperatorClient:
 
     async def get_header(self, version: int | None = None) -> bytes:
         """Return the header of `version`, or of the latest version."""
-        return await self._read(f"/v1/versions/{'latest' if version is None else version}/header")
+        return await self._request_bytes(
+            f"/v1/versions/{'latest' if version is None else version}/header"
+        )
 
     async def get_manifest(self, version: int) -> bytes:
         """Return the manifest of `version`."""
-        return await self._read(f"/v1/versions/{version}/manifest")
+        return await self._request_bytes(f"/v1/versions/{version}/manifest")
 
     async def get_model(self, version: int) -> bytes:
         """Return the model of `version` as a safetensors file."""
-        return await self._read(f"/v1/versions/{version}/model")
+        return await self._request_bytes(f"/v1/versions/{version}/model")
 
     async def get_blob(self, digest: Digest) -> bytes:
         """Return the blob with `digest`, after checking its content."""
-        content = await self._read(f"/v1/blobs/{digest}")
+        content = await self._request_bytes(f"/v1/blobs/{digest}")
         if compute_digest(content) != digest:
             raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
         return content
 
     async def get_enrolments(self) -> dict[ClientId, Enrolment]:
         """Return the enrolment of every bank, revoked ones included."""
-        return await self._call("GET", "/v1/enrolments", dict[ClientId, Enrolment])
+        return await self._request_json("GET", "/v1/enrolments", dict[ClientId, Enrolment])
 
     async def get_audit_log(self) -> tuple[AuditRecord, ...]:
         """Return every operator change, in commit order."""
-        return await self._call("GET", "/v1/audit", tuple[AuditRecord, ...])
+        return await self._request_json("GET", "/v1/audit", tuple[AuditRecord, ...])
 
     async def enroll(self, client_id: ClientId, account_count: int, key_digest: Digest) -> None:
         """Enrol a bank, enrol a revoked bank again, or change a bank's account count."""
@@ -111,12 +113,12 @@ class OperatorClient:
     async def roll_back(self, source_version: int) -> int:
         """Publish the model of `source_version` as a new version, and return its number."""
         request = RollbackRequest(operation_id=secrets.token_hex(16), source_version=source_version)
-        return await self._call("POST", "/v1/rollbacks", int, request)
+        return await self._request_json("POST", "/v1/rollbacks", int, request)
 
     async def report_renewal(self, certificate: bytes) -> None:
         """Record the renewed PEM `certificate` in the audit log."""
         report = RenewalReport(operation_id=secrets.token_hex(16), certificate=certificate.decode())
-        await self._call("POST", "/v1/renewals", AuditRecord, report)
+        await self._request_json("POST", "/v1/renewals", AuditRecord, report)
 
     async def _get_enrolment(self, client_id: ClientId) -> Enrolment:
         enrolments = await self.get_enrolments()
@@ -137,12 +139,12 @@ class OperatorClient:
                 current, **fields, change_count=current.change_count + 1
             ),
         )
-        await self._call("PUT", f"/v1/enrolments/{client_id}", Enrolment, change)
+        await self._request_json("PUT", f"/v1/enrolments/{client_id}", Enrolment, change)
 
-    async def _read(self, path: str) -> bytes:
+    async def _request_bytes(self, path: str) -> bytes:
         return (await self._transport.request("GET", path, timeout=self._timeout)).body
 
-    async def _call(
+    async def _request_json(
         self, method: str, path: str, reply_type: type[Reply], request: object = None
     ) -> Reply:
         body = b"" if request is None else msgspec.json.encode(request)

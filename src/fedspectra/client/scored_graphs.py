@@ -104,7 +104,7 @@ class ScoredGraphs:
             check_reportable(snapshot.account_count)
         record = self._score_snapshot(snapshot, is_current_trusted)
         with self._lock:
-            self._publish(snapshot, record)
+            self._publish_graph(snapshot, record)
         logger.info(
             "Ingested snapshot %d: %d accounts, %d transfers",
             snapshot.snapshot,
@@ -138,7 +138,7 @@ class ScoredGraphs:
         with self._lock:
             if self._record is not record:
                 return
-            self._publish(graph, replace(record, report=report))
+            self._publish_graph(graph, replace(record, report=report))
         if result.overlay is not None:
             write_repair_report(self.repair_report_path, snapshot, result)
             logger.info(
@@ -154,7 +154,7 @@ class ScoredGraphs:
             assert record is not None and self.current is not None
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             report = replace(record.report, graph_version=snapshot.version, repaired_scores=None)
-            self._publish(snapshot, replace(record, report=report))
+            self._publish_graph(snapshot, replace(record, report=report))
 
     def compact_store(self) -> None:
         """Merge the store's segments, and delete the versions that are no longer needed."""
@@ -194,7 +194,7 @@ class ScoredGraphs:
             report=report, previous_snapshot_id=previous_id, trusted_snapshot_id=trusted_id
         )
 
-    def _publish(self, graph: Graph, record: _Record) -> None:
+    def _publish_graph(self, graph: Graph, record: _Record) -> None:
         write_atomically(self._record_path, msgspec.json.encode(record))
         self._record = record
         self.current = ScoredGraph(graph, record.report)

@@ -23,7 +23,7 @@ def create_signing_keys() -> tuple[bytes, bytes]:
     return encode_private_key(key), verification_key
 
 
-class Signer:
+class HeaderSigner:
     """Signs with the key in a replica's kit."""
 
     def __init__(self, kit_directory: Path) -> None:
@@ -34,7 +34,7 @@ class Signer:
         return self._key.sign(content)
 
 
-class Verifier:
+class HeaderVerifier:
     """Checks signatures with the verification key in any kit."""
 
     def __init__(self, kit_directory: Path) -> None:

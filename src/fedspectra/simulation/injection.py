@@ -49,7 +49,7 @@ FAULT_KINDS: dict[FaultMode, tuple[FaultKind, ...]] = {
 
 _BATCH_COUNT = 50
 _MAX_JITTER_TICKS = 120
-_SECONDS_PER_DAY = 86_400
+_DAY_SECONDS = 86_400
 
 
 @dataclass(frozen=True)
@@ -81,13 +81,13 @@ def inject_fault(
     rows = transfers.with_columns(is_injected=pl.lit(False))
     affected_count = round(fault.rate * rows.height)
     if affected_count > 0:
-        job = _BrokenJob(rows, account_ids, np.random.default_rng(seed))
-        rows = _INJECTORS[fault.mode](job, affected_count)
+        injector = _FaultInjector(rows, account_ids, np.random.default_rng(seed))
+        rows = _INJECTORS[fault.mode](injector, affected_count)
     return rows if mark_rows else rows.drop("is_injected")
 
 
 @dataclass(frozen=True)
-class _BrokenJob:
+class _FaultInjector:
     """The true rows. Each injector returns them with `count` rows affected."""
 
     rows: pl.DataFrame
@@ -137,7 +137,7 @@ class _BrokenJob:
             phantoms.with_columns(dst=self._shuffle_destinations(phantoms)), templates
         )
 
-    def join_wrongly(self, count: int) -> pl.DataFrame:
+    def replace_destinations(self, count: int) -> pl.DataFrame:
         selected = self._choose_rows(count)
         shuffled = self._shuffle_destinations(self.rows[selected])
         destinations = self.rows["dst"].clone().scatter(selected, shuffled)
@@ -250,23 +250,23 @@ class _BrokenJob:
 def _find_resolution(timestamps: NDArray[np.float64]) -> int:
     """Return the largest divisor of a day that divides every timestamp; 0 if fractional."""
     if len(timestamps) == 0:
-        return _SECONDS_PER_DAY
+        return _DAY_SECONDS
     if not np.array_equal(timestamps, np.floor(timestamps)):
         return 0
-    return int(np.gcd.reduce(timestamps.astype(np.int64), initial=_SECONDS_PER_DAY))
+    return int(np.gcd.reduce(timestamps.astype(np.int64), initial=_DAY_SECONDS))
 
 
-_INJECTORS: dict[FaultMode, Callable[[_BrokenJob, int], pl.DataFrame]] = {
-    "replayed_batch": _BrokenJob.replay_batches,
-    "duplicate_new_id": _BrokenJob.duplicate_with_new_ids,
-    "duplicate_jittered": _BrokenJob.duplicate_with_jitter,
-    "uniform_phantom": _BrokenJob.add_uniform_phantoms,
-    "join_fanout": _BrokenJob.add_join_fanout,
-    "wrong_join": _BrokenJob.join_wrongly,
-    "random_drop": _BrokenJob.drop_random_rows,
-    "dropped_partition": _BrokenJob.drop_partition,
-    "dropped_time_window": _BrokenJob.drop_time_window,
-    "truncated_hubs": _BrokenJob.truncate_hubs,
-    "duplicate_and_drop": _BrokenJob.duplicate_and_drop,
-    "phantom_and_drop": _BrokenJob.add_phantoms_and_drop,
+_INJECTORS: dict[FaultMode, Callable[[_FaultInjector, int], pl.DataFrame]] = {
+    "replayed_batch": _FaultInjector.replay_batches,
+    "duplicate_new_id": _FaultInjector.duplicate_with_new_ids,
+    "duplicate_jittered": _FaultInjector.duplicate_with_jitter,
+    "uniform_phantom": _FaultInjector.add_uniform_phantoms,
+    "join_fanout": _FaultInjector.add_join_fanout,
+    "wrong_join": _FaultInjector.replace_destinations,
+    "random_drop": _FaultInjector.drop_random_rows,
+    "dropped_partition": _FaultInjector.drop_partition,
+    "dropped_time_window": _FaultInjector.drop_time_window,
+    "truncated_hubs": _FaultInjector.truncate_hubs,
+    "duplicate_and_drop": _FaultInjector.duplicate_and_drop,
+    "phantom_and_drop": _FaultInjector.add_phantoms_and_drop,
 }

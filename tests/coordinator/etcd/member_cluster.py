@@ -37,19 +37,19 @@ class MemberCluster:
         self._tasks = {}
 
     async def __aenter__(self):
-        self.start(*range(len(self.configs)))
+        self.start_members(*range(len(self.configs)))
         await self.wait_until_ready()
         return self
 
     async def __aexit__(self, *_):
-        await self.stop(*self.members)
+        await self.stop_members(*self.members)
 
-    def start(self, *indices):
+    def start_members(self, *indices):
         for index in indices:
             self.members[index] = EtcdMember(self.configs[index])
-            self._tasks[index] = asyncio.create_task(self._serve(index))
+            self._tasks[index] = asyncio.create_task(self._serve_member(index))
 
-    async def stop(self, *indices):
+    async def stop_members(self, *indices):
         tasks = [self._tasks.pop(index) for index in indices]
         for index, task in zip(indices, tasks, strict=True):
             del self.members[index]
@@ -71,11 +71,13 @@ class MemberCluster:
 
         await wait_until(are_members_ready)
 
-    async def write(self, index, key, value):
-        await self.retry(lambda: self.members[index].gateway.transact(success=[Put(key, value)]))
+    async def write_key(self, index, key, value):
+        await self.retry_request(
+            lambda: self.members[index].gateway.transact(success=[Put(key, value)])
+        )
 
-    async def read(self, index, key):
-        result = await self.retry(lambda: self.members[index].gateway.read_range(key))
+    async def read_key(self, index, key):
+        result = await self.retry_request(lambda: self.members[index].gateway.read_range(key))
         return result.items[0].value if result.items else None
 
     def save_disk(self, index):
@@ -91,14 +93,14 @@ class MemberCluster:
     def _get_member_directory(self, index):
         return self.configs[index].data_directory / "etcd" / "current"
 
-    async def retry(self, request):
+    async def retry_request(self, request):
         async with asyncio.timeout(TIMEOUT):
             while True:
                 with contextlib.suppress(EtcdUnavailableError):
                     return await request()
                 await asyncio.sleep(0.01)
 
-    async def _serve(self, index):
+    async def _serve_member(self, index):
         config, member = self.configs[index], self.members[index]
         application = web.Application()
         application.add_routes(member.routes)

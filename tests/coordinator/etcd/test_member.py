@@ -25,7 +25,7 @@ async def cluster(tmp_path):
 
 
 async def get_member_ids(cluster):
-    members = await cluster.retry(lambda: list_members(cluster.members[0].gateway))
+    members = await cluster.retry_request(lambda: list_members(cluster.members[0].gateway))
     assert not any(member.is_learner for member in members)
     return {member.member_id for member in members}
 
@@ -33,68 +33,68 @@ async def get_member_ids(cluster):
 async def assert_value_everywhere(cluster, key, expected):
     await cluster.wait_until_ready()
     for index in cluster.members:
-        assert await cluster.read(index, key) == expected
+        assert await cluster.read_key(index, key) == expected
 
 
 def damage_value(cluster, index, pattern, keep_checksum_valid=False):
-    """Change the stored b"precious value" of "key" in the member's file that matches `pattern`."""
+    """Change the stored b"original value" of "key" in the member's file that matches `pattern`."""
     [path] = (cluster.configs[index].data_directory / "etcd" / "current").rglob(pattern)
-    offsets = [match.start() for match in re.finditer(b"precious value", path.read_bytes())]
+    offsets = [match.start() for match in re.finditer(b"original value", path.read_bytes())]
     assert offsets
     with path.open("r+b") as file:
         for offset in offsets:
             file.seek(offset)
-            file.write(append_checksum(b"key", b"Precious value") if keep_checksum_valid else b"P")
+            file.write(append_checksum(b"key", b"Original value") if keep_checksum_valid else b"O")
 
 
 async def test_restart_with_intact_disk_keeps_the_member_id(cluster):
     member_ids = await get_member_ids(cluster)
-    await cluster.stop(2)
-    await cluster.write(0, "key", b"missed")
-    cluster.start(2)
+    await cluster.stop_members(2)
+    await cluster.write_key(0, "key", b"missed")
+    cluster.start_members(2)
     await assert_value_everywhere(cluster, "key", b"missed")
     assert await get_member_ids(cluster) == member_ids
 
 
 async def test_empty_disk_rejoins_under_a_new_member_id(cluster):
     member_ids = await get_member_ids(cluster)
-    await cluster.write(2, "key", b"value")
-    await cluster.stop(2)
+    await cluster.write_key(2, "key", b"value")
+    await cluster.stop_members(2)
     cluster.wipe_disk(2)
-    cluster.start(2)
+    cluster.start_members(2)
     await assert_value_everywhere(cluster, "key", b"value")
     assert len(await get_member_ids(cluster) - member_ids) == 1
-    await cluster.stop(1)
-    await cluster.write(2, "key", b"the new member votes")
+    await cluster.stop_members(1)
+    await cluster.write_key(2, "key", b"the new member votes")
 
 
 async def test_rolled_back_disk_catches_up_under_a_live_leader(cluster):
-    await cluster.stop(2)
+    await cluster.stop_members(2)
     cluster.save_disk(2)
-    cluster.start(2)
-    await cluster.write(2, "key", b"acknowledged")
-    await cluster.stop(2)
+    cluster.start_members(2)
+    await cluster.write_key(2, "key", b"acknowledged")
+    await cluster.stop_members(2)
     cluster.roll_back_disk(2)
-    cluster.start(2)
+    cluster.start_members(2)
     await assert_value_everywhere(cluster, "key", b"acknowledged")
 
 
 @pytest.mark.parametrize("fault", ["roll_back_disk", "wipe_disk"])
 async def test_stale_pair_cannot_erase_an_acknowledged_write(cluster, fault):
-    await cluster.stop(1)
+    await cluster.stop_members(1)
     cluster.save_disk(1)
-    cluster.start(1)
+    cluster.start_members(1)
     await cluster.wait_until_ready()
-    await cluster.stop(2)
-    await cluster.write(0, "key", b"acknowledged")
-    await cluster.stop(0, 1)
+    await cluster.stop_members(2)
+    await cluster.write_key(0, "key", b"acknowledged")
+    await cluster.stop_members(0, 1)
     getattr(cluster, fault)(1)
-    cluster.start(1, 2)
+    cluster.start_members(1, 2)
     await asyncio.sleep(OBSERVATION_SECONDS)
     for member in cluster.members.values():
         assert not member.has_leader
         assert member.waiting_reason == "no quorum, and no answer from replica-1"
-    cluster.start(0)
+    cluster.start_members(0)
     await assert_value_everywhere(cluster, "key", b"acknowledged")
 
 
@@ -102,35 +102,35 @@ async def test_stale_pair_cannot_erase_an_acknowledged_write(cluster, fault):
     ("pattern", "keep_checksum_valid"), [("db", False), ("db", True), ("*.wal", False)]
 )
 async def test_damaged_value_is_never_served(cluster, pattern, keep_checksum_valid):
-    await cluster.write(2, "key", b"precious value")
+    await cluster.write_key(2, "key", b"original value")
     await asyncio.sleep(1)  # etcd commits its database every 100 ms.
-    await cluster.write(2, "later", b"")
-    await cluster.stop(0, 1, 2)
+    await cluster.write_key(2, "later", b"")
+    await cluster.stop_members(0, 1, 2)
     damage_value(cluster, 2, pattern, keep_checksum_valid)
-    cluster.start(0, 1, 2)
-    assert await cluster.read(2, "key") == b"precious value"
-    await assert_value_everywhere(cluster, "key", b"precious value")
+    cluster.start_members(0, 1, 2)
+    assert await cluster.read_key(2, "key") == b"original value"
+    await assert_value_everywhere(cluster, "key", b"original value")
 
 
 async def test_damaged_leader_does_not_outvote_the_intact_member_through_a_snapshot(cluster):
-    await cluster.stop(2)
-    await cluster.write(0, "key", b"precious value")
+    await cluster.stop_members(2)
+    await cluster.write_key(0, "key", b"original value")
     # etcd keeps 5,000 entries before its latest snapshot, so member 2 will need that snapshot.
     for _ in range(105):
-        await asyncio.gather(*(cluster.write(0, f"padding-{n}", b"") for n in range(100)))
+        await asyncio.gather(*(cluster.write_key(0, f"padding-{n}", b"") for n in range(100)))
     [leader] = [index for index, member in cluster.members.items() if member.is_leader]
-    await cluster.stop(1 - leader)
+    await cluster.stop_members(1 - leader)
     with contextlib.suppress(EtcdUnavailableError):
         await cluster.members[leader].gateway.write_barrier()  # Only the longer log can win.
-    await cluster.stop(leader)
+    await cluster.stop_members(leader)
     damage_value(cluster, leader, "db")
-    cluster.start(0, 1, 2)
-    await assert_value_everywhere(cluster, "key", b"precious value")
+    cluster.start_members(0, 1, 2)
+    await assert_value_everywhere(cluster, "key", b"original value")
 
 
 async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster, tmp_path):
     member_ids = await get_member_ids(cluster)
-    await cluster.stop(2)
+    await cluster.stop_members(2)
     wrapper, full_marker = tmp_path / "etcd", tmp_path / "full"
     wrapper.write_text(
         f"#!/bin/sh\n[ -e {full_marker} ] && ulimit -f 0\n"
@@ -139,8 +139,8 @@ async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster, tmp_pa
     wrapper.chmod(0o755)
     full_marker.touch()
     cluster.configs[2] = dataclasses.replace(cluster.configs[2], etcd_binary=wrapper)
-    cluster.start(2)
-    await cluster.write(0, "key", b"value")
+    cluster.start_members(2)
+    await cluster.write_key(0, "key", b"value")
     await asyncio.sleep(OBSERVATION_SECONDS)
     assert not cluster.members[2].is_ready
     full_marker.unlink()
@@ -151,16 +151,16 @@ async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster, tmp_pa
 async def test_bit_flipped_while_running_stops_the_replica(tmp_path, monkeypatch):
     monkeypatch.setattr(verification, "CHECK_INTERVAL", 0.1)
     async with MemberCluster(tmp_path, 3) as cluster:
-        await cluster.write(2, "key", b"precious value")
+        await cluster.write_key(2, "key", b"original value")
         # The database is memory-mapped, and etcd rewrites only the pages of new revisions.
         for index in range(20):
-            await cluster.write(2, f"padding-{index}", b"x" * 2000)
+            await cluster.write_key(2, f"padding-{index}", b"x" * 2000)
         await asyncio.sleep(1)
         damage_value(cluster, 2, "db")
         with pytest.raises(InvalidDataError, match="does not match its checksum"):
             await cluster.wait_for_exit(2)
-        cluster.start(2)
-        await assert_value_everywhere(cluster, "key", b"precious value")
+        cluster.start_members(2)
+        await assert_value_everywhere(cluster, "key", b"original value")
 
 
 async def test_second_supervisor_of_a_directory_is_refused(cluster, monkeypatch):
@@ -170,24 +170,24 @@ async def test_second_supervisor_of_a_directory_is_refused(cluster, monkeypatch)
 
 
 async def test_minority_commits_nothing_and_resumes_with_the_majority(cluster):
-    await cluster.stop(1, 2)
+    await cluster.stop_members(1, 2)
     with pytest.raises(EtcdUnavailableError):
         await cluster.members[0].gateway.write_barrier()
-    cluster.start(1, 2)
-    await cluster.write(0, "key", b"value")
+    cluster.start_members(1, 2)
+    await cluster.write_key(0, "key", b"value")
     await assert_value_everywhere(cluster, "key", b"value")
 
 
 async def test_five_replicas_restart_with_one_lost_and_replace_two(tmp_path):
     async with MemberCluster(tmp_path, 5) as cluster:
-        await cluster.stop(4)
-        await cluster.write(0, "key", b"value")
-        await cluster.stop(0, 1, 2, 3)
-        cluster.start(0, 1, 2, 3)
+        await cluster.stop_members(4)
+        await cluster.write_key(0, "key", b"value")
+        await cluster.stop_members(0, 1, 2, 3)
+        cluster.start_members(0, 1, 2, 3)
         await assert_value_everywhere(cluster, "key", b"value")
-        await cluster.stop(3)
+        await cluster.stop_members(3)
         cluster.wipe_disk(3)
         cluster.wipe_disk(4)
-        cluster.start(3, 4)
+        cluster.start_members(3, 4)
         await assert_value_everywhere(cluster, "key", b"value")
         assert len(await get_member_ids(cluster)) == 5

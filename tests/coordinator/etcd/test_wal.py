@@ -12,8 +12,8 @@ async def write_log(directory, large_write_count):
     """Return a WAL that etcd wrote, and the summary that etcd reported for it."""
     async with MemberCluster(directory, 1) as cluster:
         for _ in range(large_write_count):
-            await cluster.write(0, "key", b"x" * 2**19)
-        await cluster.write(0, "key", MARKER)
+            await cluster.write_key(0, "key", b"x" * 2**19)
+        await cluster.write_key(0, "key", MARKER)
         status = await cluster.members[0].gateway.call("maintenance/status", {})
     position = LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
     [wal_directory] = directory.glob("**/member/wal")

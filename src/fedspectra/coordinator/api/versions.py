@@ -14,7 +14,7 @@ from fedspectra.coordinator.api.context import IDENTITY_KEY, NODE_KEY, require_r
 from fedspectra.coordinator.node import Node
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
-from fedspectra.pki.signing import Signer, Verifier
+from fedspectra.pki.signing import HeaderSigner, HeaderVerifier
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
@@ -52,7 +52,7 @@ class _BundleResponse(web.StreamResponse):
 
 
 def configure_application(application: web.Application) -> None:
-    signer = Signer(application[NODE_KEY].config.kit_directory)
+    signer = HeaderSigner(application[NODE_KEY].config.kit_directory)
 
     def sign_header(content: bytes) -> SignedHeader:
         return SignedHeader(header=content.decode(), signature=signer.sign(content))
@@ -130,7 +130,7 @@ async def post_proof(request: web.Request) -> web.Response:
     node = request.app[NODE_KEY]
     signed = decode_message(await request.read(), SignedHeader)
     content = signed.header.encode()
-    if not Verifier(node.config.kit_directory).is_valid(content, signed.signature):
+    if not HeaderVerifier(node.config.kit_directory).is_valid(content, signed.signature):
         raise ProtocolError(
             "the version header is not signed by this consortium. Check that the state "
             "directory belongs to this start-up kit."

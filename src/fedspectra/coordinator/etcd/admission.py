@@ -9,19 +9,19 @@ from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.membership import ClusterMember
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
-from fedspectra.coordinator.etcd.quorums import (
+from fedspectra.coordinator.etcd.start_rule import (
     NO_LOG,
     MemberStatus,
     can_bootstrap,
     can_start,
-    find_sponsor,
+    find_peer_with_leader,
 )
 from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
 
 logger = logging.getLogger(__name__)
 
 
-class Admission:
+class MemberAdmission:
     """Keeps etcd stopped until its vote cannot erase a committed write."""
 
     def __init__(self, config: ReplicaConfig, storage: MemberStorage, peers: PeerClient) -> None:
@@ -37,10 +37,10 @@ class Admission:
         statuses = {**await self._peers.fetch_statuses(), config.name: own_status}
         epoch = max(status.epoch for status in statuses.values())
         has_current_log = log is not None and own_status.epoch == epoch
-        if (sponsor := find_sponsor(statuses)) is not None:
+        if (peer := find_peer_with_leader(statuses)) is not None:
             is_usable = has_current_log and own_status.position != NO_LOG
             member_id = log.member_id if log and is_usable else None
-            return await self._start_with_sponsor(sponsor, epoch, member_id)
+            return await self._start_through_peer(peer, epoch, member_id)
         if log is None and can_bootstrap(statuses, names):
             logger.info("creating the etcd cluster")
             self._storage.discard_data()
@@ -63,22 +63,20 @@ class Admission:
         others = (status for name, status in statuses.items() if name != self._config.name)
         return self._storage.read_state().is_founder and all(s.position == NO_LOG for s in others)
 
-    async def _start_with_sponsor(
-        self, sponsor: str, epoch: int, member_id: int | None
-    ) -> list[str]:
+    async def _start_through_peer(self, peer: str, epoch: int, member_id: int | None) -> list[str]:
         # Listing commits a write without our vote, so the others hold all that we acknowledged.
-        members = await self._peers.call(sponsor, "members", list[ClusterMember])
+        members = await self._peers.call_peer(peer, "members", list[ClusterMember])
         voter_ids = [member.member_id for member in members if not member.is_learner]
         if member_id in voter_ids:
             return []
         if member_id is not None and len(voter_ids) < self._config.majority:
             raise EtcdUnavailableError(
-                f"{sponsor} has lost the members that joined it after a restore. "
+                f"{peer} has lost the members that joined it after a restore. "
                 "Stop it and delete its data directory."
             )
-        logger.warning("etcd data is absent, outdated or damaged; rejoining through %s", sponsor)
+        logger.warning("etcd data is absent, outdated or damaged; rejoining through %s", peer)
         await asyncio.to_thread(self._storage.discard_data)
         self._storage.write_state(MemberState(epoch=epoch, is_joining=True))
-        members = await self._peers.call(sponsor, "add-learner", list[ClusterMember])
+        members = await self._peers.call_peer(peer, "add-learner", list[ClusterMember])
         names = {replica.peer_url: replica.name for replica in self._config.replicas}
         return create_cluster_flags({names[m.peer_url]: m.peer_url for m in members}, "existing")

@@ -129,7 +129,9 @@ class EtcdGateway:
         """Yield the changes under `prefix` from `start_revision` on. Ends only with an error."""
         request = {**encode_key_range(prefix, prefix=True), "start_revision": start_revision}
         try:
-            async with self._post("watch", {"create_request": request}, _REQUIRE_LEADER) as stream:
+            async with self._post_request(
+                "watch", {"create_request": request}, _REQUIRE_LEADER
+            ) as stream:
                 buffer = bytearray()
                 async for chunk in stream.content.iter_any():
                     buffer += chunk
@@ -151,7 +153,7 @@ class EtcdGateway:
         try:
             async with timeout:
                 self._timeouts.add(timeout)
-                async with self._post(method, request, headers) as response:
+                async with self._post_request(method, request, headers) as response:
                     reply: dict[str, Any] = msgspec.json.decode(await response.read())
         except TimeoutError as error:
             raise EtcdUnavailableError(f"etcd {method}: timeout or leader change") from error
@@ -166,7 +168,7 @@ class EtcdGateway:
             raise EtcdUnavailableError(message)
         raise EtcdCompactedError(message) if "compacted" in message else EtcdRejectedError(message)
 
-    def _post(
+    def _post_request(
         self, method: str, request: dict[str, Any], headers: dict[str, str]
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
         if self._session is None or self._session.closed:

@@ -11,11 +11,11 @@ import logging
 import aiohttp
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.admission import Admission
+from fedspectra.coordinator.etcd.admission import MemberAdmission
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_routes
 from fedspectra.coordinator.etcd.process import EtcdExitedError, create_session, run_etcd
-from fedspectra.coordinator.etcd.quorums import NO_LOG, MemberStatus
+from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
 from fedspectra.pki.tls import create_client_context
@@ -71,7 +71,7 @@ class EtcdMember:
         ):
             self._storage_opened.set()
             peers = PeerClient(config, peer_session)
-            admission = Admission(config, self._storage, peers)
+            admission = MemberAdmission(config, self._storage, peers)
             verifier = MemberVerifier(
                 config.majority, self._unverified_gateway, self._storage, peers
             )
@@ -83,7 +83,7 @@ class EtcdMember:
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
-    async def _wait_for_admission(self, admission: Admission) -> list[str]:
+    async def _wait_for_admission(self, admission: MemberAdmission) -> list[str]:
         """Return the flags to start etcd with."""
         delay = POLL_INTERVAL / 2
         while True:

@@ -17,7 +17,7 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdGateway,
     EtcdUnavailableError,
 )
-from fedspectra.coordinator.etcd.quorums import MemberStatus
+from fedspectra.coordinator.etcd.start_rule import MemberStatus
 from fedspectra.pki.identity import get_peer_identity
 from fedspectra.protocol.kit import ReplicaAddress
 
@@ -67,7 +67,7 @@ class PeerClient:
         self._addresses = {address.name: address for address in config.peers}
         self._session = session
 
-    async def call(
+    async def call_peer(
         self, name: str, method: str, reply_type: type[Reply], revision: int = 0
     ) -> Reply:
         """Return the reply of replica `name`; raise EtcdUnavailableError on any failure."""
@@ -84,7 +84,7 @@ class PeerClient:
             raise EtcdUnavailableError(f"replica {name}: {body.decode(errors='replace')}")
         return msgspec.json.decode(body, type=reply_type)
 
-    async def call_all(
+    async def call_peers(
         self,
         method: str,
         reply_type: type[Reply],
@@ -96,7 +96,7 @@ class PeerClient:
 
         async def collect_reply(name: str) -> None:
             with contextlib.suppress(EtcdUnavailableError):
-                replies[name] = await self.call(name, method, reply_type, revision)
+                replies[name] = await self.call_peer(name, method, reply_type, revision)
 
         pending = {asyncio.create_task(collect_reply(name)) for name in self._addresses}
         try:
@@ -111,4 +111,4 @@ class PeerClient:
 
     async def fetch_statuses(self) -> dict[str, MemberStatus]:
         """Return the status of each replica that answers."""
-        return await self.call_all("status", MemberStatus, lambda _: False)
+        return await self.call_peers("status", MemberStatus, lambda _: False)

@@ -13,7 +13,7 @@ from fedspectra.coordinator.etcd.gateway import (
 )
 from fedspectra.coordinator.etcd.membership import compute_state_digest, list_members
 from fedspectra.coordinator.etcd.peers import PeerClient
-from fedspectra.coordinator.etcd.quorums import find_sponsor
+from fedspectra.coordinator.etcd.start_rule import find_peer_with_leader
 from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
 from fedspectra.protocol.errors import StorageError
 
@@ -53,7 +53,7 @@ class MemberVerifier:
             except EtcdError as error:
                 logger.debug("etcd member is not verified: %s", error)
             if time.monotonic() > deadline:
-                if await self._find_sponsor() and not await self._has_leader():
+                if await self._find_peer_with_leader() and not await self._has_leader():
                     raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
                 deadline = time.monotonic() + CATCH_UP_TIMEOUT
             await asyncio.sleep(_RETRY_DELAY)
@@ -65,18 +65,18 @@ class MemberVerifier:
         """Repeat the checks until one raises InvalidDataError."""
         while True:
             await asyncio.sleep(CHECK_INTERVAL)
-            await self._find_sponsor()
+            await self._find_peer_with_leader()
             try:
                 await self._is_state_confirmed()
             except EtcdError as error:
                 logger.debug("skipping a comparison of the etcd state: %s", error)
 
-    async def _find_sponsor(self) -> str | None:
+    async def _find_peer_with_leader(self) -> str | None:
         statuses = await self._peers.fetch_statuses()
         for name, status in statuses.items():
             if status.epoch > self._storage.read_state().epoch:
                 raise InvalidDataError(f"a restore on {name} has replaced this replica's etcd data")
-        return find_sponsor(statuses)
+        return find_peer_with_leader(statuses)
 
     async def _has_leader(self) -> bool:
         try:
@@ -87,8 +87,8 @@ class MemberVerifier:
 
     async def _finish_join(self) -> None:
         if (await self._gateway.call("maintenance/status", {})).get("isLearner"):
-            if (sponsor := await self._find_sponsor()) is not None:
-                await self._peers.call(sponsor, "promote", type(None))
+            if (peer := await self._find_peer_with_leader()) is not None:
+                await self._peers.call_peer(peer, "promote", type(None))
             raise EtcdUnavailableError("the member is a learner")
         self._storage.write_state(MemberState(epoch=self._storage.read_state().epoch))
 
@@ -106,7 +106,7 @@ class MemberVerifier:
         def is_confirmed(digests: dict[str, str]) -> bool:
             return 1 + list(digests.values()).count(digest) >= self._majority
 
-        digests = await self._peers.call_all("digest", str, is_confirmed, revision)
+        digests = await self._peers.call_peers("digest", str, is_confirmed, revision)
         if is_confirmed(digests):
             return True
         is_outvoted = max(Counter(digests.values()).values(), default=0) >= self._majority

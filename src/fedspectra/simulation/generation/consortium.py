@@ -15,7 +15,11 @@ from fedspectra.simulation.generation.fraud import FraudModel
 from fedspectra.simulation.generation.payments import create_payments
 from fedspectra.simulation.generation.population import Population, create_population
 from fedspectra.simulation.generation.profiles import BankProfile, draw_profiles
-from fedspectra.simulation.generation.settings import DAY, WINDOW, GenerationSettings
+from fedspectra.simulation.generation.settings import (
+    DAY_SECONDS,
+    WINDOW_SECONDS,
+    GenerationSettings,
+)
 from fedspectra.simulation.injection import Fault
 
 _MAX_ACCOUNT_WINDOWS = 50_000_000
@@ -60,7 +64,7 @@ def generate_consortium(settings: GenerationSettings) -> Iterator[Bank]:
 
 def _check_size(profiles: Sequence[BankProfile], settings: GenerationSettings) -> None:
     account_count = sum(profile.business.account_count for profile in profiles)
-    window_count = settings.duration / WINDOW
+    window_count = settings.duration / WINDOW_SECONDS
     if account_count * window_count > _MAX_ACCOUNT_WINDOWS:
         raise InputError(
             f"{account_count:,} accounts over {window_count:g} windows exceed the in-memory limit "
@@ -85,7 +89,7 @@ def _create_ledger(
     payday = None
     if payday_index is not None:
         start = settings.end_times[payday_index - 1]
-        payday = (start, min(start + DAY, settings.end_times[payday_index]))
+        payday = (start, min(start + DAY_SECONDS, settings.end_times[payday_index]))
 
     def remove_impossible_rows(rows: pl.DataFrame) -> pl.DataFrame:
         src, dst, times = (rows[name].to_numpy() for name in ("src", "dst", "time"))
@@ -150,7 +154,7 @@ class _Exporter:
         snapshots = []
         for index in range(settings.snapshot_count):
             end = settings.end_times[index]
-            start = 0 if settings.append else end - WINDOW
+            start = 0 if settings.append else end - WINDOW_SECONDS
             if job.is_append(index):
                 start = settings.end_times[index - 1]
             window = slice(*np.searchsorted(times, [start, end]))
@@ -169,7 +173,7 @@ class _Exporter:
         rng: np.random.Generator,
     ) -> pl.DataFrame:
         times = rows["time"].to_numpy()
-        resolution = DAY if profile.has_date_only_timestamps else 1
+        resolution = DAY_SECONDS if profile.has_date_only_timestamps else 1
         if profile.id_style == "sequence":
             # Rows from before a merger keep the numbers of the acquired bank's own sequence.
             ranks = np.where(is_acquired, 10**9 + is_acquired.cumsum(), (~is_acquired).cumsum())

@@ -10,7 +10,7 @@ import polars as pl
 
 from fedspectra.simulation.generation.payments import create_frame, draw_times
 from fedspectra.simulation.generation.population import Indices, Population
-from fedspectra.simulation.generation.settings import DAY, WINDOW
+from fedspectra.simulation.generation.settings import DAY_SECONDS, WINDOW_SECONDS
 
 _RING_SIZE = 5
 _VICTIMS_PER_WINDOW = 4.5
@@ -37,9 +37,9 @@ class FraudModel:
 
     def create_background(self, duration: float) -> pl.DataFrame:
         """Return the ordinary level of fraud, and look-alike private sellers."""
-        victim_counts = _VICTIMS_PER_WINDOW * self._intensities * duration / WINDOW
+        victim_counts = _VICTIMS_PER_WINDOW * self._intensities * duration / WINDOW_SECONDS
         sellers = np.flatnonzero(self._rng.random(len(self._population.is_fraud)) < 0.04)
-        sellers = np.repeat(sellers, self._rng.poisson(3 * duration / WINDOW, len(sellers)))
+        sellers = np.repeat(sellers, self._rng.poisson(3 * duration / WINDOW_SECONDS, len(sellers)))
         sales = create_frame(
             self._choose_victims(sellers),
             sellers,
@@ -51,7 +51,7 @@ class FraudModel:
     def create_wave(self, bank_index: int, start: float, end: float) -> pl.DataFrame:
         """Return a campaign in which one bank's mules have several times their usual victims."""
         is_targeted = self._population.bank_indices[self._mules] == bank_index
-        factor = self._rng.uniform(4, 10) * (end - start) / WINDOW
+        factor = self._rng.uniform(4, 10) * (end - start) / WINDOW_SECONDS
         return self._create_scams(
             _VICTIMS_PER_WINDOW * factor * self._intensities * is_targeted, start, end
         )
@@ -69,7 +69,7 @@ class FraudModel:
             mules,
             recipients,
             amounts * rng.uniform(0.8, 1.0, len(scams)),
-            times + rng.exponential(0.5 * DAY, len(scams)),
+            times + rng.exponential(0.5 * DAY_SECONDS, len(scams)),
         )
         received = create_frame(self._choose_victims(mules), mules, amounts, times)
         return pl.concat([received, forwarded.filter(rng.random(len(scams)) < 0.45)])

@@ -4,7 +4,11 @@ import numpy as np
 import polars as pl
 
 from fedspectra.simulation.generation.population import Indices, Population, Values
-from fedspectra.simulation.generation.settings import DAY, WINDOW, GenerationSettings
+from fedspectra.simulation.generation.settings import (
+    DAY_SECONDS,
+    WINDOW_SECONDS,
+    GenerationSettings,
+)
 
 _WEEKDAY_VOLUMES = np.array([1.1, 1.05, 1.05, 1.1, 1.25, 0.8, 0.6])
 _HOURLY_VOLUMES = 1.15 - np.cos(2 * np.pi * (np.arange(24) - 2) / 24)
@@ -45,7 +49,7 @@ def create_payments(
     business = population.businesses[business_index]
     accounts = np.arange(*population.business_offsets[business_index : business_index + 2])
     activity = population.activity[accounts]
-    window_count = settings.duration / WINDOW
+    window_count = settings.duration / WINDOW_SECONDS
 
     def draw_amounts(count: int) -> Values:
         amounts = business.median_amount * rng.lognormal(0, 1.2, count)
@@ -81,11 +85,12 @@ def create_payments(
     periods = rng.choice([7, 14, 28], len(orders), p=[0.2, 0.15, 0.65])
     first_days = rng.integers(periods)
     order_indices, days = np.nonzero(
-        np.arange(int(settings.duration // DAY) + 1) % periods[:, None] == first_days[:, None]
+        np.arange(int(settings.duration // DAY_SECONDS) + 1) % periods[:, None]
+        == first_days[:, None]
     )
     pairs = orders[order_indices]
     # Standing orders run in a nightly batch.
-    times = days * DAY + rng.uniform(4 * 3600, 6 * 3600, len(pairs))
+    times = days * DAY_SECONDS + rng.uniform(4 * 3600, 6 * 3600, len(pairs))
     frames.append(create_frame(payers[pairs], payees[pairs], usual_amounts[pairs], times))
 
     if payday:

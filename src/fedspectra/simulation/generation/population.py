@@ -12,7 +12,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.simulation.generation.profiles import BankProfile, Business
-from fedspectra.simulation.generation.settings import WINDOW, GenerationSettings
+from fedspectra.simulation.generation.settings import WINDOW_SECONDS, GenerationSettings
 
 Indices = NDArray[np.int64]
 Values = NDArray[np.float64]
@@ -124,7 +124,9 @@ def _draw_membership(
     count = business.account_count
     opening_times = np.zeros(count)
     is_new = rng.permutation(count) < business.new_account_count
-    opening_times[is_new] = rng.uniform(WINDOW, settings.duration, business.new_account_count)
+    opening_times[is_new] = rng.uniform(
+        WINDOW_SECONDS, settings.duration, business.new_account_count
+    )
     first_indices = np.searchsorted(settings.end_times, opening_times)
     if business is profile.acquired_business:
         first_indices = np.maximum(first_indices, profile.event_snapshot_index)

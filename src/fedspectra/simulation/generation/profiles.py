@@ -5,7 +5,11 @@ from typing import Literal, get_args
 
 import numpy as np
 
-from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS, WINDOW, GenerationSettings
+from fedspectra.simulation.generation.settings import (
+    OPTIONAL_COLUMNS,
+    WINDOW_SECONDS,
+    GenerationSettings,
+)
 
 Event = Literal["growth", "merger", "fraud_wave"]
 IdStyle = Literal["sequence", "time_ordered", "random"]
@@ -75,7 +79,7 @@ def _draw_profile(size: int, settings: GenerationSettings, rng: np.random.Genera
     has_event = rng.random() < settings.event_share and settings.snapshot_count > 1
     event: Event = get_args(Event)[rng.integers(3)]
     growth_per_window = rng.uniform(0.3, 0.8) if has_event and event == "growth" else 0.01
-    new_count = round(size * growth_per_window * (settings.duration / WINDOW - 1))
+    new_count = round(size * growth_per_window * (settings.duration / WINDOW_SECONDS - 1))
     business = replace(
         _draw_business(rng), account_count=size + new_count, new_account_count=new_count
     )

@@ -8,9 +8,9 @@ from fedspectra.simulation.dataset import check_setting_ranges
 from fedspectra.simulation.fault_schedule import FaultSettings
 
 OPTIONAL_COLUMNS = ("amount", "timestamp", "transfer_id")
-DAY = 86_400
-WINDOW = 28 * DAY
-"""Length of a full window in seconds."""
+DAY_SECONDS = 86_400
+WINDOW_SECONDS = 28 * DAY_SECONDS
+"""Length of a full window."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -47,7 +47,9 @@ class GenerationSettings:
     @cached_property
     def end_times(self) -> list[float]:
         """The end of each snapshot, in seconds from the start of the first window."""
-        return [WINDOW * (1 + self.step_share * index) for index in range(self.snapshot_count)]
+        return [
+            WINDOW_SECONDS * (1 + self.step_share * index) for index in range(self.snapshot_count)
+        ]
 
     @property
     def duration(self) -> float:

@@ -29,7 +29,7 @@ class MemberStatus(Message, frozen=True, kw_only=True):
     """NO_LOG if the data is absent or unusable. Not read while the member has a leader."""
 
 
-def find_sponsor(statuses: Mapping[str, MemberStatus]) -> str | None:
+def find_peer_with_leader(statuses: Mapping[str, MemberStatus]) -> str | None:
     """Return the first replica of the latest epoch that has a leader."""
     epoch = max((status.epoch for status in statuses.values()), default=0)
     names = (name for name, s in statuses.items() if s.has_leader and s.epoch == epoch)
@@ -80,7 +80,7 @@ def _has_committed_writes(
     inside = [status.position for name, status in statuses.items() if name in quorum]
     outside = [status.position for name, status in statuses.items() if name not in quorum]
     # An empty replica may have had any write, so it is no evidence that the quorum is complete.
-    if witnesses := [position for position in outside if position != NO_LOG]:
-        return max(inside) >= min(witnesses)
+    if outside_logs := [position for position in outside if position != NO_LOG]:
+        return max(inside) >= min(outside_logs)
     # If every replica outside is empty, waiting cannot bring back more than the quorum has.
     return len(quorum) + len(outside) == replica_count

@@ -4,7 +4,7 @@ from itertools import combinations, combinations_with_replacement
 
 import pytest
 
-from fedspectra.coordinator.etcd.quorums import NO_LOG, MemberStatus, can_bootstrap, can_start
+from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus, can_bootstrap, can_start
 from fedspectra.coordinator.etcd.wal import LogPosition
 
 TERM = 2
