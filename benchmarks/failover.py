@@ -71,8 +71,8 @@ async def measure_losses(directory: Path, replica_count: int, count: int, random
             replica.send_signal(signal.SIGSTOP)
             await cluster.wait_for_commits(ROUNDS_AFTER_LOSS)
             await replica.kill()
-            await cluster.recover()
-        violations = await cluster.check()
+            await cluster.recover_replicas()
+        violations = await cluster.check_promises()
     commit_times = cluster.record.list_commit_times()
     round_times = np.diff(commit_times).tolist()
     samples = []

@@ -25,10 +25,10 @@ from tests.faults.injection.catalog import FAULT_GROUPS, FAULTS, inject_fault
 from tests.faults.load import Workload
 
 WORKLOAD = Workload(training_time=0.03, delay_probability=0.005)
-ENDURANCE_WORKLOAD = Workload(training_time=0.01, delay_probability=0.001)
+LEAK_CHECK_WORKLOAD = Workload(training_time=0.01, delay_probability=0.001)
 FAULTS_WITHOUT_RESTART = [*FAULT_GROUPS["pause"], *FAULT_GROUPS["network"]]
 ROUNDS_PER_SAMPLE = 100
-MAXIMUM_GROWTH = 1.15
+MAX_GROWTH = 1.15
 """Bound on a resource's median in the last quarter of the rounds over that in the second."""
 
 
@@ -46,7 +46,7 @@ def sample_resources(cluster: Cluster) -> dict[str, float]:
     return sample
 
 
-async def run_endurance(cluster: Cluster, random: Random, round_count: int) -> dict:
+async def run_leak_check(cluster: Cluster, random: Random, round_count: int) -> dict:
     """Return each resource's median in each quarter of `round_count` rounds."""
     samples = defaultdict(lambda: [[], [], [], []])
     for index, version in enumerate(range(0, round_count, ROUNDS_PER_SAMPLE)):
@@ -70,14 +70,14 @@ async def run_shard(
     result = {}
     async with run_cluster(directory, settings) as cluster:
         if isinstance(faults, int):
-            await cluster.start_load(ENDURANCE_WORKLOAD)
-            result["resources"] = await run_endurance(cluster, random, faults)
+            await cluster.start_load(LEAK_CHECK_WORKLOAD)
+            result["resources"] = await run_leak_check(cluster, random, faults)
         else:
             await cluster.start_load(WORKLOAD)
             for name in faults:
                 await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
-        violations = await cluster.check()
+        violations = await cluster.check_promises()
     return result | {
         "rounds": cluster.record.last_version,
         "faults": len(cluster.record.events[Fault]),
@@ -100,11 +100,11 @@ def run_shard_process(directory: Path, *arguments) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--quick", action="store_true", help="each fault once; no endurance run")
+    parser.add_argument("--quick", action="store_true", help="each fault once; no leak check")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", type=int, default=500, help="faults over all shards")
     parser.add_argument("--shards", type=int, default=6, help="clusters that run at once")
-    parser.add_argument("--rounds", type=int, default=5000, help="rounds of the endurance run")
+    parser.add_argument("--rounds", type=int, default=5000, help="rounds of the leak check")
     options = parser.parse_args()
     fault_count = len(FAULTS) if options.quick else options.faults
     faults = (list(FAULTS) * fault_count)[:fault_count]
@@ -125,7 +125,7 @@ def main() -> None:
         **{name: sum(r.get(name, 0) for r in results) for name in ("rounds", "faults", "requests")},
         "violations": sum(len(result["violations"]) for result in results),
         "resources_by_quarter": resources,
-        "growing_resources": [n for n, q in resources.items() if q[3] > MAXIMUM_GROWTH * q[1]],
+        "growing_resources": [n for n, q in resources.items() if q[3] > MAX_GROWTH * q[1]],
     }
     if not summary["violations"]:
         directory.rmdir()

@@ -50,7 +50,7 @@ async def measure_rounds(directory: Path, period_count: int, round_count: int) -
             periods[has_stragglers].append(range(first_version, first_version + round_count))
             for _ in range(round_count):
                 await cluster.wait_for_commits(1)
-        violations = await cluster.check()
+        violations = await cluster.check_promises()
     for violation in violations[:5]:
         print(violation)
     commit_times = [0.0, *cluster.record.list_commit_times()]

@@ -25,7 +25,7 @@ def summarize_run(directory: Path, dataset: Path) -> dict[str, object]:
     start, end = commit_times[0], commit_times[-1]
     downloads = [
         exchange.end - CLOCK_TOLERANCE - manifests[version - 1]["committed_at"]
-        for version, _, exchange in record.sightings
+        for version, _, exchange in record.version_reads
         if "/next/bundle" in exchange.path and WARM_UP_ROUND_COUNT < version <= len(manifests)
     ]
     uploads = [

@@ -11,7 +11,7 @@ from tests.faults.history import HistoryWriter
 from tests.faults.recorder import UPDATES_PATH, send_recorded_request
 
 CURRENT_CLIENT: contextvars.ContextVar[str] = contextvars.ContextVar("client")
-MAXIMUM_DUPLICATE_DELAY = 4.0
+MAX_DUPLICATE_DELAY = 4.0
 
 
 class ClientNetwork:
@@ -21,13 +21,15 @@ class ClientNetwork:
         self._history = history
         self._pools: dict[str, set[ConnectionPool]] = {}
         self._duplicates: set[asyncio.Task] = set()
-        self.impair()
+        self.impair_requests()
         replace_function(
             "fedspectra.protocol.connection:ConnectionPool.send_request",
             lambda _: lambda *arguments, **options: self._send_request(*arguments, **options),
         )
 
-    def impair(self, probability: float = 0.0, unreachable_ports: tuple[int, ...] = ()) -> None:
+    def impair_requests(
+        self, probability: float = 0.0, unreachable_ports: tuple[int, ...] = ()
+    ) -> None:
         """Lose a reply, and duplicate an update, each with `probability`."""
         self._probability, self._unreachable_ports = probability, unreachable_ports
 
@@ -48,7 +50,7 @@ class ClientNetwork:
             )
 
         async def send_duplicate() -> None:
-            await asyncio.sleep(random.random() ** 4 * MAXIMUM_DUPLICATE_DELAY)
+            await asyncio.sleep(random.random() ** 4 * MAX_DUPLICATE_DELAY)
             with contextlib.suppress(OSError):
                 await send_to(random.choice(list(pools)))
 

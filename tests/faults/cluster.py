@@ -97,7 +97,7 @@ class Cluster:
             self.replicas.append(
                 Replica(self.directory, address.name, etcd_binary, proxy_ports, bug)
             )
-        await self.recover()
+        await self.recover_replicas()
 
     async def start_load(self, workload: Workload, process_count: int = 2) -> None:
         """Start every bank, and wait for the first commit."""
@@ -107,9 +107,9 @@ class Cluster:
             await self.loads[-1].start()
         await self.wait_for_commits(1)
 
-    async def recover(self) -> None:
+    async def recover_replicas(self) -> None:
         """Heal the network, start the processes, and wait until all replicas are ready."""
-        self.network.heal()
+        self.network.unblock_links()
         await self.start_processes()
         for replica in self.replicas:
             await self.wait_until_ready(replica)
@@ -164,7 +164,7 @@ class Cluster:
         yield
         self.history.write_event(Outage(start, time.monotonic()))
 
-    async def check(self) -> list[Violation]:
+    async def check_promises(self) -> list[Violation]:
         """Stop the load, read every version from every running replica, and check the history."""
         for load in self.loads:
             assert not load.has_failed, load.log_path.read_text()[-3000:]

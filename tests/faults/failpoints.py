@@ -55,12 +55,12 @@ class Failpoints:
         for step, target in steps.items():
             replace_function(target, functools.partial(self._wrap_step, step))
 
-    def arm(self, step: str, moment: Moment, action: Action, call_count: int = 1) -> None:
+    def arm_failpoint(self, step: str, moment: Moment, action: Action, call_count: int = 1) -> None:
         """Apply `action` at `moment` of the `call_count`-th call of `step` from now."""
         with self._lock:
             self._armed, self._action, self._remaining_calls = (step, moment), action, call_count
 
-    def _reach(self, step: str, moment: Moment) -> None:
+    def _reach_step(self, step: str, moment: Moment) -> None:
         if self._armed != (step, moment):
             return
         with self._lock:
@@ -72,17 +72,17 @@ class Failpoints:
 
     def _wrap_step(self, step: str, function: Callable) -> Callable:
         async def call_coroutine(*arguments, **options):
-            self._reach(step, "before")
+            self._reach_step(step, "before")
             result = await function(*arguments, **options)
-            self._reach(step, "after")
+            self._reach_step(step, "after")
             return result
 
         def call_function(*arguments, **options):
             # Calls of the armed step run one at a time, so that `call_count` is exact.
             with self._lock if self._armed and self._armed[0] == step else nullcontext():
-                self._reach(step, "before")
+                self._reach_step(step, "before")
                 result = function(*arguments, **options)
-                self._reach(step, "after")
+                self._reach_step(step, "after")
             return result
 
         return call_coroutine if inspect.iscoroutinefunction(function) else call_function

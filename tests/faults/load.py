@@ -59,8 +59,8 @@ class Load:
         failpoints = Failpoints(CLIENT_STEPS)
         serve_commands(
             {
-                "arm": failpoints.arm,
-                "impair": ClientNetwork(self._history).impair,
+                "arm_failpoint": failpoints.arm_failpoint,
+                "impair_requests": ClientNetwork(self._history).impair_requests,
                 "set_workload": self._set_workload,
             }
         )

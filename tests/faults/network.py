@@ -92,7 +92,7 @@ class Network:
     def block_links(self, links: Iterable[Link]) -> None:
         self.blocked_links.update(links)
 
-    def heal(self) -> None:
+    def unblock_links(self) -> None:
         self.blocked_links.clear()
         for endpoint in list(self.endpoints):
             endpoint.forward_pending()

@@ -45,7 +45,7 @@ async def run_load(options: argparse.Namespace) -> dict:
         print("the load is running", flush=True)
         await asyncio.sleep(options.duration)
         await cluster.wait_for_contributions()
-        violations = await cluster.check()
+        violations = await cluster.check_promises()
     for violation in violations[:20]:
         print(violation)
     round_times = np.diff(cluster.record.list_commit_times())

@@ -19,7 +19,7 @@ from tests.faults.failpoints import ACCEPT_STEPS, COMMIT_STEPS, Failpoints, repl
 from tests.faults.processes import serve_commands
 from tests.faults.seeded_bugs import SEEDED_BUGS
 
-MAXIMUM_TRANSACTION_DELAY = 1.0
+MAX_TRANSACTION_DELAY = 1.0
 
 
 class SkewedClock:
@@ -39,14 +39,16 @@ class UnreliableTransactions:
     def __init__(self) -> None:
         self._probability = 0.0
         self._tasks: set[asyncio.Task] = set()
-        replace_function("fedspectra.coordinator.etcd.gateway:EtcdGateway.transact", self._wrap)
+        replace_function(
+            "fedspectra.coordinator.etcd.gateway:EtcdGateway.transact", self._wrap_transaction
+        )
 
     def set_probability(self, probability: float) -> None:
         self._probability = probability
 
-    def _wrap(self, transact):
+    def _wrap_transaction(self, transact):
         async def apply_later(*arguments, **options):
-            await asyncio.sleep(random.random() ** 3 * MAXIMUM_TRANSACTION_DELAY)
+            await asyncio.sleep(random.random() ** 3 * MAX_TRANSACTION_DELAY)
             with contextlib.suppress(EtcdError):
                 await transact(*arguments, **options)
 
@@ -77,7 +79,7 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
     failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS)
     serve_commands(
         {
-            "arm": failpoints.arm,
+            "arm_failpoint": failpoints.arm_failpoint,
             "skew_clock": SkewedClock().set_offset,
             "impair_transactions": UnreliableTransactions().set_probability,
         }

@@ -25,7 +25,7 @@ def original(tmp_path_factory):
         async with run_cluster(tmp_path_factory.mktemp("cluster"), settings) as cluster:
             await cluster.start_load(Workload(), process_count=1)
             await cluster.wait_for_commits(4)
-            assert await cluster.check() == []
+            assert await cluster.check_promises() == []
         return cluster
 
     return asyncio.run(record_history())

@@ -27,12 +27,12 @@ async def test_aggregator_lost_after_250_of_400_updates_publishes_nothing_partia
         aggregator = await cluster.wait_until("all are healthy", lambda: find_aggregator(cluster))
         survivor = next(replica for replica in cluster.replicas if replica is not aggregator)
         failpoint = {"step": "merge_update", "moment": "after", "call_count": 250}
-        aggregator.send_command("arm", action=action, **failpoint)
+        aggregator.send_command("arm_failpoint", action=action, **failpoint)
         await cluster.wait_until("the aggregator has merged 250 updates", has_lost_aggregator)
         aggregator.send_signal(signal.SIGCONT)
-        await cluster.recover()
+        await cluster.recover_replicas()
         assert len(await run_round(cluster, banks, version + 1, aggregator.name)) == 400
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
@@ -52,7 +52,7 @@ async def test_accepted_updates_survive_the_loss_of_every_disk_in_turn(tmp_path,
             await cluster.wait_until_ready(replica)
         await destroyed.destroy()
         assert (await run_round(cluster, [large], 2)).keys() == counts.keys()
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_update_that_races_the_seal_counts_in_the_round_on_its_receipt(tmp_path):
@@ -73,7 +73,7 @@ async def test_update_that_races_the_seal_counts_in_the_round_on_its_receipt(tmp
             await read_contributors(cluster, version)
             await run_round(cluster, [large], version + 1)
             version += 2
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_cluster_halts_instead_of_forking_after_losing_a_majority_of_its_disks(tmp_path):

@@ -19,7 +19,7 @@ async def test_promises_hold_under_faults(tmp_path, group, replica_count):
         for name in FAULT_GROUPS[group]:
             await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_promises_hold_in_paced_rounds(tmp_path):
@@ -30,4 +30,4 @@ async def test_promises_hold_in_paced_rounds(tmp_path):
         for name in ("skew_clocks", "crash_at commit_version after", "kill_all_replicas"):
             await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []

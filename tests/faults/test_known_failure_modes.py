@@ -32,7 +32,7 @@ async def test_zero_and_non_finite_updates_cannot_make_the_model_non_finite(tmp_
         for version, value in enumerate([0, 0, 1e-45, 1e7, 0]):
             await bank.send_body(bank.create_body(version, delta=fill_delta(cluster, value)))
             assert (await read_contributors(cluster, version + 1))["bank"]["weight"] == 1
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_arrival_order_does_not_change_the_model(tmp_path):
@@ -45,7 +45,7 @@ async def test_arrival_order_does_not_change_the_model(tmp_path):
                 delta = fill_delta(cluster, (-1) ** index * 10.0 ** (index % 10 - 7) / 3)
                 await bank.send_body(bodies.setdefault(index, bank.create_body(0, delta=delta)))
             await run_round(cluster, [], 1)
-            assert await cluster.check() == []
+            assert await cluster.check_promises() == []
         manifest = next(cluster.record.iter_manifests())
         digests.add((manifest["model_digest"], manifest["detector_state_digest"]))
     assert len(digests) == 1
@@ -53,7 +53,7 @@ async def test_arrival_order_does_not_change_the_model(tmp_path):
 
 async def cut_idle_connections(cluster):
     await kill_all(cluster.replicas)
-    await cluster.recover()
+    await cluster.recover_replicas()
 
 
 async def block_event_loop(cluster):

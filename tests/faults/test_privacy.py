@@ -38,16 +38,17 @@ def create_tables(account_count, planted_id):
     is_first = pl.int_range(pl.len()) == 0
     is_selected = pl.int_range(pl.len()) % 10 == 0
 
-    def plant(condition, value, column):
+    def plant_value(condition, value, column):
         original = pl.col(column).cast(pl.String) if isinstance(value, str) else pl.col(column)
         return pl.when(condition).then(pl.lit(value)).otherwise(original).alias(column)
 
     return {
         "accounts": snapshot.accounts.with_columns(
-            plant(is_first, planted_id, "account_id"), plant(is_selected, FEATURE_VALUE, "balance")
+            plant_value(is_first, planted_id, "account_id"),
+            plant_value(is_selected, FEATURE_VALUE, "balance"),
         ),
         "transfers": snapshot.transfers.with_columns(
-            plant(is_selected, planted_id, "dst"), plant(is_selected, AMOUNT, "amount")
+            plant_value(is_selected, planted_id, "dst"), plant_value(is_selected, AMOUNT, "amount")
         ),
     }
 
@@ -86,7 +87,7 @@ async def test_bank_data_reaches_neither_the_wire_nor_a_coordinator_disk(tmp_pat
                 await tasks["tiny"]
             while cluster.observer.latest_version < 4:
                 await real_banks.wait_for_commit(cluster, {"large": tasks["large"]})
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
         assert find_planted_values(read_disks(cluster)) == set()
 
     record = cluster.record
@@ -105,7 +106,7 @@ async def test_search_finds_a_value_that_a_faulty_client_leaks(tmp_path):
         delta = {name: np.full_like(t, AMOUNT) for name, t in cluster.settings.parameters.items()}
         await bank.send_body(bank.create_body(0, delta=delta).replace(b"bank-1", TEXT_ID.encode()))
         await run_round(cluster, [], 1)
-        await cluster.check()
+        await cluster.check_promises()
         expected = {TEXT_ID.encode(), struct.pack("<f", AMOUNT)}
         assert expected <= find_planted_values(read_disks(cluster))
         assert expected <= find_planted_values(read_traffic(cluster.record))
@@ -123,5 +124,5 @@ async def test_unknown_fields_and_tensors_are_refused_and_not_stored(tmp_path):
         for body in bodies:
             assert (await bank.send_body(body))["code"] == "invalid"
         await run_round(cluster, [bank], 1)
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
         assert find_planted_values(read_disks(cluster)) == set()

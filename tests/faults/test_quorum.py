@@ -23,7 +23,7 @@ async def test_one_account_below_the_quorum_waits_and_the_quorum_commits(tmp_pat
         assert (status["number"], status["phase"]) == (1, "quorum")
         await last.send_update(0)
         assert (await read_contributors(cluster, 1)).keys() == {"most", "last"}
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_slow_large_bank_delays_the_round_until_it_reports_or_is_revoked(tmp_path):
@@ -43,7 +43,7 @@ async def test_slow_large_bank_delays_the_round_until_it_reports_or_is_revoked(t
         await change_account_count(cluster, "large", 0)
         assert (await read_contributors(cluster, 2)).keys() == {"b", "c"}
         assert (await large.send_update(2))["code"] == "forbidden"
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_enrolment_changes_keep_the_accepted_updates_and_the_quorum(tmp_path):
@@ -57,7 +57,7 @@ async def test_enrolment_changes_keep_the_accepted_updates_and_the_quorum(tmp_pa
         await second.send_update(0, "replica-2")
         assert (await read_waiting_round(cluster))["phase"] == "quorum"
         assert (await run_round(cluster, [new], 1)).keys() == {"revoked", "second", "new"}
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
 
 async def test_enrolment_change_that_races_the_seal_cannot_break_the_quorum(tmp_path):
@@ -76,4 +76,4 @@ async def test_enrolment_change_that_races_the_seal_cannot_break_the_quorum(tmp_
             await asyncio.gather(send_update(version, 0.02), grow_absent_bank(0.002 * version))
             await change_account_count(cluster, "absent", 40)
             await read_contributors(cluster, version)
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []

@@ -28,7 +28,7 @@ async def roll_back_acknowledged_version(cluster, banks):
     else:
         with cluster.expect_outage():
             await asyncio.sleep(OUTAGE_DURATION)
-        await cluster.recover()
+        await cluster.recover_replicas()
 
 
 async def damage_old_model(cluster, banks):
@@ -81,5 +81,5 @@ async def test_checker_reports_a_violation_only_with_the_bug(tmp_path, bug, is_s
     settings = create_settings(ACCOUNT_COUNTS, replica_count=replica_count, seeded_bug=seeded_bug)
     async with run_cluster(tmp_path, settings) as cluster:
         await run_scenario(cluster, create_banks(cluster)[:2])
-        promises = {violation.promise for violation in await cluster.check()}
+        promises = {violation.promise for violation in await cluster.check_promises()}
     assert promise in promises if is_seeded else not promises

@@ -124,7 +124,7 @@ async def test_every_counted_score_describes_the_graph_that_was_trained_on(tmp_p
             finally:
                 for bank in banks.values():
                     bank.stop()
-        assert await cluster.check() == []
+        assert await cluster.check_promises() == []
 
     repaired_count = 0
     for manifest in cluster.record.iter_manifests():

@@ -42,14 +42,16 @@ class Economy:
         self._habit_lifetime = random.uniform(3, 20) * WINDOW_DURATION
         self._habit_phase = random.random(len(self._habits))
 
-    def simulate(
+    def simulate_payments(
         self, start: float, end: float, is_payday: bool, is_fraud_wave: bool
     ) -> np.ndarray:
         """Return the payments with `start <= time < end`, in no particular order."""
         random, population = self._random, self.population
         intensity = (end - start) / WINDOW_DURATION * self._density * random.lognormal(0, 0.04)
         spending = intensity * (1.4 if is_payday else 1)
-        purchases = np.concatenate([self._follow_habits(spending, start), self._explore(spending)])
+        purchases = np.concatenate(
+            [self._follow_habits(spending, start), self._create_one_off_purchases(spending)]
+        )
         purchases["time"] = random.uniform(start, end, len(purchases))
         refunds = purchases[random.random(len(purchases)) < self._refund_share]
         refund_times = refunds["time"] + random.exponential(DAY, len(refunds))
@@ -58,7 +60,7 @@ class Economy:
             purchases[random.random(len(purchases)) < self._double_payment_share],
             _create_payments(refunds["dst"], refunds["src"], refunds["amount"], refund_times),
             self._execute_standing_orders(start, end),
-            self._launder(start, end, 6.0 if is_fraud_wave else 1.0),
+            self._create_laundering_payments(start, end, 6.0 if is_fraud_wave else 1.0),
         ]
         if is_payday:
             parts.append(self._pay_bonuses(start, end))
@@ -139,7 +141,7 @@ class Economy:
         )
         return payments
 
-    def _explore(self, intensity: float) -> np.ndarray:
+    def _create_one_off_purchases(self, intensity: float) -> np.ndarray:
         """Return purchases from distant merchants and from private sellers."""
         random, population, households = self._random, self.population, self._households
         rate = population.business_type.shopping_rate * self._exploration_share * intensity
@@ -151,7 +153,7 @@ class Economy:
         amounts = self._price[dst] * random.lognormal(0.3, 0.8, len(src))
         return self._keep_visible(_create_payments(src, dst, amounts, np.zeros(len(src))))
 
-    def _launder(self, start: float, end: float, intensity: float) -> np.ndarray:
+    def _create_laundering_payments(self, start: float, end: float, intensity: float) -> np.ndarray:
         """Return scam payments to mules, which forward them twice within their ring."""
         random, population = self._random, self.population
         mules = np.flatnonzero(population.is_mule)

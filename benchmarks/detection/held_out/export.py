@@ -10,7 +10,7 @@ EPOCH = 1_735_516_800.0
 ODD_MULTIPLIER = 0x5851F42D4C957F2D
 
 
-def _scramble(values: np.ndarray, bit_count: int) -> np.ndarray:
+def _scramble_bits(values: np.ndarray, bit_count: int) -> np.ndarray:
     """Return a bijection of `values` on `bit_count` bits that hides their order."""
     mask = (1 << bit_count) - 1
     product = (values * ODD_MULTIPLIER) & mask
@@ -68,7 +68,7 @@ class Exporter:
 
     def convert_account_ids(self, agents: np.ndarray) -> np.ndarray:
         """Return the account ids of `agents`, which reveal neither position nor role."""
-        return self._first_account_id + _scramble(agents, 31)
+        return self._first_account_id + _scramble_bits(agents, 31)
 
     def order_rows(self, rows: np.ndarray) -> np.ndarray:
         """Return `rows` in the order in which the bank writes them."""
@@ -87,7 +87,7 @@ class Exporter:
                 "dst": self.convert_account_ids(rows["dst"]),
                 "amount": rows["amount"].round(2).astype(np.float32),
                 "timestamp": EPOCH + np.floor(rows["time"] / self._resolution) * self._resolution,
-                "transfer_id": _scramble(sequences, 62) if is_scrambled else sequences,
+                "transfer_id": _scramble_bits(sequences, 62) if is_scrambled else sequences,
             }
         ).select("src", "dst", *self._columns)
         if self._id_style == "text" and "transfer_id" in self._columns:

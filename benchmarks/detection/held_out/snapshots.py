@@ -77,8 +77,10 @@ class _Division:
             features=pl.struct(pl.all()),
         )
 
-    def simulate(self, start: float, end: float, events: tuple[str, ...]) -> np.ndarray:
-        payments = self.economy.simulate(start, end, "payday" in events, "fraud_wave" in events)
+    def simulate_payments(self, start: float, end: float, events: tuple[str, ...]) -> np.ndarray:
+        payments = self.economy.simulate_payments(
+            start, end, "payday" in events, "fraud_wave" in events
+        )
         payments["src"] += self.first_agent
         payments["dst"] += self.first_agent
         return payments
@@ -128,7 +130,9 @@ def generate_snapshots(plan: BankPlan) -> Iterator[Snapshot]:
         active = [division for division in divisions if division.first_index <= index]
         is_append = settings.mode == "append" and index > 0
         for start, end in _list_new_periods(plan, index):
-            payments = np.concatenate([each.simulate(start, end, events) for each in active])
+            payments = np.concatenate(
+                [each.simulate_payments(start, end, events) for each in active]
+            )
             periods.append((int(start), exporter.record_payments(payments)))
         periods = periods[-1:] if is_append else periods[-PERIODS_PER_WINDOW:]
         customers = pl.concat(division.select_customers(end) for division in active)

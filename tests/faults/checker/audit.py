@@ -10,7 +10,7 @@ from tests.faults.checker.record import Record, flatten_tensors
 from tests.faults.checker.weights import WeightModel
 
 TOLERANCE = 1e-9
-MAXIMUM_SCORE_COUNT = 128
+MAX_SCORE_COUNT = 128
 UPDATE_FIELDS = {"client_id", "base_version", "graph_version", "report", "validation"}
 REPORT_FIELDS = {"graph_version", "snapshot", "snapshot_id", "scores", "repaired_scores"}
 REQUEST_WITHOUT_DATA = re.compile(
@@ -21,7 +21,9 @@ REQUEST_WITHOUT_DATA = re.compile(
 def check_weights(record: Record) -> Iterator[str]:
     model = WeightModel()
     for manifest in record.iter_manifests():
-        for entry, expected in zip(manifest["contributors"], model.weigh(manifest), strict=True):
+        for entry, expected in zip(
+            manifest["contributors"], model.compute_weights(manifest), strict=True
+        ):
             if entry["update_digest"] in record.submissions:
                 delta = flatten_tensors(record.read_payload(entry["update_digest"]).tensors)
                 expected["update_norm"] = math.sqrt(np.square(delta).sum())
@@ -47,7 +49,7 @@ def check_traffic(record: Record) -> Iterator[str]:
             {name: tensor.shape for name, tensor in tensors.items()} == shapes
             and metadata.keys() == UPDATE_FIELDS
             and report.keys() <= REPORT_FIELDS
-            and all(len(signature) <= MAXIMUM_SCORE_COUNT for signature in signatures)
+            and all(len(signature) <= MAX_SCORE_COUNT for signature in signatures)
             and all(isinstance(v, int | float | None) for s in signatures for v in s.values())
         )
         if not is_expected:

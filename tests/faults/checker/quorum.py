@@ -41,7 +41,7 @@ def check_quorum(record: Record) -> Iterator[str]:
         reported = sum(entry["account_count"] for entry in entries)
         if 100 * reported < QUORUM_PERCENT * enrolled or not entries:
             yield f"version {version} committed with {reported} of {enrolled} accounts"
-        # The seal lies between the last contributor's first attempt and the first sighting.
+        # The seal lies between the last contributor's first attempt and the first read.
         earliest_seal, latest_seal = -math.inf, record.first_seen_at[version]
         for entry in entries:
             sent_at = record.submissions[entry["update_digest"]].time

@@ -24,7 +24,7 @@ class Violation(NamedTuple):
     message: str
 
 
-class Sighting(NamedTuple):
+class VersionRead(NamedTuple):
     """A reply that says which digests the parts of `version` have."""
 
     version: int
@@ -59,11 +59,11 @@ class Record:
         """The first submission of each body."""
         for submission in sorted(self.events[history.Submission], key=lambda each: each.time):
             self.submissions.setdefault(submission.body, submission)
-        self.sightings = list(filter(None, map(self._parse_sighting, self.exchanges)))
+        self.version_reads = list(filter(None, map(self._parse_version_read, self.exchanges)))
         self.first_seen_at: dict[int, float] = {}
         self.digests: dict[tuple[int, str], str] = {}
         """The first content that was served for each version and part."""
-        for version, digests, exchange in self.sightings:
+        for version, digests, exchange in self.version_reads:
             self.first_seen_at.setdefault(version, exchange.end)
             for part, digest in digests.items():
                 if digest in self._contents:
@@ -113,12 +113,12 @@ class Record:
         """Return the number of rounds up to `version`. A rollback is a version but no round."""
         return version - sum(rollback <= version for rollback in self.rollbacks)
 
-    def _parse_sighting(self, exchange: Exchange) -> Sighting | None:
+    def _parse_version_read(self, exchange: Exchange) -> VersionRead | None:
         if exchange.status != 200 or not (match := _VERSION_PATH.match(exchange.path)):
             return None
         requested, part = match.groups()
         if part in ("manifest", "model"):
-            return Sighting(int(requested), {part: exchange.reply}, exchange)
+            return VersionRead(int(requested), {part: exchange.reply}, exchange)
         content = self.read_content(exchange.reply)
         if part == "bundle":
             content = msgspec.json.decode(content)["signed_header"]["header"].encode()
@@ -128,6 +128,6 @@ class Record:
             "manifest": header["manifest_digest"],
             "model": exchange.model or header["model_digest"],
         }
-        return Sighting(
+        return VersionRead(
             int(requested) if requested.isdigit() else header["version"], digests, exchange
         )

@@ -13,10 +13,10 @@ from tests.faults.history import Outage, Training
 def check_durability(record: Record) -> Iterator[str]:
     """Every replica finally serves the hash chain up to the highest version that anyone saw."""
     final = record.final_read
-    seen = (each.version for each in record.sightings if each.exchange.end < final.time)
+    seen = (each.version for each in record.version_reads if each.exchange.end < final.time)
     served = {
         (exchange.replica, exchange.path)
-        for _, _, exchange in record.sightings
+        for _, _, exchange in record.version_reads
         if exchange.start >= final.time
     }
     for version, part in itertools.product(range(max(seen, default=0) + 1), ("manifest", "model")):
@@ -41,13 +41,16 @@ def check_durability(record: Record) -> Iterator[str]:
 
 def check_order(record: Record) -> Iterator[str]:
     """No request that starts after a version was seen is answered as if it did not exist."""
-    end_times = [sighting.exchange.end for sighting in record.sightings]
-    highest_versions = [-1, *itertools.accumulate((each.version for each in record.sightings), max)]
+    end_times = [read.exchange.end for read in record.version_reads]
+    highest_versions = [
+        -1,
+        *itertools.accumulate((each.version for each in record.version_reads), max),
+    ]
 
     def get_known_version(time: float) -> int:
         return highest_versions[bisect.bisect_left(end_times, time)]
 
-    for version, _, exchange in record.sightings:
+    for version, _, exchange in record.version_reads:
         if "/latest/" in exchange.path and version < (known := get_known_version(exchange.start)):
             yield f"{exchange.replica} gave {version} as the latest version after {known} was seen"
     for exchange in record.exchanges:
@@ -74,7 +77,7 @@ def check_outages(record: Record) -> Iterator[str]:
 
 def check_identical_bytes(record: Record) -> Iterator[str]:
     variants = defaultdict(set)
-    for version, digests, _ in record.sightings:
+    for version, digests, _ in record.version_reads:
         for part, digest in digests.items():
             variants[version, part].add(digest)
     for training in record.events[Training]:

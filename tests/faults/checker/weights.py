@@ -10,7 +10,7 @@ class WeightModel:
     def __init__(self) -> None:
         self._norms: dict[str, float] = {}
 
-    def weigh(self, manifest: dict) -> list[dict[str, float]]:
+    def compute_weights(self, manifest: dict) -> list[dict[str, float]]:
         """Return the expected fields of each contributor."""
         settings, entries = manifest["policy"]["weighting"], manifest["contributors"]
         for client in manifest["revoked_clients"]:

@@ -21,7 +21,7 @@ async def inject_fault(cluster: Cluster, name: str, random: Random) -> None:
     start = time.monotonic()
     try:
         await FAULTS[name](cluster, random)
-        await cluster.recover()
+        await cluster.recover_replicas()
         await cluster.wait_for_commits()
     except Exception as error:
         error.add_note(f"during the fault {name}; the logs are in {cluster.directory}")
@@ -76,7 +76,7 @@ FAULT_GROUPS = {
         crashes.restart_required_replicas,
         crashes.kill_etcd_member,
         *(
-            (disks.reunite_outdated_majority, damage)
+            (disks.start_outdated_majority, damage)
             for damage in ("rollback", "wipe+wipe", "rollback+wipe")
         ),
     ),

@@ -21,7 +21,7 @@ async def change_enrolment(cluster: Cluster, random: Random) -> None:
     client = random.choice(list(cluster.settings.account_counts))
     await change_account_count(cluster, client, 0)
     await kill_all_replicas(cluster, random)
-    await cluster.recover()
+    await cluster.recover_replicas()
     await cluster.wait_for_commits()
     await change_account_count(cluster, client, random.randint(1_000_000, 40_000_000))
 
@@ -37,9 +37,12 @@ async def roll_back_model(cluster: Cluster, random: Random) -> None:
 
 async def overlap_faults(cluster: Cluster, random: Random) -> None:
     """Inject faults without waiting for recovery in between. A minority loses disks."""
-    victims = split_replicas(cluster, random)[0]
-    await victims[0].copy_disk()
-    disk_faults = [victims[0].roll_back_disk, *(victim.destroy for victim in victims)]
+    disk_targets = split_replicas(cluster, random)[0]
+    await disk_targets[0].copy_disk()
+    disk_faults = [
+        disk_targets[0].roll_back_disk,
+        *(disk_target.destroy for disk_target in disk_targets),
+    ]
     random.shuffle(disk_faults)
     for _ in range(16):
         replica, other = random.sample(cluster.replicas, 2)
@@ -51,10 +54,10 @@ async def overlap_faults(cluster: Cluster, random: Random) -> None:
             case "partition":
                 cluster.network.block_links([(replica.name, other.name)])
             case "heal":
-                cluster.network.heal()
+                cluster.network.unblock_links()
             case "disk" if disk_faults:
                 await disk_faults.pop(0)()
             case "start":
                 await cluster.start_processes()
         await asyncio.sleep(random.uniform(0, 1))
-    victims[0].discard_copy()
+    disk_targets[0].discard_copy()

@@ -19,7 +19,7 @@ from tests.faults.replica import Replica
 
 async def reach_failpoint(cluster: Cluster, process: ControlledProcess, **failpoint) -> None:
     process.failpoint_reached.clear()
-    process.send_command("arm", **failpoint)
+    process.send_command("arm_failpoint", **failpoint)
     await cluster.wait_until(f"a process reaches {failpoint}", process.failpoint_reached.is_set)
 
 
@@ -33,12 +33,14 @@ async def stop_replica_at(
         replica = random.choice(cluster.replicas)
     # The step is reached only by a replica that has clients.
     others = [each.port for each in cluster.addresses if each.name != replica.name]
-    cluster.loads[0].send_command("impair", unreachable_ports=others * (step in ACCEPT_STEPS))
+    cluster.loads[0].send_command(
+        "impair_requests", unreachable_ports=others * (step in ACCEPT_STEPS)
+    )
     call_count = random.randint(1, 8) if step in ("merge_update", "write_blob") else 1
     await reach_failpoint(
         cluster, replica, step=step, moment=moment, action=action, call_count=call_count
     )
-    cluster.loads[0].send_command("impair")
+    cluster.loads[0].send_command("impair_requests")
     if action == "crash":
         await replica.kill()
     await cluster.wait_for_commits()

@@ -56,7 +56,7 @@ async def destroy_minority(cluster: Cluster, random: Random) -> None:
     await cluster.wait_for_commits()
 
 
-async def reunite_outdated_majority(damage: str, cluster: Cluster, random: Random) -> None:
+async def start_outdated_majority(damage: str, cluster: Cluster, random: Random) -> None:
     """The sequence in which plain etcd erases an acknowledged write.
 
     A minority misses some commits. Then the others die, some of them lose those commits too, and

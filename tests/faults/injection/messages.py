@@ -42,10 +42,12 @@ async def partition_clients(cluster: Cluster, random: Random) -> None:
     """Let each group of banks reach only one replica."""
     for load in cluster.loads:
         unreachable = random.sample(cluster.addresses, len(cluster.addresses) - 1)
-        load.send_command("impair", unreachable_ports=[address.port for address in unreachable])
+        load.send_command(
+            "impair_requests", unreachable_ports=[address.port for address in unreachable]
+        )
     await cluster.wait_for_commits(5)
     for load in cluster.loads:
-        load.send_command("impair")
+        load.send_command("impair_requests")
 
 
 async def reset_connections(cluster: Cluster, random: Random) -> None:
@@ -56,10 +58,10 @@ async def reset_connections(cluster: Cluster, random: Random) -> None:
 
 async def lose_and_duplicate_messages(cluster: Cluster, random: Random) -> None:
     for load in cluster.loads:
-        load.send_command("impair", probability=0.3)
+        load.send_command("impair_requests", probability=0.3)
     await cluster.wait_for_commits(10)
     for load in cluster.loads:
-        load.send_command("impair")
+        load.send_command("impair_requests")
 
 
 @contextlib.contextmanager
