@@ -18,8 +18,8 @@ def write_kits(options: argparse.Namespace) -> None:
     from fedspectra.learning import create_initial_parameters
     from fedspectra.protocol.kit import ReplicaAddress
     from fedspectra.protocol.policy import Policy, RoundPolicy
+    from fedspectra.simulation.cluster.schema import infer_schema
     from fedspectra.simulation.dataset import list_banks
-    from fedspectra.simulation.schema import infer_schema
     from tests.faults.cluster import ClusterSettings, write_consortium
 
     model, account_counts = infer_schema(list_banks(options.dataset))

@@ -11,8 +11,8 @@ import uvloop
 from benchmarks.multi_site.history import WallClockHistory
 from fedspectra.graph.compute import set_thread_count
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.simulation.cluster.worker import BankPlan, SimulatedClient
 from fedspectra.simulation.dataset import list_banks
-from fedspectra.simulation.worker import BankPlan, SimulatedClient
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 
 STRAGGLER_STRIDE = 50

@@ -22,8 +22,8 @@ from fedspectra.protocol.errors import FedspectraError, InputError, Verification
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.simulation.run_layout import RunLayout
-from fedspectra.simulation.run_verification import verify_run
+from fedspectra.simulation.results.layout import RunLayout
+from fedspectra.simulation.results.verification import verify_run
 from fedspectra.weighting.verification import decode_manifest
 
 __all__ = [

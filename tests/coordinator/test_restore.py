@@ -2,8 +2,8 @@ import shutil
 
 import pytest
 
-from fedspectra.client.backup import write_backup
 from fedspectra.client.operator import OperatorClient
+from fedspectra.client.operator.backup import write_backup
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from tests.coordinator.cluster import run_cluster

@@ -7,7 +7,7 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
-from fedspectra.client.certificates import renew_certificate
+from fedspectra.client.operator.certificates import renew_certificate
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.pki import authority
 from fedspectra.pki.identity import get_peer_identity

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from fedspectra.simulation.evaluation import Evaluation
+    from fedspectra.simulation.results.evaluation import Evaluation
 
 _RESULT_STYLES = {"caught": "green", "missed": "red", "false flag": "yellow"}
 
@@ -19,7 +19,7 @@ def evaluate_simulation(
     """Score a run against the ground truth."""
     import msgspec
 
-    from fedspectra.simulation.evaluation import evaluate_run
+    from fedspectra.simulation.results.evaluation import evaluate_run
 
     evaluation = evaluate_run(dataset, directory)
     if as_json:
@@ -35,7 +35,7 @@ def print_evaluation(evaluation: "Evaluation") -> None:
     from rich.table import Table
     from rich.text import Text
 
-    from fedspectra.simulation.evaluation_text import (
+    from fedspectra.simulation.results.evaluation_text import (
         OUTCOME_HEADINGS,
         format_figures,
         format_outcome,
@@ -67,7 +67,7 @@ def verify_versions(
 ) -> None:
     """Check the hash chain, model digests, quorum and weights of every version."""
     if kit is None and "://" not in target:
-        from fedspectra.simulation.run_verification import verify_run
+        from fedspectra.simulation.results.verification import verify_run
 
         verifier = verify_run(Path(target), from_version)
     elif kit is None:
@@ -75,7 +75,7 @@ def verify_versions(
     else:
         import asyncio
 
-        from fedspectra.client.verification import verify_replica
+        from fedspectra.client.operator.verification import verify_replica
 
         verifier = asyncio.run(verify_replica(target, kit, from_version))
     print(

@@ -42,7 +42,7 @@ def request_certificate(
     kit_directory: Annotated[Path, typer.Argument(help="Directory of the bank's start-up kit.")],
 ) -> None:
     """Create a bank's private key and the certificate request to send to the operator."""
-    from fedspectra.client.certificates import write_request
+    from fedspectra.client.operator.certificates import write_request
     from fedspectra.pki import layout
 
     key_digest = write_request(kit_directory)
@@ -59,7 +59,7 @@ def enroll_bank(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Sign a bank's certificate request and record its account count. Repeat to change it."""
-    from fedspectra.client import certificates
+    from fedspectra.client.operator import certificates
 
     key_digest = call_operator(
         kit_directory,
@@ -96,7 +96,7 @@ def renew_certificates(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Extend certificates in place. A running process loads the new file by itself."""
-    from fedspectra.client.certificates import renew_certificate
+    from fedspectra.client.operator.certificates import renew_certificate
 
     # All are renewed before the first request, which an expired certificate would make fail.
     for path in certificates:
@@ -132,7 +132,7 @@ def back_up_cluster(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Copy every version, the enrolments and the audit log from the running cluster."""
-    from fedspectra.client.backup import write_backup
+    from fedspectra.client.operator.backup import write_backup
 
     backup = call_operator(kit_directory, timeout, lambda client: write_backup(client, directory))
     print(f"{directory} holds everything up to version {backup.version}.")

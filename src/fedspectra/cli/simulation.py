@@ -39,7 +39,7 @@ def simulate_dataset(
     ] = 0.0,
 ) -> None:
     """Train on DATASET with 3 replicas and one client per bank, all on this machine."""
-    from fedspectra.simulation.report import write_report
+    from fedspectra.simulation.results.report import write_report
 
     settings = SimulationSettings(
         rounds_per_snapshot=rounds_per_snapshot,
@@ -67,12 +67,12 @@ def run_demo(
 ) -> None:
     """Generate a consortium with broken ingest jobs, train on it, and show who was caught."""
     from fedspectra.cli.evaluation import print_evaluation
+    from fedspectra.simulation.cluster.run import check_output_directory
     from fedspectra.simulation.dataset import write_dataset
     from fedspectra.simulation.demo import plan_demo
-    from fedspectra.simulation.evaluation import evaluate_run
     from fedspectra.simulation.generation import generate_consortium
-    from fedspectra.simulation.report import write_report
-    from fedspectra.simulation.run import check_output_directory
+    from fedspectra.simulation.results.evaluation import evaluate_run
+    from fedspectra.simulation.results.report import write_report
 
     output = output or Path("fedspectra-demo", time.strftime("%Y%m%d-%H%M%S"))
     check_output_directory(output)
@@ -87,7 +87,7 @@ def run_demo(
 
 
 def _run_with_progress(dataset: Path, output: Path, settings: SimulationSettings) -> None:
-    from fedspectra.simulation.run import run_simulation
+    from fedspectra.simulation.cluster.run import run_simulation
 
     logger = logging.getLogger("fedspectra.simulation")
     logger.addHandler(logging.StreamHandler(sys.stdout))

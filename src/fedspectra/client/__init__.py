@@ -1,1 +1,1 @@
-"""One bank's process: the round loop, the outbox and the transport."""
+"""The coordinator's clients: a bank's round loop, outbox and transport, and the operator."""

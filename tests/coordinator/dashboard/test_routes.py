@@ -4,7 +4,7 @@ import aiohttp
 import pytest
 from playwright.sync_api import expect
 
-from fedspectra.client.dashboard_proxy import serve_dashboard
+from fedspectra.client.operator.dashboard_proxy import serve_dashboard
 from fedspectra.protocol.wire import RejectedError
 from tests.browser import open_page
 from tests.coordinator.cluster import run_cluster

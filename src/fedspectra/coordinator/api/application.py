@@ -7,8 +7,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from fedspectra.coordinator import metrics
-from fedspectra.coordinator.api import monitoring, operator, peers, updates, versions
+from fedspectra.coordinator.api import metrics, monitoring, operator, peers, updates, versions
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
     NODE_KEY,

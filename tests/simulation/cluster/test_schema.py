@@ -2,8 +2,8 @@ import polars as pl
 import pytest
 
 from fedspectra.protocol.errors import InputError
+from fedspectra.simulation.cluster.schema import infer_schema
 from fedspectra.simulation.dataset import list_banks
-from fedspectra.simulation.schema import infer_schema
 
 
 def write_snapshot(dataset, bank_id, name, account_count=100, label=1, feature="balance"):

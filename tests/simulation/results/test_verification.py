@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.manifest import Manifest
-from fedspectra.simulation.run_layout import RunLayout
-from fedspectra.simulation.run_verification import verify_run
-from tests.simulation.runs import write_manifest
+from fedspectra.simulation.results.layout import RunLayout
+from fedspectra.simulation.results.verification import verify_run
+from tests.simulation.results.runs import write_manifest
 
 HEAD = 4
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from cryptography import x509
 
-from fedspectra.client.operator import OperatorClient
+from fedspectra.client.operator.client import OperatorClient
 from fedspectra.pki import layout
 from fedspectra.pki.authority import (
     Authority,

@@ -9,9 +9,9 @@ import polars as pl
 from fedspectra.learning.validation import compute_average_precision
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import list_banks, read_labels, read_snapshot_truth
-from fedspectra.simulation.feature_baseline import predict_from_features
 from fedspectra.simulation.injection import FAULT_KINDS
-from fedspectra.simulation.run_layout import RunLayout, read_run_table
+from fedspectra.simulation.results.feature_baseline import predict_from_features
+from fedspectra.simulation.results.layout import RunLayout, read_run_table
 
 RECOVERY_SNAPSHOT_COUNT = 3
 """Trust must be back this many snapshots after a fault. An earlier flag is not a false flag."""

@@ -14,11 +14,11 @@ from fedspectra.coordinator.replica import serve_replica
 from fedspectra.graph.compute import get_thread_count
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.policy import Policy
+from fedspectra.simulation.cluster.processes import ProcessSpec
+from fedspectra.simulation.cluster.worker import BankPlan, run_banks
 from fedspectra.simulation.dataset import SnapshotFiles, count_banks
-from fedspectra.simulation.processes import NodeSpec
-from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
-from fedspectra.simulation.worker import BankPlan, run_banks
 
 REPLICA_COUNT = 3
 _MEMORY_PER_PROCESS = 500 << 20
@@ -39,10 +39,10 @@ class LocalCluster:
         parameters = create_initial_parameters(policy.model, seed)
         create_consortium(directory, policy, parameters, self._addresses, account_counts)
 
-    def plan_replicas(self) -> list[NodeSpec]:
+    def plan_replicas(self) -> list[ProcessSpec]:
         """Return the replicas' processes."""
         return [
-            NodeSpec(
+            ProcessSpec(
                 name=address.name,
                 role="coordinator",
                 target=partial(
@@ -62,7 +62,7 @@ class LocalCluster:
         round_count: int,
         settings: SimulationSettings,
         layout: RunLayout,
-    ) -> list[NodeSpec]:
+    ) -> list[ProcessSpec]:
         """Return the banks' processes: one for each bank if the memory allows it."""
         stragglers = select_stragglers(list(banks), settings)
         plans = {
@@ -83,7 +83,7 @@ class LocalCluster:
         thread_count = math.ceil(get_thread_count() / process_count)
         groups = [tuple(plans)[index::process_count] for index in range(process_count)]
         return [
-            NodeSpec(
+            ProcessSpec(
                 name=group[0] if len(group) == 1 else f"group-{index}",
                 role="client",
                 target=partial(

@@ -20,7 +20,7 @@ from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.simulation.dataset import SnapshotFiles
-from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.results.layout import RunLayout
 
 _POLL_INTERVAL = 0.2
 

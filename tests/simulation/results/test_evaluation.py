@@ -4,7 +4,7 @@ from sklearn.metrics import average_precision_score
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import read_snapshot_truth
-from fedspectra.simulation.evaluation import evaluate_run
+from fedspectra.simulation.results.evaluation import evaluate_run
 
 
 def rewrite_table(path, transform):

@@ -1,7 +1,7 @@
 from playwright.sync_api import expect
 
-from fedspectra.simulation.evaluation import evaluate_run
-from fedspectra.simulation.report import write_report
+from fedspectra.simulation.results.evaluation import evaluate_run
+from fedspectra.simulation.results.report import write_report
 from tests.browser import open_page
 
 

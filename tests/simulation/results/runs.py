@@ -17,7 +17,7 @@ from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.wire import VersionHeader, format_update_id
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
-from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.weighting import create_initial_state, weigh_round
 
 POLICY = Policy(model=ModelSpec(feature_names=("balance",)))

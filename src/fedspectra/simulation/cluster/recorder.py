@@ -11,7 +11,7 @@ from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from fedspectra.simulation.dataset import SnapshotFiles
-from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.results.layout import RunLayout
 
 _DECISION_SCHEMA = {
     "version": pl.Int64,

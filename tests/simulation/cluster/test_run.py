@@ -16,7 +16,7 @@ from fedspectra import api
 from fedspectra.simulation.dataset import write_dataset
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
-from fedspectra.simulation.run_verification import verify_run
+from fedspectra.simulation.results.verification import verify_run
 from tests.guides import read_code_blocks
 from tests.polling import is_running
 

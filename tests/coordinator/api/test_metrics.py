@@ -7,7 +7,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from fedspectra.protocol.wire import RejectedError
 from tests.coordinator.cluster import run_cluster
 
-RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts" / "fedspectra.rules.yml"
+RULES_PATH = Path(__file__).parents[3] / "deploy" / "alerts" / "fedspectra.rules.yml"
 
 
 async def test_metrics_follow_the_round_and_cover_the_alert_rules(tmp_path):

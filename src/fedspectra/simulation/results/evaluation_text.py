@@ -2,7 +2,7 @@
 
 from itertools import groupby
 
-from fedspectra.simulation.evaluation import BankOutcome, Evaluation
+from fedspectra.simulation.results.evaluation import BankOutcome, Evaluation
 
 OUTCOME_HEADINGS = ("Bank", "True fault", "Corrupted in", "Flagged in", "Diagnosis", "Result")
 

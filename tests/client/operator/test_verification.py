@@ -1,7 +1,7 @@
 import pytest
 
 from fedspectra.client.operator import OperatorClient
-from fedspectra.client.verification import verify_replica
+from fedspectra.client.operator.verification import verify_replica
 from fedspectra.protocol.errors import InputError, VerificationError
 from tests.coordinator.cluster import run_cluster
 
@@ -35,7 +35,7 @@ async def test_url_outside_the_kit_is_refused_without_a_connection(tmp_path):
 
 
 async def test_damaged_model_is_reported_with_its_version(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedspectra.client.verification._REQUEST_TIMEOUT", 5)
+    monkeypatch.setattr("fedspectra.client.operator.verification._REQUEST_TIMEOUT", 5)
     async with run_cluster(tmp_path, BANKS, round_deadline=0) as cluster:
         manifest = await cluster.run_round(0, "large")
         await cluster.run_round(1, "large")

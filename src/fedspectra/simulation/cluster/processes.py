@@ -27,7 +27,7 @@ _SHUTDOWN_TIMEOUT = 3.0
 
 
 @dataclass(frozen=True, kw_only=True)
-class NodeSpec:
+class ProcessSpec:
     """How to start one process."""
 
     name: str
@@ -38,15 +38,15 @@ class NodeSpec:
 
 
 class ProcessSupervisor:
-    """Runs the nodes of a local cluster, and lists them in `cluster_path` while they run."""
+    """Runs the processes of a local cluster, and lists them in `cluster_path` while they run."""
 
     def __init__(self, cluster_path: Path, log_directory: Path) -> None:
         self._cluster_path = cluster_path
         self._log_directory = log_directory
-        self._processes: dict[NodeSpec, BaseProcess] = {}
+        self._processes: dict[ProcessSpec, BaseProcess] = {}
         log_directory.mkdir(exist_ok=True)
 
-    def start_nodes(self, specs: list[NodeSpec]) -> None:
+    def start_processes(self, specs: list[ProcessSpec]) -> None:
         """Start a process for each of `specs`."""
         for spec in specs:
             self._processes[spec] = self._start_process(spec)
@@ -57,7 +57,7 @@ class ProcessSupervisor:
         ]
         write_atomically(self._cluster_path, msgspec.json.encode({"processes": entries}))
 
-    async def run_to_completion(self, spec: NodeSpec) -> None:
+    async def run_to_completion(self, spec: ProcessSpec) -> None:
         """Run a short-lived process that is not part of the cluster."""
         process = await asyncio.to_thread(self._start_process, spec)
         try:
@@ -68,12 +68,12 @@ class ProcessSupervisor:
         if process.exitcode != 0:
             self._raise_failure(spec, process)
 
-    def kill_node(self, name: str) -> None:
-        """Send SIGKILL to the node called `name`."""
+    def kill_process(self, name: str) -> None:
+        """Send SIGKILL to the process called `name`."""
         next(process for spec, process in self._processes.items() if spec.name == name).kill()
 
-    async def supervise_nodes(self) -> None:
-        """Restart killed nodes until every client has finished. Raise a node's own error."""
+    async def supervise_processes(self) -> None:
+        """Restart killed processes until every client has finished. Raise a child's own error."""
         while True:
             await asyncio.sleep(_POLL_INTERVAL)
             exit_codes = {spec: process.exitcode for spec, process in self._processes.items()}
@@ -87,9 +87,9 @@ class ProcessSupervisor:
                     self._raise_failure(spec, self._processes[spec])
                 logger.info("%s %s was killed; restarting it", spec.role, spec.name)
                 _kill_group(self._processes[spec])
-                self.start_nodes([spec])
+                self.start_processes([spec])
 
-    def stop_nodes(self) -> None:
+    def stop_processes(self) -> None:
         """End every process. A replica gets time to stop its etcd member first."""
         for process in self._processes.values():
             process.terminate()
@@ -99,18 +99,18 @@ class ProcessSupervisor:
             _kill_group(process)
         self._cluster_path.unlink(missing_ok=True)
 
-    def _start_process(self, spec: NodeSpec) -> BaseProcess:
+    def _start_process(self, spec: ProcessSpec) -> BaseProcess:
         # Clients fork from a server that has imported PyTorch once, which saves each of them
         # seconds and shares the memory. A coordinator starts afresh and never loads PyTorch.
         fork_server = multiprocessing.get_context("forkserver")
-        fork_server.set_forkserver_preload(["fedspectra.simulation.worker"])
+        fork_server.set_forkserver_preload(["fedspectra.simulation.cluster.worker"])
         context = fork_server if spec.role == "client" else multiprocessing.get_context("spawn")
         arguments = (spec.target, self._log_directory / f"{spec.name}.log")
-        process = context.Process(target=_run_node, args=arguments, daemon=True)
+        process = context.Process(target=_run_child, args=arguments, daemon=True)
         process.start()
         return process
 
-    def _raise_failure(self, spec: NodeSpec, process: BaseProcess) -> NoReturn:
+    def _raise_failure(self, spec: ProcessSpec, process: BaseProcess) -> NoReturn:
         log_path = self._log_directory / f"{spec.name}.log"
         log = log_path.read_text(errors="replace") if log_path.exists() else ""
         last_line = log.strip().rpartition("\n")[2]
@@ -128,8 +128,8 @@ def _kill_group(process: BaseProcess) -> None:
     process.join()
 
 
-def _run_node(target: Callable[[], None], log_path: Path) -> None:
-    # In its own process group the node does not receive the terminal's Ctrl-C, and the
+def _run_child(target: Callable[[], None], log_path: Path) -> None:
+    # In its own process group the child does not receive the terminal's Ctrl-C, and the
     # supervisor can end it together with its children.
     os.setpgid(0, 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)

@@ -15,9 +15,13 @@ from fedspectra.coordinator.dashboard.views import (
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.manifest import Contributor, summarize_validation
-from fedspectra.simulation.evaluation import Evaluation
-from fedspectra.simulation.evaluation_text import OUTCOME_HEADINGS, format_figures, format_outcome
-from fedspectra.simulation.run_layout import RunLayout
+from fedspectra.simulation.results.evaluation import Evaluation
+from fedspectra.simulation.results.evaluation_text import (
+    OUTCOME_HEADINGS,
+    format_figures,
+    format_outcome,
+)
+from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.weighting import describe_baselines
 from fedspectra.weighting.verification import decode_manifest
 

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from fedspectra.simulation.completion import CompletionTracker
+from fedspectra.simulation.cluster.completion import CompletionTracker
 
 
 @pytest.mark.parametrize(

@@ -13,14 +13,14 @@ from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
 from fedspectra.protocol.wire import VersionHeader
-from fedspectra.simulation.cluster import REPLICA_COUNT, LocalCluster, select_stragglers
-from fedspectra.simulation.completion import CompletionTracker
+from fedspectra.simulation.cluster.completion import CompletionTracker
+from fedspectra.simulation.cluster.local import REPLICA_COUNT, LocalCluster, select_stragglers
+from fedspectra.simulation.cluster.processes import ProcessSpec, ProcessSupervisor
+from fedspectra.simulation.cluster.recorder import RunRecorder
+from fedspectra.simulation.cluster.schema import infer_schema
 from fedspectra.simulation.dataset import list_banks
 from fedspectra.simulation.prepare import compile_kernels
-from fedspectra.simulation.processes import NodeSpec, ProcessSupervisor
-from fedspectra.simulation.recorder import RunRecorder
-from fedspectra.simulation.run_layout import RunLayout
-from fedspectra.simulation.schema import infer_schema
+from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
 
 logger = logging.getLogger(__name__)
@@ -76,7 +76,7 @@ class _Simulation:
                 with unwrap_exception_group():
                     asyncio.run(self._run_cluster(cluster))
             finally:
-                self._supervisor.stop_nodes()
+                self._supervisor.stop_processes()
                 shutil.rmtree(directory, ignore_errors=True)
         self._recorder.write_decisions()
 
@@ -91,13 +91,13 @@ class _Simulation:
         )
         if stragglers := select_stragglers(list(self._banks), self._settings):
             logger.info("Stragglers: %s", ", ".join(stragglers))
-        self._supervisor.start_nodes(cluster.plan_replicas())
+        self._supervisor.start_processes(cluster.plan_replicas())
         await self._supervisor.run_to_completion(
-            NodeSpec(name="kernel-compilation", role="client", target=compile_kernels)
+            ProcessSpec(name="kernel-compilation", role="client", target=compile_kernels)
         )
-        self._supervisor.start_nodes(clients)
+        self._supervisor.start_processes(clients)
         async with OperatorClient(cluster.operator_kit) as operator, asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._supervisor.supervise_nodes())
+            tasks.create_task(self._supervisor.supervise_processes())
             final_version = await self._record_versions(operator)
             logger.info("Scoring every account under version %d", final_version)
             write_atomically(cluster.final_version_path, str(final_version).encode())
@@ -131,7 +131,7 @@ class _Simulation:
         while not (status := await operator.get_status()).round.reported_clients:
             await asyncio.sleep(0.01)
         replica = max(status.replicas, key=lambda replica: replica.is_aggregator)
-        self._supervisor.kill_node(replica.name)
+        self._supervisor.kill_process(replica.name)
         logger.info(
             "Sent SIGKILL to coordinator %s in round %d, with %d of %d updates accepted",
             replica.name,

@@ -1,0 +1,1 @@
+"""The real cluster on one machine, fed with a dataset."""

@@ -1,0 +1,1 @@
+"""A simulation's output directory: its layout, verification, evaluation and report."""
