@@ -13,20 +13,18 @@ import os
 import shutil
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import uvloop
 
+from benchmarks.replicas import create_replica_command, set_restored_header, write_blobs
 from fedspectra.client.operator import OperatorClient
 from fedspectra.client.participant import Participant
-from fedspectra.coordinator.config import GENESIS_FILE, read_genesis
+from fedspectra.coordinator.config import read_genesis
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.publication import VersionContent, create_publication
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.pki.tls import create_client_context
@@ -51,27 +49,24 @@ class ReplicaProcesses:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.addresses = allocate_local_addresses(3)
-        self._etcd_binary = find_etcd_binary(allow_install=True)
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def get_data_directory(self, index: int) -> Path:
-        return self.directory / "replicas" / self.addresses[index].name / "data"
+    def get_kit_directory(self, index: int) -> Path:
+        return self.directory / "replicas" / self.addresses[index].name
 
-    def kill(self, *indices: int) -> None:
+    def kill_replicas(self, *indices: int) -> None:
         for index in indices:
             with self._processes.pop(index) as process:
                 process.kill()
 
     def close(self) -> None:
-        self.kill(*self._processes)
+        self.kill_replicas(*self._processes)
 
-    async def start(self, *indices: int) -> float:
+    async def start_replicas(self, *indices: int) -> float:
         """Start the replicas, and return the seconds until all of them are ready."""
         started_at = time.monotonic()
         for index in indices:
-            command = [sys.executable, "-m", "fedspectra", "coordinator"]
-            command += [str(self.get_data_directory(index).parent)]
-            command += ["--etcd-binary", str(self._etcd_binary)]
+            command = create_replica_command(self.get_kit_directory(index))
             with (self.directory / f"replica-{index}.log").open("ab") as log:
                 self._processes[index] = subprocess.Popen(command, stderr=log)
         async with asyncio.timeout(TRIAL_TIMEOUT):
@@ -92,10 +87,8 @@ class ReplicaProcesses:
 
 def write_history(replicas: ReplicaProcesses, version_count: int) -> None:
     """Make the replicas start as a restore of `version_count` versions with distinct models."""
-    data_directories = [replicas.get_data_directory(index) for index in range(3)]
-    blob_directory = data_directories[0] / "blobs"
-    blob_directory.mkdir(parents=True)
-    genesis = read_genesis(data_directories[0].parent)
+    first_kit, *other_kits = map(replicas.get_kit_directory, range(3))
+    genesis = read_genesis(first_kit)
     seal = Seal(account_counts={}, accepted_baselines=(), revoked_clients=())
     detector_state, head = create_initial_state(), None
     for version in range(version_count):
@@ -109,14 +102,12 @@ def write_history(replicas: ReplicaProcesses, version_count: int) -> None:
             seal=seal,
         )
         publication = create_publication(content, head)
-        for digest, blob in publication.blobs.items():
-            (blob_directory / digest).write_bytes(blob)
+        write_blobs(first_kit, publication.blobs)
         head = Head(header=publication.header, header_digest=publication.header_digest)
-    genesis = msgspec.structs.replace(genesis, restored_header_digest=publication.header_digest)
-    for directory in data_directories:
-        (directory.parent / GENESIS_FILE).write_bytes(msgspec.json.encode(genesis))
-    for directory in data_directories[1:]:
-        shutil.copytree(blob_directory, directory / "blobs", copy_function=os.link)
+    for kit in (first_kit, *other_kits):
+        set_restored_header(kit, publication.header_digest)
+    for kit in other_kits:
+        shutil.copytree(first_kit / "data", kit / "data", copy_function=os.link)
 
 
 async def run_bank(directory: Path, client_id: str, seed: int) -> None:
@@ -136,21 +127,22 @@ async def run_bank(directory: Path, client_id: str, seed: int) -> None:
 
 async def measure_trial(replicas: ReplicaProcesses, index: int) -> dict[str, float]:
     """Return the recovery time of each scenario, with replica `index` as the faulty one."""
-    data_directory, saved_directory = replicas.get_data_directory(index), replicas.directory / "old"
+    data_directory = replicas.get_kit_directory(index) / "data"
+    saved_directory = replicas.directory / "old"
     seconds = {}
-    replicas.kill(index)
+    replicas.kill_replicas(index)
     shutil.copytree(data_directory / "blobs", saved_directory / "blobs", copy_function=os.link)
     shutil.copytree(data_directory / "etcd" / "current", saved_directory / "etcd" / "current")
-    seconds["intact_disk"] = await replicas.start(index)
-    replicas.kill(index)
+    seconds["intact_disk"] = await replicas.start_replicas(index)
+    replicas.kill_replicas(index)
     shutil.rmtree(data_directory)
     saved_directory.rename(data_directory)
-    seconds["rolled_back_disk"] = await replicas.start(index)
-    replicas.kill(index)
+    seconds["rolled_back_disk"] = await replicas.start_replicas(index)
+    replicas.kill_replicas(index)
     shutil.rmtree(data_directory)
-    seconds["empty_disk"] = await replicas.start(index)
-    replicas.kill(0, 1, 2)
-    seconds["all_killed"] = await replicas.start(0, 1, 2)
+    seconds["empty_disk"] = await replicas.start_replicas(index)
+    replicas.kill_replicas(0, 1, 2)
+    seconds["all_killed"] = await replicas.start_replicas(0, 1, 2)
     return seconds
 
 
@@ -162,7 +154,7 @@ async def measure_recovery(directory: Path, version_count: int, trial_count: int
     create_consortium(directory, policy, parameters, replicas.addresses, banks)
     write_history(replicas, version_count)
     with contextlib.closing(replicas):
-        await replicas.start(0, 1, 2)
+        await replicas.start_replicas(0, 1, 2)
         async with OperatorClient(directory / "operator") as operator, asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(run_bank(directory, client_id, seed))

@@ -20,6 +20,7 @@ import numpy as np
 import uvloop
 
 from benchmarks.dashboard.history import compute_signatures, write_history
+from benchmarks.replicas import create_replica_command
 from fedspectra.client.transport import Transport
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.dashboard.budget import TIME_SHARE
@@ -136,13 +137,12 @@ async def run_benchmark(
     policy = Policy(model=ModelSpec(feature_names=("x",)), rounds=rounds)
     addresses = allocate_local_addresses(1)
     create_consortium(directory, policy, PARAMETERS, addresses, account_counts)
-    kit, data = directory / "replicas" / addresses[0].name, directory / "data"
+    kit = directory / "replicas" / addresses[0].name
     signatures = compute_signatures(names)
-    manifest_bytes = write_history(kit, data, signatures, version_count)
+    manifest_bytes = write_history(kit, signatures, version_count)
 
-    command = [sys.executable, "-m", "fedspectra", "coordinator", kit, "--data-directory", data]
     consortium = Consortium(directory, signatures, version_count + 1)
-    with subprocess.Popen(command, stdout=sys.stderr) as replica:
+    with subprocess.Popen(create_replica_command(kit), stdout=sys.stderr) as replica:
         try:
             startup = await measure_seconds(
                 lambda: consortium.operator.request("GET", "/readyz", timeout=600)

@@ -9,7 +9,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedspectra.coordinator.config import GENESIS_FILE, read_genesis
+from benchmarks.replicas import set_restored_header, write_blobs
+from fedspectra.coordinator.config import read_genesis
 from fedspectra.coordinator.publication import VersionContent, create_publication
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.graph.build import build_graph
@@ -38,13 +39,9 @@ def compute_signatures(client_ids: list[str]) -> dict[str, Signature]:
     return {name: signatures[index % len(signatures)] for index, name in enumerate(client_ids)}
 
 
-def write_history(
-    kit_directory: Path, data_directory: Path, signatures: dict[str, Signature], version_count: int
-) -> int:
+def write_history(kit_directory: Path, signatures: dict[str, Signature], version_count: int) -> int:
     """Make the replica start as a restore of `version_count` versions; return a manifest's size."""
     genesis = read_genesis(kit_directory)
-    blob_directory = data_directory / "blobs"
-    blob_directory.mkdir(parents=True)
     account_counts = {name: each.account_count for name, each in genesis.enrolments.items()}
     seal = Seal(account_counts=account_counts, accepted_baselines=(), revoked_clients=())
     rng, state, headers = np.random.default_rng(0), create_initial_state(), []
@@ -81,8 +78,7 @@ def write_history(
             contributors=weights.contributors,
         )
         publication = create_publication(content, None)
-        for digest, blob in publication.blobs.items():
-            (blob_directory / digest).write_bytes(blob)
+        write_blobs(kit_directory, publication.blobs)
         headers.append(publication.header)
 
     parent_digest = None
@@ -95,7 +91,6 @@ def write_history(
         )
         blob = msgspec.json.encode(header)
         parent_digest = compute_digest(blob)
-        (blob_directory / parent_digest).write_bytes(blob)
-    genesis = msgspec.structs.replace(genesis, restored_header_digest=parent_digest)
-    (kit_directory / GENESIS_FILE).write_bytes(msgspec.json.encode(genesis))
-    return (blob_directory / header.manifest_digest).stat().st_size
+        write_blobs(kit_directory, {parent_digest: blob})
+    set_restored_header(kit_directory, parent_digest)
+    return len(publication.blobs[publication.header.manifest_digest])
