@@ -5,13 +5,14 @@ from itertools import product
 
 import numpy as np
 
+from benchmarks.detection.baselines import compute_update
 from benchmarks.detection.generators.injection import inject_variant
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature
 from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
 
 RATES = (0.05, 0.1, 0.2, 0.5)
-TIMINGS = ("from_start", "later", "recovering", "fixed", "later", "intermittent")
+TIMINGS = ("from_start", "later", "recovering", "fixed", "ramp", "intermittent")
 """A third of the faults have no clean history."""
 
 
@@ -25,6 +26,7 @@ class Report:
     """Rows that the job delivered."""
     fault_rate: float
     event: str | None
+    update: np.ndarray | None = None
 
 
 @dataclass(frozen=True)
@@ -35,10 +37,9 @@ class Case:
     kinds: tuple[str, ...]
     """The correct diagnoses."""
     timing: str
-    columns: str
 
 
-def measure_snapshots(snapshots, fault_rates, known=()):
+def measure_snapshots(snapshots, fault_rates, known=(), has_updates=False):
     """Return the reports of one bank. `known` has the reports of its first snapshots."""
     reports, previous = [], None
     for index, snapshot in enumerate(snapshots):
@@ -48,7 +49,8 @@ def measure_snapshots(snapshots, fault_rates, known=()):
         else:
             scores = compute_signature(graph, previous)
             counts = graph.account_count, snapshot.transfers.height
-            reports.append(Report(scores, *counts, fault_rates[index], snapshot.event))
+            update = compute_update(graph) if has_updates else None
+            reports.append(Report(scores, *counts, fault_rates[index], snapshot.event, update))
         previous = graph
     return reports
 
@@ -62,7 +64,7 @@ def create_case(snapshots, seed, bank_index):
     ]
     count = len(snapshots)
     start = 0 if timing in ("from_start", "fixed") else int(rng.integers(1, max(count - 2, 2)))
-    if any(snapshot.is_append for snapshot in snapshots):
+    if timing != "ramp" and any(snapshot.is_append for snapshot in snapshots):
         # Appended rows stay in the graph, so the fault cannot end.
         timing = "later" if start else "from_start"
     indices = {
@@ -71,18 +73,19 @@ def create_case(snapshots, seed, bank_index):
         "intermittent": range(start, count, 2),
     }
     rates = [rate * (index in indices.get(timing, range(start, count))) for index in range(count)]
+    if timing == "ramp":
+        rates = [each * (index - start + 1) / (count - start) for index, each in enumerate(rates)]
     inject = inject_variant if rng.random() < 0.5 else inject_fault
 
-    def corrupt(snapshot):
+    def corrupt_snapshot(snapshot, rate):
         account_ids, fault_seed = snapshot.accounts["account_id"], int(rng.integers(2**31))
         transfers = inject(snapshot.transfers, account_ids, Fault(mode, rate), fault_seed)
         return replace(snapshot, transfers=transfers)
 
-    corrupted = [corrupt(each) if rates[index] else each for index, each in enumerate(snapshots)]
+    corrupted = [
+        corrupt_snapshot(each, rate) if rate else each
+        for each, rate in zip(snapshots, rates, strict=True)
+    ]
     healthy = measure_snapshots(snapshots, [0.0] * count)
     faulty = measure_snapshots(corrupted, rates, healthy[:start])
-    return Case(healthy, faulty, mode, FAULT_KINDS[mode], timing, describe_columns(snapshots[0]))
-
-
-def describe_columns(snapshot):
-    return "+".join(sorted({*snapshot.transfers.columns} - {"src", "dst"})) or "none"
+    return Case(healthy, faulty, mode, FAULT_KINDS[mode], timing)

@@ -2,16 +2,15 @@
 
 import math
 
-import msgspec
 import polars as pl
 
+from benchmarks.detection.baselines import score_baselines
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.weighting import create_initial_state, weigh_round
 
 CORRUPTED_SHARE = 0.05
-ROUNDS_PER_SNAPSHOT = 2
 POLICY = Policy(model=ModelSpec(feature_names=()))
 
 
@@ -21,7 +20,14 @@ def list_trials(bank_count):
     return [range(start, min(start + size, bank_count)) for start in range(0, bank_count, size)]
 
 
-def replay_trial(cases, corrupted):
+def replay_consortium(cases, source, setting, round_count):
+    """Return the rows of all trials, labelled with `source` and `setting`."""
+    trials = [replay_trial(cases, corrupted, round_count) for corrupted in list_trials(len(cases))]
+    rows = pl.concat(trials, how="vertical_relaxed")
+    return rows.with_columns(source=pl.lit(source), setting=pl.lit(setting))
+
+
+def replay_trial(cases, corrupted, round_count):
     """Return one row per bank and snapshot, with the decisions of its first and last round."""
     histories = [
         case.faulty if index in corrupted else case.healthy for index, case in enumerate(cases)
@@ -29,7 +35,7 @@ def replay_trial(cases, corrupted):
     state, version, rows = create_initial_state(), 0, []
     for snapshot, reports in enumerate(zip(*histories, strict=True)):
         rounds = []
-        for _ in range(ROUNDS_PER_SNAPSHOT):
+        for _ in range(round_count):
             contributions = [
                 _create_contribution(index, snapshot, report, version)
                 for index, report in enumerate(reports)
@@ -49,7 +55,7 @@ def replay_trial(cases, corrupted):
                     "bank": index,
                     "snapshot": snapshot,
                     "mode": case.mode if any(rates) else None,
-                    "columns": case.columns,
+                    "timing": case.timing,
                     "event": report.event,
                     "rate": report.fault_rate,
                     "has_history": rates[0] == 0,
@@ -62,13 +68,10 @@ def replay_trial(cases, corrupted):
                     "trust": last.trust,
                     "weight_ratio": last.weight * total / report.account_count,
                     "is_kind_correct": diagnosis is not None and diagnosis.kind in case.kinds,
-                    "first_evidence": first.diagnosis
-                    and msgspec.json.encode(first.diagnosis.evidence).decode(),
-                    "estimated_rate": diagnosis and diagnosis.rate,
-                    "evidence": diagnosis and msgspec.json.encode(diagnosis.evidence).decode(),
                 }
             )
-    return pl.DataFrame(rows, infer_schema_length=None)
+    baselines = {name: scores.ravel() for name, scores in score_baselines(histories).items()}
+    return pl.DataFrame(rows, infer_schema_length=None).with_columns(**baselines)
 
 
 def _create_contribution(index, snapshot, report, version):

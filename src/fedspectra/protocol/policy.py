@@ -33,7 +33,7 @@ class RoundPolicy(Message, frozen=True, kw_only=True):
 
 
 class WeightingPolicy(Message, frozen=True, kw_only=True):
-    """How signatures become weights. docs/detection.md has the formulas."""
+    """How signatures become weights. docs/weighting.md has the formulas."""
 
     aggregation: Aggregation = "fidelity"
     flag_threshold: Annotated[float, Meta(gt=0)] = 4.0

@@ -14,7 +14,7 @@ FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 
 MINIMUM_ACCOUNT_COUNT = 20
 """Statistics over fewer accounts describe individuals, so such a graph is not reported."""
-MAXIMUM_SCORE = 1e12
+MAX_SCORE = 1e12
 
 NEW_PREFIX = "new."
 """Prefix of a statistic of the rows that the snapshot appended."""
@@ -35,7 +35,6 @@ PROFILE_NAMES = (
 CONTRASTED_NAMES = (
     "reciprocity",
     "feature_affinity",
-    "two_hop_affinity",
     "sender_activity",
     "receiver_activity",
 )
@@ -43,8 +42,7 @@ AFFINITY_NAMES = (
     *CONTRASTED_NAMES,
     "pair_recurrence",
     "pair_collision",
-    "triangles",
-    "amount_affinity",
+    "two_hop_affinity",
 )
 ROW_SHARE_NAMES = (
     "repeated_ids",
@@ -108,9 +106,9 @@ def validate_signature(scores: Signature) -> None:
                 f"scores: unknown statistic {name[:64]!r}. "
                 "Run the same fedspectra version as the coordinators."
             )
-        if not math.isfinite(value) or abs(value) > MAXIMUM_SCORE:
+        if not math.isfinite(value) or abs(value) > MAX_SCORE:
             raise ProtocolError(
-                f"scores: {name} is {value}; expected a finite value within +-{MAXIMUM_SCORE:g}"
+                f"scores: {name} is {value}; expected a finite value within +-{MAX_SCORE:g}"
             )
 
 

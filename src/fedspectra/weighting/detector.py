@@ -13,9 +13,9 @@ from fedspectra.weighting.diagnosis import choose_tests, diagnose_bank
 from fedspectra.weighting.history import (
     absorb_shift,
     accept_baselines,
+    archive_snapshots,
     get_thresholds,
     record_snapshots,
-    retire_snapshots,
 )
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.scoring import score_signatures
@@ -25,7 +25,7 @@ from fedspectra.weighting.statistics import stack_signatures
 
 @dataclass(frozen=True)
 class Decision:
-    """The verdict on one contribution. It has a diagnosis if and only if it is flagged."""
+    """The decision on one contribution. It has a diagnosis if and only if it is flagged."""
 
     suspicion: float
     trust: float
@@ -38,12 +38,12 @@ class PreparedRound:
     def __init__(self, parent: DetectorState, policy: WeightingPolicy) -> None:
         self.parent, self.policy = parent, policy
         self.reference = Reference(parent)
-        self.retired = parent.select_banks(parent.client_ids.tolist())
+        self.archived = parent.select_banks(parent.client_ids.tolist())
         """Each bank's record as it will be when the bank reports a new snapshot."""
-        retire_snapshots(self.retired, self.reference, policy)
+        archive_snapshots(self.archived, self.reference, policy)
 
 
-def judge_contributions(
+def decide_contributions(
     contributions: Sequence[Contribution],
     prepared: PreparedRound,
     version: int,
@@ -62,7 +62,7 @@ def judge_contributions(
 
     snapshot_ids = dict(zip(state.client_ids, state.snapshot_ids, strict=True))
     changed = [each for each in contributions if each.snapshot_id != snapshot_ids[each.client_id]]
-    advanced = prepared.retired.select_banks([each.client_id for each in changed])
+    advanced = prepared.archived.select_banks([each.client_id for each in changed])
     advanced.assign_banks(accepted)
     record_snapshots(advanced, changed, version)
     state.assign_banks(advanced)
@@ -71,10 +71,10 @@ def judge_contributions(
     banks.update_norm[:] = [each.update_norm for each in contributions]
     state.assign_banks(banks)
     absorb_shift(state, reference, len(changed))
-    return _decide(contributions, banks, reference, policy), state
+    return _decide_banks(contributions, banks, reference, policy), state
 
 
-def _decide(
+def _decide_banks(
     contributions: Sequence[Contribution],
     banks: DetectorState,
     reference: Reference,

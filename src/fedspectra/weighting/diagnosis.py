@@ -10,8 +10,8 @@ from fedspectra.weighting.hypotheses import TESTS
 from fedspectra.weighting.scoring import Evidence
 
 SIGNIFICANT_SCORE = 4.0
-SIDE_EFFECT_SHARE = 0.5
-"""Wrong rows also remove true ones, so a drop is named only if it is much the larger effect."""
+SIDE_EFFECT_SHARE = 0.75
+"""Wrong rows also remove true ones, so a drop is named only if it is the larger effect."""
 _IS_DROP = np.array([[test.hypothesis.kind == "drop"] for test in TESTS])
 
 

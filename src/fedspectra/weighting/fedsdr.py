@@ -7,7 +7,7 @@ from fedspectra.protocol.manifest import Contribution
 from fedspectra.weighting.detector import Decision
 
 
-def judge_by_degree_laplacian(contributions: Sequence[Contribution]) -> list[Decision]:
+def decide_by_degree_laplacian(contributions: Sequence[Contribution]) -> list[Decision]:
     """Return `trust = exp(-suspicion)`, with suspicion the scaled distance from the mean score."""
     scores = [each.scores["degree_laplacian"] for each in contributions]
     counts = [each.account_count for each in contributions]

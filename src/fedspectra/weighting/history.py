@@ -20,7 +20,7 @@ from fedspectra.weighting.statistics import (
     stack_signatures,
 )
 
-MINIMUM_GAIN = 0.2
+MIN_GAIN = 0.2
 SUSPECT_SCORE = 2.5
 """A snapshot with this suspicion does not move the baseline, which would absorb a slow ramp."""
 SHIFT_GAIN = 0.3
@@ -57,8 +57,8 @@ def record_snapshots(
     banks.first_snapshot = np.where(banks.flag_count > 0, banks.first_snapshot, snapshots)
 
 
-def retire_snapshots(banks: DetectorState, reference: Reference, policy: WeightingPolicy) -> None:
-    """Judge the latest snapshots of `banks` for the last time, and add them to the history."""
+def archive_snapshots(banks: DetectorState, reference: Reference, policy: WeightingPolicy) -> None:
+    """Score the latest snapshots of `banks` for the last time, and add them to the history."""
     evidence = score_signatures(reference, banks.latest, banks)
     is_flagged = evidence.scores.max(axis=0) >= get_thresholds(banks, policy)
     is_lasting_shift = (banks.flag_count + 1 >= policy.rebaseline_snapshots) & (
@@ -76,7 +76,7 @@ def retire_snapshots(banks: DetectorState, reference: Reference, policy: Weighti
     # A second snapshot at the same level makes it the new baseline.
     is_outlier = np.abs(evidence.deviations["history"]) > OUTLIER_DEVIATIONS
     is_repeated = np.abs(values - banks.previous) < np.abs(change) / 2
-    gain = np.where(is_outlier, is_repeated, np.maximum(1 / count, MINIMUM_GAIN))
+    gain = np.where(is_outlier, is_repeated, np.maximum(1 / count, MIN_GAIN))
     gain = gain * (evidence.scores.max(axis=0) < SUSPECT_SCORE)
     baseline = np.where(
         is_restart | np.isnan(banks.baseline),

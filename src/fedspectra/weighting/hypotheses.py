@@ -21,7 +21,7 @@ from fedspectra.weighting.statistics import NAME_INDEX, Floats
 Comparison = Literal["history", "consortium", "peers"]
 """A statistic is compared with the bank's past, with all banks, or with the most similar banks."""
 COMPARISONS: tuple[Comparison, ...] = get_args(Comparison)
-Role = Literal["plain", "reversible", "count", "difference"]
+FixResponse = Literal["plain", "reversible", "count", "difference"]
 """How a test responds to the fix of a fault.
 
 A `reversible` one turns negative. A `count` of rows falls when wrong rows are removed. A
@@ -39,13 +39,13 @@ class Hypothesis:
     """The floor of the test against the bank's history; None for no such test."""
     consortium: float | None = None
     peers: float | None = None
-    volume: float = 0.0
+    volume_effect: float = 0.0
     """What a unit change of `volume` causes."""
-    unseen: float = 0.0
+    unreported_shift: float = 0.0
     """A consortium-wide shift that the other banks have not reported yet."""
-    relative: float = 0.0
+    relative_shift: float = 0.0
     """The same, as a share of the statistic's expected value."""
-    role: Role = "plain"
+    fix_response: FixResponse = "plain"
 
 
 @dataclass(frozen=True)
@@ -61,23 +61,17 @@ class FaultTest:
     loadings: Floats
 
 
-_WRONG_PARTNERS = {
+_WRONG_PARTNERS: dict[str, float] = {
     "pair_recurrence": -1,
     "pair_collision": -2,
     "reciprocity": -1,
     "feature_affinity": -1,
     "two_hop_affinity": -2,
-    "triangles": -2.5,
-    "amount_affinity": -2,
     "reciprocity.contrast": -1,
     "feature_affinity.contrast": -1,
-    "two_hop_affinity.contrast": -0.7,
 }
 _UNIFORM_PARTNERS = _WRONG_PARTNERS | {
     "two_hop_affinity": -1.3,
-    "triangles": -1.5,
-    "amount_affinity": -1.3,
-    "two_hop_affinity.contrast": -1,
     "sender_activity": -2,
     "receiver_activity": -2,
     "sender_activity.contrast": -1,
@@ -85,62 +79,88 @@ _UNIFORM_PARTNERS = _WRONG_PARTNERS | {
 }
 
 HYPOTHESES = (
-    Hypothesis("duplicate", {"repeated_ids": 1}, None, 0.004),
-    Hypothesis("duplicate", {"identical_rows": 1}, consortium=0.009, volume=0.05),
-    Hypothesis("duplicate", {"near_copies": 1}, consortium=0.009, volume=0.05, role="reversible"),
-    Hypothesis("duplicate", {"far_copies": 1}, 0.007, 0.012, volume=0.1),
+    Hypothesis("duplicate", {"repeated_ids": 1}, 0.004, 0.004),
+    Hypothesis("duplicate", {"identical_rows": 1}, consortium=0.009, volume_effect=0.05),
     Hypothesis(
-        "duplicate", {"equal_amounts": 1}, peers=0.01, volume=0.1, unseen=0.015, relative=0.15
+        "duplicate",
+        {"near_copies": 1},
+        consortium=0.009,
+        volume_effect=0.05,
+        fix_response="reversible",
+    ),
+    Hypothesis("duplicate", {"far_copies": 1}, 0.007, 0.012, volume_effect=0.1),
+    Hypothesis(
+        "duplicate",
+        {"equal_amounts": 1},
+        peers=0.01,
+        volume_effect=0.1,
+        unreported_shift=0.015,
+        relative_shift=0.15,
     ),
     Hypothesis(
         "duplicate",
         {"double_pairs": 0.7},
         peers=0.01,
-        volume=0.1,
-        unseen=0.08,
-        relative=0.2,
-        role="reversible",
+        volume_effect=0.1,
+        unreported_shift=0.08,
+        relative_shift=0.2,
+        fix_response="reversible",
     ),
-    Hypothesis("phantom", _WRONG_PARTNERS, peers=0.01, volume=0.12, role="reversible"),
-    Hypothesis("phantom", _UNIFORM_PARTNERS, peers=0.01, volume=0.12, role="reversible"),
-    Hypothesis("phantom", {"foreign_rows": 0.2}, consortium=0.01, relative=1.5),
-    Hypothesis("phantom", {"late_rows": 1}, None, 0.008, relative=0.3, role="difference"),
+    Hypothesis("duplicate", {"repeat_depth": 4}, 0.01, relative_shift=1.5),
+    Hypothesis(
+        "phantom", _WRONG_PARTNERS, peers=0.01, volume_effect=0.12, fix_response="reversible"
+    ),
+    Hypothesis(
+        "phantom", _UNIFORM_PARTNERS, peers=0.01, volume_effect=0.12, fix_response="reversible"
+    ),
+    Hypothesis("phantom", {"foreign_rows": 0.2}, consortium=0.01, relative_shift=1.5),
+    Hypothesis(
+        "phantom", {"late_rows": 1}, 0.008, 0.008, relative_shift=0.3, fix_response="difference"
+    ),
     Hypothesis(
         "phantom",
         {"pair_persistence": -1},
         consortium=0.008,
-        volume=0.1,
-        relative=0.3,
-        role="difference",
+        volume_effect=0.1,
+        relative_shift=0.5,
+        fix_response="difference",
     ),
-    Hypothesis("drop", {"lost_rows": 1}, None, 0.008, relative=0.3, role="difference"),
-    Hypothesis("drop", {"pair_retention": -1}, consortium=0.008, relative=0.3, role="difference"),
+    Hypothesis(
+        "drop", {"lost_rows": 1}, 0.008, 0.008, relative_shift=0.3, fix_response="difference"
+    ),
+    Hypothesis(
+        "drop",
+        {"pair_retention": -1},
+        consortium=0.008,
+        relative_shift=0.5,
+        fix_response="difference",
+    ),
     Hypothesis(
         "drop",
         {"silenced_senders": 1},
         0.008,
         peers=0.015,
-        volume=0.05,
-        relative=0.5,
-        role="difference",
+        volume_effect=0.05,
+        relative_shift=0.5,
+        fix_response="difference",
     ),
-    Hypothesis("drop", {"volume": -1}, 0.01, unseen=1, role="count"),
-    Hypothesis("drop", {"new.growth": -1}, None, 0.015, unseen=1, role="count"),
+    Hypothesis("drop", {"volume": -1}, 0.01, unreported_shift=1, fix_response="count"),
+    Hypothesis("drop", {"new.growth": -1}, None, 0.015, unreported_shift=1, fix_response="count"),
     Hypothesis(
         "drop",
         {"silent_senders": 1.2, "silent_excess": 1.2},
-        volume=0.05,
-        relative=0.15,
-        role="count",
+        volume_effect=0.05,
+        relative_shift=0.15,
+        fix_response="count",
     ),
-    Hypothesis("drop", {"silent_excess": 1.2}, None, peers=0.025, relative=0.3),
-    Hypothesis("drop", {"isolated_accounts": 1}, None, 0.015, relative=5),
-    Hypothesis("drop", {"sending_hubs": -1}, 0.008, relative=0.15, role="count"),
-    Hypothesis("drop", {"receiving_hubs": -1}, 0.008, relative=0.15, role="count"),
-    Hypothesis("drop", {"degree_cap": 0.6}, None, 0.012),
-    Hypothesis("drop", {"time_gaps": 1}, 0.008, 0.012, unseen=0.012),
-    Hypothesis("drop", {"time_coverage": -1}, 0.008, unseen=0.02),
-    Hypothesis("drop", {"time_span": -1}, None, 0.022, unseen=0.018),
+    Hypothesis("drop", {"silent_excess": 1.2}, None, peers=0.025, relative_shift=0.3),
+    Hypothesis("drop", {"isolated_accounts": 1}, None, 0.015, relative_shift=5),
+    Hypothesis("drop", {"sending_hubs": -1}, 0.008, relative_shift=0.15, fix_response="count"),
+    Hypothesis("drop", {"receiving_hubs": -1}, 0.008, relative_shift=0.15, fix_response="count"),
+    Hypothesis("drop", {"degree_cap": 0.6}, 0.012, 0.012),
+    Hypothesis("drop", {"time_gaps": 1}, 0.008, 0.012, unreported_shift=0.012),
+    Hypothesis("drop", {"time_coverage": -1}, 0.008, unreported_shift=0.02),
+    Hypothesis("drop", {"time_span": -1}, None, 0.022, unreported_shift=0.018),
     Hypothesis("drop", {"id_gaps": 1}, consortium=0.008),
 )
 

@@ -16,7 +16,7 @@ from fedspectra.weighting.statistics import (
     replace_absent,
 )
 
-MAXIMUM_PEER_COUNT = 17
+MAX_PEER_COUNT = 17
 EXTRA_PEER_COUNT = 3
 GRID_STEPS = 64
 """Profiles are rounded to this many steps per standard deviation, so distances are exact."""
@@ -45,7 +45,7 @@ class PeerIndex:
         keys = distances.astype(np.int64) * bank_count + np.arange(bank_count)
         known = np.flatnonzero(own_indices >= 0)
         keys[known, own_indices[known]] = np.iinfo(np.int64).max
-        count = min(math.isqrt(bank_count) + EXTRA_PEER_COUNT, MAXIMUM_PEER_COUNT, bank_count - 1)
+        count = min(math.isqrt(bank_count) + EXTRA_PEER_COUNT, MAX_PEER_COUNT, bank_count - 1)
         if count > 0:
             keys.partition(count, axis=1)
         return np.asarray(keys[:, :count] % bank_count)

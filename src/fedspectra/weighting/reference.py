@@ -7,14 +7,9 @@ from numpy.typing import NDArray
 
 from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
 from fedspectra.weighting.peers import PeerIndex, compute_peer_medians
-from fedspectra.weighting.population import (
-    Estimate,
-    compute_bank_variances,
-    estimate_fault,
-    fit_population,
-)
 from fedspectra.weighting.state import DetectorState
 from fedspectra.weighting.statistics import (
+    MIN_BANK_COUNT,
     NAME_INDEX,
     STATISTIC_COUNT,
     Floats,
@@ -25,13 +20,21 @@ from fedspectra.weighting.statistics import (
     count_present,
     replace_absent,
 )
+from fedspectra.weighting.variation import (
+    Estimate,
+    compute_bank_variances,
+    estimate_fault,
+    fit_variation,
+)
 
 PRIOR_SHARE = 0.03
 """Until banks have a history, a snapshot's variance is taken as this share of that among banks."""
 PRIOR_SAMPLING = 2
-PEER_MEDIAN = 0.8
+"""A difference of two snapshots has the sampling variance of both."""
+PEER_MEDIAN = 0.7
 """The median absolute score among a bank's peers from which its scores are scaled down."""
 SMALL_SAMPLE_BANKS = 10
+"""A spread from n banks is uncertain, so its square is widened by this number over n."""
 ZERO_NAMES = (
     "foreign_rows",
     "degree_cap",
@@ -76,15 +79,16 @@ class Reference:
         peers = self._peer_index.find_peers(state.latest, np.arange(len(state.client_ids)))
         differences = self._subtract_expected(state.latest, state, peers)
         sampling = compute_sampling_variances(state.latest)
-        self._populations = {
-            comparison: fit_population(each, sampling) for comparison, each in differences.items()
+        self._variations = {
+            comparison: fit_variation(each, sampling) for comparison, each in differences.items()
         }
         residuals = Residuals(differences, self._compute_variances(sampling), peers)
         estimates = [self.estimate_fault(test, residuals) for test in TESTS]
         scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
         self._spreads = np.maximum(compute_upper_spread(scores), 1)[:, None]
         self._bank_counts = np.maximum(count_present(scores), SMALL_SAMPLE_BANKS)[:, None]
-        self._absolute_scores = np.abs(scores)
+        has_center = count_present(scores) >= MIN_BANK_COUNT
+        self._absolute_scores = np.where(has_center[:, None], np.abs(scores), np.nan)
 
     def compute_residuals(self, signatures: Floats, banks: DetectorState) -> Residuals:
         """Compare `signatures` with the other banks, and with the baselines of `banks`."""
@@ -100,7 +104,7 @@ class Reference:
     ) -> Estimate:
         """Return the size of the fault of `test`. `extra_variances` has a row per statistic."""
         return estimate_fault(
-            self._populations[test.comparison],
+            self._variations[test.comparison],
             test.indices,
             test.loadings,
             residuals.values[test.comparison][test.indices],
@@ -126,12 +130,12 @@ class Reference:
 
     def _compute_variances(self, sampling: Floats) -> dict[Comparison, Floats]:
         variances = {
-            comparison: compute_bank_variances(population, sampling)
-            for comparison, population in self._populations.items()
+            comparison: compute_bank_variances(variation, sampling)
+            for comparison, variation in self._variations.items()
         }
         prior = (
             PRIOR_SAMPLING * sampling
-            + PRIOR_SHARE * self._populations["consortium"].variance[:, None]
+            + PRIOR_SHARE * self._variations["consortium"].variance[:, None]
         )
-        variances["history"] += prior / (1 + self._populations["history"].bank_count[:, None])
+        variances["history"] += prior / (1 + self._variations["history"].bank_count[:, None])
         return variances

@@ -19,12 +19,12 @@ Floats = NDArray[np.float64]
 NAME_INDEX = {name: index for index, name in enumerate(SIGNATURE_NAMES)}
 STATISTIC_COUNT = len(STATISTIC_NAMES)
 """The statistics are the first rows of the matrix; the reported standard errors follow."""
-MINIMUM_BANK_COUNT = 5
+MIN_BANK_COUNT = 5
 """Fewer banks do not form a reference."""
 SPREAD_PERCENT = 70
-SPREAD_QUANTILE = 1.0
-"""About the 70th percentile of the absolute value of a standard normal variable."""
+"""About this share of normal values is within one standard deviation of their median."""
 TAIL_QUANTILE = 1.2
+"""About the standard normal quantile at the rank that `compute_upper_spread` uses."""
 
 
 def stack_signatures(signatures: Sequence[Signature]) -> Floats:
@@ -55,19 +55,19 @@ def compute_sampling_variances(signatures: Floats) -> Floats:
 def compute_median(values: Floats) -> Floats:
     """Return the median over the last axis, ignoring NaN; NaN if there is no value."""
     ordered, count = np.sort(values), count_present(values)
-    return (_take(ordered, (count - 1) // 2) + _take(ordered, count // 2)) / 2
+    return (_take_ranks(ordered, (count - 1) // 2) + _take_ranks(ordered, count // 2)) / 2
 
 
 def compute_center(values: Floats) -> Floats:
-    """Return each row's median; NaN if it has fewer than `MINIMUM_BANK_COUNT` values."""
-    return np.where(count_present(values) >= MINIMUM_BANK_COUNT, compute_median(values), np.nan)
+    """Return each row's median; NaN if it has fewer than `MIN_BANK_COUNT` values."""
+    return np.where(count_present(values) >= MIN_BANK_COUNT, compute_median(values), np.nan)
 
 
 def compute_spread(values: Floats) -> Floats:
     """Return each row's robust standard deviation; 0 if it has no center."""
     deviations = np.sort(np.abs(values - compute_center(values)[:, None]))
     rank = np.maximum(SPREAD_PERCENT * count_present(values) // 100 - 1, 0)
-    return replace_absent(_take(deviations, rank)) / SPREAD_QUANTILE
+    return replace_absent(_take_ranks(deviations, rank))
 
 
 def compute_upper_spread(scores: Floats) -> Floats:
@@ -77,8 +77,8 @@ def compute_upper_spread(scores: Floats) -> Floats:
     """
     count = count_present(scores)
     outlier_count = 2 + count // 10
-    score = _take(np.sort(scores), np.maximum(count - 1 - outlier_count, 0))
-    return np.where(count >= MINIMUM_BANK_COUNT, score / TAIL_QUANTILE, 0)
+    score = _take_ranks(np.sort(scores), np.maximum(count - 1 - outlier_count, 0))
+    return np.where(count >= MIN_BANK_COUNT, score / TAIL_QUANTILE, 0)
 
 
 def replace_absent(values: Floats) -> Floats:
@@ -91,7 +91,7 @@ def count_present(values: Floats) -> NDArray[np.int64]:
     return np.asarray(np.count_nonzero(~np.isnan(values), axis=-1))
 
 
-def _take(ordered: Floats, indices: NDArray[np.int64]) -> Floats:
+def _take_ranks(ordered: Floats, indices: NDArray[np.int64]) -> Floats:
     if ordered.shape[-1] == 0:
         return np.full(indices.shape, np.nan)
     return np.take_along_axis(ordered, indices[..., None], axis=-1)[..., 0]

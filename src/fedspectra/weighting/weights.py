@@ -11,8 +11,8 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
-from fedspectra.weighting.detector import Decision, PreparedRound, judge_contributions
-from fedspectra.weighting.fedsdr import judge_by_degree_laplacian
+from fedspectra.weighting.detector import Decision, PreparedRound, decide_contributions
+from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.history import create_first_state
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.state import DetectorState, decode_state, encode_state
@@ -63,13 +63,13 @@ def weigh_round(
     if settings.aggregation == "fedavg":
         decisions = [Decision(0.0, 1.0)] * count
     elif settings.aggregation == "fedsdr":
-        decisions, sizes = judge_by_degree_laplacian(contributions), [1] * count
+        decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
     else:
         version = parent_version + 1
         prepared = prepare_round(parent_state, policy, revoked_clients)
         if not len(prepared.parent.client_ids):
             prepared = PreparedRound(create_first_state(contributions, version), settings)
-        decisions, advanced = judge_contributions(
+        decisions, advanced = decide_contributions(
             contributions, prepared, version, accepted_baselines
         )
         state = encode_state(advanced)
@@ -81,8 +81,8 @@ def weigh_round(
             1 / math.sqrt(1 + parent_version - each.base_version) for each in contributions
         ]
 
-    masses = [sizes[index] * decisions[index].trust * discounts[index] for index in range(count)]
-    total_mass = math.fsum(masses)
+    products = [sizes[index] * decisions[index].trust * discounts[index] for index in range(count)]
+    total = math.fsum(products)
     contributors = tuple(
         Contributor(
             **{name: getattr(contribution, name) for name in Contribution.__struct_fields__},
@@ -92,7 +92,7 @@ def weigh_round(
             trust=decision.trust,
             staleness_discount=discounts[index],
             clip_factor=clip_factors[index],
-            weight=masses[index] / total_mass,
+            weight=products[index] / total,
         )
         for index, (contribution, decision) in enumerate(zip(contributions, decisions, strict=True))
     )

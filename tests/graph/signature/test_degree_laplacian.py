@@ -50,5 +50,5 @@ def test_estimate_for_large_graph_is_close_to_exact_value(monkeypatch):
     graph = build_from_edges(edges, 5000)
     exact = degrees.compute_degree_laplacian(graph)
     monkeypatch.setattr(degrees, "EXACT_ROW_COUNT", 0)
-    monkeypatch.setattr(degrees, "SAMPLE_ROW_COUNT", 20_000)
+    monkeypatch.setattr(degrees, "SPACED_ROW_COUNT", 20_000)
     assert degrees.compute_degree_laplacian(graph) == pytest.approx(exact, rel=0.03)

@@ -9,7 +9,7 @@ from fedspectra.graph.signature.coverage import measure_coverage
 from fedspectra.graph.signature.degrees import measure_cap
 from fedspectra.graph.signature.redundancy import measure_double_pairs
 from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, draw_sender_sample
-from fedspectra.graph.signature.summary import MINIMUM_ROW_COUNT, score_rows, summarize_rows
+from fedspectra.graph.signature.summary import MIN_ROW_COUNT, score_rows, summarize_rows
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import NEW_PREFIX, Signature
 
@@ -28,7 +28,7 @@ def measure_appended(graph: Graph) -> Signature:
         "volume": math.log(len(rows) / (graph.account_count + 1)),
         "growth": math.log(len(rows) / max(graph.transfer_count - len(rows), 1)),
     }
-    if len(rows) >= MINIMUM_ROW_COUNT:
+    if len(rows) >= MIN_ROW_COUNT:
         senders, out_degree = np.unique(src, return_counts=True)
         scores["degree_cap"] = measure_cap(len(rows), out_degree, np.unique_counts(dst).counts)
         spaced_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
@@ -41,7 +41,7 @@ def measure_appended(graph: Graph) -> Signature:
 
         sample = draw_sender_sample(graph, senders)
         is_new = sample.transfers.row >= graph.new_row_start
-        if np.count_nonzero(is_new) >= MINIMUM_ROW_COUNT:
+        if np.count_nonzero(is_new) >= MIN_ROW_COUNT:
             scores |= summarize_rows(sample, score_rows(sample, graph.new_row_start), is_new)
-            scores |= measure_double_pairs(np.bincount(sample.pairs.index[is_new]))
+            scores |= measure_double_pairs(np.bincount(sample.contents.index[is_new]))
     return {NEW_PREFIX + name: value for name, value in scores.items()}

@@ -17,7 +17,7 @@ from fedspectra.graph.signature.sampling import (
     draw_graph_sample,
 )
 from fedspectra.graph.signature.summary import (
-    MINIMUM_ROW_COUNT,
+    MIN_ROW_COUNT,
     contrast_repeated_pairs,
     merge_concurrently,
     score_rows,
@@ -45,7 +45,7 @@ def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
     scores = {"accounts": math.log(graph.account_count + 1)}
     scores["volume"] = math.log(graph.transfer_count + 1) - scores["accounts"]
     tasks: list[Callable[[], Signature]] = []
-    if graph.transfer_count >= MINIMUM_ROW_COUNT:
+    if graph.transfer_count >= MIN_ROW_COUNT:
         tasks += [partial(_measure_rows, graph), partial(measure_degrees, graph)]
         if graph.new_row_start:
             tasks.append(partial(measure_appended, graph))
@@ -59,7 +59,7 @@ def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
 
 def _measure_rows(graph: Graph) -> Signature:
     sample = draw_graph_sample(graph)
-    if len(sample.transfers) < MINIMUM_ROW_COUNT:
+    if len(sample.transfers) < MIN_ROW_COUNT:
         return {}
     row_scores = score_rows(sample, 0)
 
@@ -74,7 +74,7 @@ def _measure_rows(graph: Graph) -> Signature:
         summarize_old_rows,
         lambda: contrast_repeated_pairs(sample, row_scores),
         lambda: measure_coverage(sample.transfers, graph.transfer_count),
-        lambda: measure_profile(sample) | measure_double_pairs(sample.pairs.sizes),
+        lambda: measure_profile(sample) | measure_double_pairs(sample.contents.sizes),
     )
 
 

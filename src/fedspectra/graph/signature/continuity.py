@@ -6,15 +6,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.signature.coverage import find_plausible_times
 from fedspectra.graph.signature.grouping import group_rows
 from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, hash_pairs
-from fedspectra.graph.signature.summary import MINIMUM_ROW_COUNT
+from fedspectra.graph.signature.summary import MIN_ROW_COUNT
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 
-MINIMUM_EXPECTED_ROWS = 2.0
-MAXIMUM_SENDER_SHARE = 1 / 16
+MIN_EXPECTED_ROWS = 2.0
+MAX_SENDER_SHARE = 1 / 16
 """A sender with a larger share of the sample's budget is not compared."""
 
 
@@ -27,7 +28,7 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
     previous_degrees = np.where(previous_nodes >= 0, previous.out_degree[previous_nodes], 0)
     scores = measure_silenced(degrees, previous_degrees)
 
-    is_small = np.maximum(degrees, previous_degrees) <= SAMPLE_ROW_COUNT * MAXIMUM_SENDER_SHARE
+    is_small = np.maximum(degrees, previous_degrees) <= SAMPLE_ROW_COUNT * MAX_SENDER_SHARE
     rows, previous_rows = (
         graph.gather_transfers(
             nodes[is_small & (degrees > 0)], "outgoing", ["timestamp"]
@@ -38,7 +39,7 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
     )
     overlap = _restrict_to_overlap(rows, previous_rows)
     rows, previous_rows = overlap or (rows, previous_rows)
-    if min(len(rows), len(previous_rows)) < MINIMUM_ROW_COUNT:
+    if min(len(rows), len(previous_rows)) < MIN_ROW_COUNT:
         return scores
     pair_keys = hash_pairs(graph, rows.src, rows.dst)
     pairs = group_rows(
@@ -56,11 +57,11 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
 def measure_silenced(degrees: NDArray[Any], earlier_degrees: NDArray[Any]) -> Signature:
     """Return the share of formerly busy senders that are silent, beyond a uniform slowdown."""
     expected = earlier_degrees * (degrees.sum() / max(earlier_degrees.sum(), 1))
-    is_busy = np.minimum(expected, earlier_degrees) >= MINIMUM_EXPECTED_ROWS
-    if np.count_nonzero(is_busy) < MINIMUM_ROW_COUNT:
+    is_busy = np.minimum(expected, earlier_degrees) >= MIN_EXPECTED_ROWS
+    if np.count_nonzero(is_busy) < MIN_ROW_COUNT:
         return {}
     chance = np.exp(-expected[is_busy])
-    weights = np.minimum(expected[is_busy] - 1, 2 * MINIMUM_EXPECTED_ROWS)
+    weights = np.minimum(expected[is_busy] - 1, 2 * MIN_EXPECTED_ROWS)
     excess = np.average((degrees[is_busy] == 0) - chance, weights=weights)
     variance = (np.count_nonzero(degrees[is_busy] == 0) + 2) / len(weights) ** 2
     return {
@@ -76,8 +77,9 @@ def _restrict_to_overlap(
     if rows.timestamp is None or previous_rows.timestamp is None:
         return None
     times, previous_times = rows.timestamp, previous_rows.timestamp
-    start = np.fmax(*(np.fmin.reduce(each, initial=np.nan) for each in (times, previous_times)))
-    end = np.fmin(*(np.fmax.reduce(each, initial=np.nan) for each in (times, previous_times)))
+    plausible = [each[find_plausible_times(each)] for each in (times, previous_times)]
+    start = max(each.min(initial=np.inf) for each in plausible)
+    end = min(each.max(initial=-np.inf) for each in plausible)
     # With dates, the first and the last day can be incomplete.
     is_shared, was_shared = ((each > start) & (each < end) for each in (times, previous_times))
     if np.count_nonzero(is_shared) < len(rows) / 10:

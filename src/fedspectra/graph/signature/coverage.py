@@ -2,19 +2,32 @@
 
 import numpy as np
 
+from fedspectra.graph.signature.grouping import Floats, Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.protocol.signature import Signature
 
-MINIMUM_ID_DENSITY = 0.25
+MIN_ID_DENSITY = 0.25
 """Sparser ids are not one bank's counter, and their gaps say nothing."""
 TIME_BIN_COUNT = 50
+FENCE_MULTIPLE = 5
+"""A timestamp this many interquartile ranges outside the quartiles is a placeholder."""
+
+
+def find_plausible_times(timestamps: Floats) -> Mask:
+    """Return which timestamps are present and are no placeholder, such as 0 or 9999-12-31."""
+    distinct = np.unique(timestamps[np.isfinite(timestamps)])
+    if len(distinct) == 0:
+        return np.zeros(len(timestamps), np.bool_)
+    low, high = distinct[len(distinct) // 4], distinct[-1 - len(distinct) // 4]
+    margin = FENCE_MULTIPLE * (high - low)
+    return np.asarray((timestamps >= low - margin) & (timestamps <= high + margin))
 
 
 def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
     """Return the statistics that the columns allow. `transfers` is a sample of `row_count` rows."""
     scores: Signature = {}
     if transfers.timestamp is not None:
-        times = np.sort(transfers.timestamp[np.isfinite(transfers.timestamp)])
+        times = np.sort(transfers.timestamp[find_plausible_times(transfers.timestamp)])
         trim = len(times) // 500
         gaps = np.sort(np.diff(np.unique(times[trim : len(times) - trim])))
         if len(gaps) >= 3:
@@ -28,6 +41,6 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
     if transfers.transfer_key is not None and transfers.transfer_key.any():
         ids = transfers.transfer_key[transfers.transfer_key != 0]
         density = row_count / (int(ids.max()) - int(ids.min()) + 1)
-        if density >= MINIMUM_ID_DENSITY:
+        if density >= MIN_ID_DENSITY:
             scores["id_gaps"] = max(-np.log(density), 0.0)
     return scores

@@ -11,7 +11,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import MINIMUM_ACCOUNT_COUNT, Signature
 
 EXACT_ROW_COUNT = 1 << 24
-SAMPLE_ROW_COUNT = 1 << 19
+SPACED_ROW_COUNT = 1 << 19
 ACCOUNTS_PER_HUB = 100
 
 
@@ -31,7 +31,7 @@ def compute_degree_laplacian(graph: Graph) -> float:
             differences = _read_degrees(degrees, chunk.src) - _read_degrees(degrees, chunk.dst)
             energy += float(np.square(differences).sum())
         return energy / squares
-    rows = np.linspace(0, graph.snapshot_row_count - 1, SAMPLE_ROW_COUNT).astype(np.uint32)
+    rows = np.linspace(0, graph.snapshot_row_count - 1, SPACED_ROW_COUNT).astype(np.uint32)
     if graph.overlay is not None and len(removed := graph.overlay.removed_rows):
         rows = rows[removed.take(removed.searchsorted(rows), mode="clip") != rows]
     sample = graph.read_transfers(rows, ())

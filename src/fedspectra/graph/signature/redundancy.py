@@ -5,6 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.signature.coverage import find_plausible_times
 from fedspectra.graph.signature.grouping import (
     Floats,
     Keys,
@@ -17,7 +18,7 @@ from fedspectra.protocol.signature import Signature
 
 COPY_WINDOWS = {"identical_rows": 0.0, "near_copies": 1 / 500, "far_copies": 1 / 20}
 """The largest delay of a copy, as a share of the time span."""
-MAXIMUM_CHANCE = 0.25
+MAX_CHANCE = 0.25
 """Rows whose equal rows are so frequent that one follows within the window are not scored."""
 
 
@@ -28,19 +29,23 @@ def score_redundancy(sample: Sample) -> dict[str, Floats]:
     if transfers.transfer_key is not None:
         ids = group_rows(hash_columns(sample.pair_keys, transfers.transfer_key))
         scores["repeated_ids"] = np.where(transfers.transfer_key == 0, np.nan, ids.find_repeats())
-    content_keys, equal_counts = sample.pair_keys, sample.multiplicity
+    equal_counts = sample.contents.get_row_sizes()
     if transfers.amount is not None:
-        content_keys = hash_columns(content_keys, transfers.amount)
-        equal_counts = group_rows(content_keys).get_row_sizes()
-        scores["equal_amounts"] = 1 - 1 / equal_counts
+        # Empty cells, or one placeholder in their stead, are equal without being copies.
+        amounts = group_rows(transfers.amount.view(np.uint32))
+        is_informative = ~np.isnan(transfers.amount) & (
+            2 * amounts.get_row_sizes() < len(transfers)
+        )
+        scores["equal_amounts"] = np.where(is_informative, 1 - 1 / equal_counts, np.nan)
     if transfers.timestamp is not None:
+        content_keys = sample.contents.index.astype(np.uint64)
         scores |= _score_delays(content_keys, equal_counts - 1, transfers.timestamp)
     return scores
 
 
-def measure_double_pairs(pair_sizes: NDArray[np.intp]) -> Signature:
-    """Return the excess of pairs with exactly two rows, into which copies turn one-off pairs."""
-    _, ones, twos, threes = np.bincount(pair_sizes, minlength=4)[:4].tolist()
+def measure_double_pairs(group_sizes: NDArray[np.intp]) -> Signature:
+    """Return the excess of groups of exactly two equal rows, into which copies turn the rest."""
+    _, ones, twos, threes = np.bincount(group_sizes, minlength=4)[:4].tolist()
     variance = twos + (ones * (threes > 0) + threes) / 4 + 1
     return {
         "double_pairs": (twos - math.sqrt(ones * threes)) / (ones + twos + 1),
@@ -56,13 +61,14 @@ def _score_delays(
     Legitimate repeats are about as likely in one window of delay as in the next, so the second
     window is the null model of the first. Copies fall into the first.
     """
-    times = np.unique(timestamps[np.isfinite(timestamps)])
+    has_time = find_plausible_times(timestamps)
+    times = np.unique(timestamps[has_time])
     if len(times) < 2:
         return {}
     resolution = float(np.diff(times).min())
     trim = len(times) // 100
     span = float(times[-1 - trim] - times[trim])
-    repeated = np.flatnonzero(other_counts)
+    repeated = np.flatnonzero((other_counts > 0) & has_time)
     delays = np.full(len(timestamps), np.inf)
     delays[repeated] = compute_delays(content_keys[repeated], timestamps[repeated])
     scores = {}
@@ -74,5 +80,5 @@ def _score_delays(
         is_second = ~is_first & (delays < second_end)
         chance = (other_counts - 1) * first_end / span
         excess = is_first - is_second * (ticks + 0.5) / (ticks + 1) * np.exp(np.clip(chance, 0, 1))
-        scores[name] = np.where(chance <= MAXIMUM_CHANCE, excess, np.nan)
+        scores[name] = np.where(chance <= MAX_CHANCE, excess, np.nan)
     return scores

@@ -17,7 +17,7 @@ from fedspectra.graph.version import Graph
 SAMPLE_ROW_COUNT = 1 << 17
 WEIGHT_CAP_MULTIPLE = 4
 """No sender weighs more than one with this multiple of the mean out-degree."""
-MINIMUM_WEIGHT = 1 / 16
+MIN_WEIGHT = 1 / 16
 """A sender whose rows would weigh less is a hub, which is left out."""
 
 
@@ -40,6 +40,13 @@ class Sample:
     def multiplicity(self) -> NDArray[np.intp]:
         """The number of rows of each row's pair."""
         return self.pairs.get_row_sizes()
+
+    @cached_property
+    def contents(self) -> Groups:
+        """The groups of rows with the same pair and, if there is that column, the same amount."""
+        if self.transfers.amount is None:
+            return self.pairs
+        return group_rows(hash_columns(self.pair_keys, self.transfers.amount))
 
 
 class WeightedSample(Sample):
@@ -97,7 +104,7 @@ def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Flo
     mean_degree = graph.transfer_count / max(int(np.count_nonzero(graph.out_degree)), 1)
     degrees = graph.out_degree[nodes]
     weights = np.minimum(WEIGHT_CAP_MULTIPLE * mean_degree / np.maximum(degrees, 1), 1.0)
-    is_kept = (degrees > 0) & (degrees <= SAMPLE_ROW_COUNT) & (weights >= MINIMUM_WEIGHT)
+    is_kept = (degrees > 0) & (degrees <= SAMPLE_ROW_COUNT) & (weights >= MIN_WEIGHT)
     return nodes[is_kept], weights[is_kept]
 
 

@@ -23,7 +23,7 @@ from fedspectra.protocol.signature import (
 
 T = TypeVar("T")
 
-MINIMUM_ROW_COUNT = 20
+MIN_ROW_COUNT = 20
 """A mean over fewer rows is noise, and describes individual transfers."""
 AFFINITY_FLOOR = 0.005
 """The null models are approximate, so a smaller affinity is not evidence of structure."""
@@ -86,7 +86,7 @@ def contrast_repeated_pairs(sample: WeightedSample, row_scores: dict[str, Floats
 def _weigh_rows(sample: WeightedSample, values: Floats, is_included: Mask) -> Floats | None:
     """Return weights that sum to 1 over the included, scored rows; None if they are too few."""
     is_scored = is_included & ~np.isnan(values)
-    if np.count_nonzero(is_scored) < MINIMUM_ROW_COUNT:
+    if np.count_nonzero(is_scored) < MIN_ROW_COUNT:
         return None
     weights = sample.weights * is_scored
     return np.asarray(weights / weights.sum())

@@ -22,7 +22,7 @@ ABSENT_VARIANCE = 1e12
 
 
 @dataclass(frozen=True)
-class Population:
+class Variation:
     """Per statistic: the robust variance and the median sampling variance."""
 
     variance: Floats
@@ -40,8 +40,8 @@ class Estimate:
     variance: Floats
 
 
-def fit_population(values: Floats, sampling_variances: Floats) -> Population:
-    """Return the population of `values`, which has one column per bank and NaN where absent."""
+def fit_variation(values: Floats, sampling_variances: Floats) -> Variation:
+    """Return the variation of `values`, which has one column per bank and NaN where absent."""
     center = compute_center(values)
     variance = np.square(compute_spread(values)) + VARIANCE_FLOOR
     is_present = ~np.isnan(values - center[:, None])
@@ -49,14 +49,14 @@ def fit_population(values: Floats, sampling_variances: Floats) -> Population:
     deviations = replace_absent((values - center[:, None]) / np.sqrt(variance)[:, None])
     winsorized = np.clip(deviations, -WINSOR_LIMIT, WINSOR_LIMIT)
     length = np.sqrt(np.square(winsorized).sum(axis=1, keepdims=True) + VARIANCE_FLOOR)
-    return Population(
+    return Variation(
         variance, replace_absent(sampling), is_present.sum(axis=1), winsorized / length
     )
 
 
-def compute_bank_variances(population: Population, sampling_variances: Floats) -> Floats:
+def compute_bank_variances(variation: Variation, sampling_variances: Floats) -> Floats:
     """Return each statistic's variance at each bank: larger at a bank with fewer rows."""
-    variance, typical = population.variance[:, None], population.sampling_variance[:, None]
+    variance, typical = variation.variance[:, None], variation.sampling_variance[:, None]
     # A graph that changes little between snapshots has less noise than independent samples.
     noise_share = variance / np.maximum(typical, variance)
     excess = noise_share * np.maximum(sampling_variances - typical, 0)
@@ -64,7 +64,7 @@ def compute_bank_variances(population: Population, sampling_variances: Floats) -
 
 
 def estimate_fault(
-    population: Population,
+    variation: Variation,
     indices: list[int],
     loadings: Floats,
     residuals: Floats,
@@ -72,7 +72,7 @@ def estimate_fault(
 ) -> Estimate:
     """Fit `residuals = size * loadings` for each bank by generalized least squares.
 
-    `indices` are the rows of the population that the other arguments describe.
+    `indices` are the rows of the variation that the other arguments describe.
     """
     count, bank_count = residuals.shape
     if count == 1:
@@ -81,7 +81,7 @@ def estimate_fault(
     # Eliminating the covariance block of this bordered matrix leaves the three quadratic forms
     # in its corner. LAPACK would do the same with results that depend on the CPU.
     matrix = np.zeros((count + 2, count + 2, bank_count))
-    matrix[:count, :count] = _compute_covariance(population, indices)[:, :, None]
+    matrix[:count, :count] = _compute_covariance(variation, indices)[:, :, None]
     matrix[range(count), range(count)] = np.where(is_present, variances, ABSENT_VARIANCE)
     matrix[:count, count] = np.where(is_present, loadings[:, None], 0)
     matrix[:count, count + 1] = np.where(is_present, residuals, 0)
@@ -97,11 +97,11 @@ def estimate_fault(
     return Estimate(size, inflation / precision)
 
 
-def _compute_covariance(population: Population, indices: list[int]) -> Floats:
+def _compute_covariance(variation: Variation, indices: list[int]) -> Floats:
     """Return the covariances between `indices`, shrunk towards 0 in a small consortium."""
-    rows = population.standardized[indices]
+    rows = variation.standardized[indices]
     correlation = (rows[:, None] * rows).sum(axis=2)
-    bank_count = population.bank_count[indices]
-    scale = np.sqrt(population.variance[indices] * bank_count / (bank_count + SHRINKAGE_BANKS))
+    bank_count = variation.bank_count[indices]
+    scale = np.sqrt(variation.variance[indices] * bank_count / (bank_count + SHRINKAGE_BANKS))
     covariance: Floats = correlation * scale[:, None] * scale
     return covariance

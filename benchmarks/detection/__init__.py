@@ -1,0 +1,1 @@
+"""Recall and false flags of the detector, beside four baseline scores."""

@@ -1,0 +1,109 @@
+"""Run `python -m benchmarks.detection [--quick] [--data DIRECTORY] [FAMILY ...]`.
+
+Each bank is generated healthy and with one fault. A consortium is replayed through `weigh_round`
+once per disjoint 5% of its banks, with those banks corrupted.
+"""
+
+import argparse
+import json
+import operator
+import os
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+
+import polars as pl
+
+from benchmarks.detection.consortia import Source, list_jobs
+from benchmarks.detection.generators.public import PUBLIC_GRAPHS
+from benchmarks.detection.replay import replay_consortium
+from benchmarks.detection.summary import add_detection_columns, summarize_rows, tabulate_recall
+
+FAMILIES = {
+    "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
+    "held_out_appends": [("held_out", "append")],
+    "windows": [
+        ("product", "sliding"),
+        ("contacts", "disjoint"),
+        ("urn", "cumulative"),
+        ("gravity", "sliding"),
+        ("churn", "sliding"),
+        ("segments", "disjoint"),
+    ],
+    "appends": [("product", "append"), ("segments", "append")],
+    "public": [("public", name) for name in PUBLIC_GRAPHS],
+}
+SMALL_BANK_COUNT = 10
+PUBLIC_SEED_MULTIPLE = 2
+"""A public graph has few banks, so it is partitioned more often."""
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("families", nargs="*", help=f"default: {', '.join(FAMILIES)}")
+    parser.add_argument("--quick", action="store_true", help="40 banks and one seed")
+    parser.add_argument("--data", type=Path, help="directory of the public graphs")
+    parser.add_argument("--seed", type=int, default=9000, help="the first seed")
+    parser.add_argument("--seed-count", type=int, default=3)
+    parser.add_argument("--processes", type=int, default=min(len(os.sched_getaffinity(0)), 8))
+    return parser.parse_args()
+
+
+def run_family(family, arguments, executor):
+    """Return the replayed rows of every consortium of `family`."""
+    bank_count, seed_count = (40, 1) if arguments.quick else (400, arguments.seed_count)
+    seed_count *= PUBLIC_SEED_MULTIPLE if family == "public" else 1
+    replays = []
+    for position, (generator, mode) in enumerate(FAMILIES[family]):
+        for index in range(seed_count):
+            source = Source(generator, mode, arguments.seed + position * seed_count + index)
+            # Training is the costly part, so only the first seed has the update baselines.
+            jobs = list_jobs(source, bank_count, arguments.data, has_updates=index == 0)
+            cases = list(executor.map(operator.call, jobs))
+            replay = partial(executor.submit, replay_consortium)
+            replays += [
+                replay(cases, str(source), "1 round", 1),
+                replay(cases, str(source), "2 rounds", 2),
+            ]
+            for start in range(0, len(cases), SMALL_BANK_COUNT):
+                small = cases[start : start + SMALL_BANK_COUNT]
+                replays.append(replay(small, f"{source} {start}", "2 rounds, 10 banks", 2))
+    rows = pl.concat([each.result() for each in replays], how="diagonal_relaxed")
+    return {
+        name: add_detection_columns(part)
+        for (name,), part in rows.group_by("setting", maintain_order=True)
+    }
+
+
+def main():
+    arguments = parse_arguments()
+    families = arguments.families or [
+        name for name in FAMILIES if name != "public" or arguments.data
+    ]
+    for name in (
+        "OMP_NUM_THREADS",
+        "NUMBA_NUM_THREADS",
+        "POLARS_MAX_THREADS",
+        "OPENBLAS_NUM_THREADS",
+    ):
+        os.environ[name] = "1"
+    results = {}
+    with ProcessPoolExecutor(arguments.processes, get_context("spawn")) as executor:
+        for family in families:
+            settings = run_family(family, arguments, executor)
+            results[family] = {name: summarize_rows(rows) for name, rows in settings.items()}
+            rows = settings["2 rounds"]
+            results[family]["false_flags_by_consortium"] = [
+                summarize_rows(part)["false_flags"][0] for part in rows.partition_by("source")
+            ]
+            with pl.Config(
+                tbl_rows=-1, tbl_cols=-1, tbl_formatting="MARKDOWN", tbl_width_chars=200
+            ):
+                print(f"{family}: recall in the first affected snapshot, 2 rounds per snapshot")
+                print(tabulate_recall(rows), flush=True)
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,89 @@
+"""The consortia of the benchmark, each as a list of cases."""
+
+from dataclasses import dataclass, replace
+from functools import partial
+
+from benchmarks.detection import held_out
+from benchmarks.detection.cases import RATES, TIMINGS, Case, create_case, measure_snapshots
+from benchmarks.detection.generators.export import generate_bank
+from benchmarks.detection.generators.public import BANK_COUNT, partition_public
+from fedspectra.simulation.dataset import Snapshot
+from fedspectra.simulation.fault_schedule import FaultSettings
+from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+
+SNAPSHOT_COUNT = 6
+PRODUCT_STEPS = {"sliding": 0.25, "disjoint": 1.0, "append": 0.1}
+
+
+@dataclass(frozen=True)
+class Source:
+    """One consortium. For a public graph, `mode` is its name."""
+
+    generator: str
+    mode: str
+    seed: int
+
+
+def list_jobs(source, bank_count, data_directory, has_updates):
+    """Yield, per bank, a picklable function that returns its case."""
+    if source.generator == "held_out":
+        settings = held_out.Settings(
+            seed=source.seed,
+            bank_count=bank_count,
+            snapshot_count=SNAPSHOT_COUNT,
+            mode=source.mode,
+            corrupted_fraction=1.0,
+            fault_rates=RATES,
+            timings=tuple("from_start" if each == "fixed" else each for each in TIMINGS),
+        )
+        healthy = held_out.plan_consortium(replace(settings, corrupted_fraction=0.0))
+        for plans in zip(healthy, held_out.plan_consortium(settings), strict=True):
+            yield partial(_create_held_out_case, *plans, has_updates)
+    elif source.generator == "product":
+        settings = GenerationSettings(
+            bank_count=bank_count,
+            size_ratio=10,
+            snapshot_count=SNAPSHOT_COUNT,
+            step_share=PRODUCT_STEPS[source.mode],
+            append=source.mode == "append",
+            columns=None,
+            faults=FaultSettings(corrupted_share=0),
+            seed=source.seed,
+        )
+        for index, bank in enumerate(generate_consortium(settings)):
+            yield partial(create_case, bank.snapshots, source.seed, index)
+    elif source.generator == "public":
+        banks = partition_public(data_directory, source.mode, source.seed, SNAPSHOT_COUNT)
+        for index, snapshots in enumerate(banks):
+            yield partial(create_case, snapshots, source.seed, BANK_COUNT * source.seed + index)
+    else:
+        for index in range(bank_count):
+            yield partial(_create_generated_case, source, index)
+
+
+def _create_generated_case(source, index):
+    snapshots = generate_bank(source.generator, source.mode, source.seed, index, SNAPSHOT_COUNT)
+    return create_case(snapshots, source.seed, index)
+
+
+def _create_held_out_case(healthy_plan, faulty_plan, has_updates):
+    def measure_plan(plan, known=()):
+        snapshots = list(held_out.generate_snapshots(plan))
+        rates = [each.fault_rate if each.fault_kind else 0.0 for each in snapshots]
+        converted = [
+            Snapshot(
+                each.accounts,
+                each.transfers,
+                each.clean_transfers,
+                each.is_append,
+                event="+".join(each.benign_events) or None,
+            )
+            for each in snapshots
+        ]
+        start = next((index for index, rate in enumerate(rates) if rate), len(rates))
+        return measure_snapshots(converted, rates, known[:start], has_updates)
+
+    healthy = measure_plan(healthy_plan)
+    kinds = tuple(held_out.FAULT_CATEGORIES[faulty_plan.fault_kind])
+    faulty = measure_plan(faulty_plan, healthy)
+    return Case(healthy, faulty, faulty_plan.fault_kind, kinds, faulty_plan.timing)

@@ -1,0 +1,110 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.weighting.rounds import PHANTOMS, RANDOM_DROP, REPLAY, Consortium, list_flagged
+
+
+@pytest.fixture
+def consortium():
+    consortium = Consortium()
+    assert consortium.run_snapshots(3) == [[]] * 3
+    return consortium
+
+
+def test_fault_is_diagnosed_in_its_first_round_and_keeps_its_first_snapshot(consortium):
+    for _ in range(3):
+        consortium.ingest_snapshot({4: PHANTOMS})
+        contributors = consortium.run_round()
+        diagnosis = contributors[4].diagnosis
+        assert list_flagged(contributors) == [4]
+        assert (diagnosis.kind, diagnosis.first_snapshot) == ("phantom", 4)
+        assert diagnosis.rate == pytest.approx(0.22, abs=0.03)
+        assert diagnosis.evidence["feature_affinity"] < -5
+
+
+def test_trust_returns_with_the_first_fixed_snapshot(consortium):
+    assert consortium.run_snapshots(3, {4: PHANTOMS}) == [[4]] * 3
+    assert consortium.run_snapshots(2) == [[]] * 2
+
+
+@pytest.mark.parametrize("bank_count", [1, 2, 10])
+def test_repeated_ids_are_flagged_without_history_or_healthy_peers(bank_count):
+    corrupted = list(range(min(bank_count, 2)))
+    flagged = Consortium(bank_count).run_snapshots(12, dict.fromkeys(corrupted, REPLAY))
+    assert flagged == [corrupted] * 12
+
+
+@pytest.mark.parametrize("volume", [0.7, -0.7], ids=["payday", "holiday"])
+@pytest.mark.parametrize("history_length", [1, 3])
+def test_consortium_wide_event_and_its_end_flag_nobody(volume, history_length):
+    consortium = Consortium()
+    consortium.run_snapshots(history_length)
+    event = {"volume": volume, "pair_recurrence": volume / 3}
+    assert consortium.run_snapshots(2, common=event) + consortium.run_snapshots(3) == [[]] * 5
+
+
+def test_drop_seen_only_in_the_volume_is_flagged_once_the_peers_have_reported(consortium):
+    assert consortium.run_snapshots(1, {4: RANDOM_DROP}) == [[]]
+    contributors = consortium.run_round()
+    assert list_flagged(contributors) == [4]
+    assert contributors[4].diagnosis.kind == "drop"
+    assert contributors[4].diagnosis.rate == pytest.approx(0.26, abs=0.03)
+
+
+def test_early_reporters_of_a_holiday_are_not_flagged_while_the_others_lag(consortium):
+    consortium.ingest_snapshot(common=RANDOM_DROP)
+    for _ in range(3):
+        assert list_flagged(consortium.run_round(consortium.list_contributions()[:3])) == []
+
+
+def test_spike_of_one_bank_does_not_become_its_baseline(consortium):
+    flagged = consortium.run_snapshots(1, {4: {"volume": 0.7}}) + consortium.run_snapshots(3)
+    assert flagged == [[]] * 4
+
+
+def test_merger_is_not_flagged_and_starts_a_new_baseline(consortium):
+    merger = {"accounts": 0.6, "volume": -0.3, "feature_affinity": -0.2, "pair_recurrence": -0.2}
+    assert consortium.run_snapshots(3, {4: merger}) == [[]] * 3
+    corrupted = merger | {name: merger.get(name, 0) + offset for name, offset in PHANTOMS.items()}
+    assert consortium.run_snapshots(1, {4: corrupted}) == [[4]]
+
+
+def test_fix_of_an_undetected_fault_is_not_flagged():
+    consortium = Consortium()
+    assert consortium.run_snapshots(3, {4: PHANTOMS}) == [[]] * 3
+    assert consortium.run_snapshots(5) == [[]] * 5
+
+
+def test_lasting_shift_that_is_normal_among_peers_becomes_the_baseline(consortium):
+    flagged = consortium.run_snapshots(11, {4: RANDOM_DROP})
+    assert flagged == [[]] + [[4]] * 7 + [[]] * 3
+
+
+def test_evidence_advances_per_snapshot_and_not_per_round(consortium):
+    consortium.run_snapshots(1, {4: RANDOM_DROP})
+    assert all(list_flagged(consortium.run_round()) == [4] for _ in range(20))
+
+
+def test_slow_ramp_is_not_absorbed_by_the_baseline(consortium):
+    for step in range(1, 9):
+        ramp = {name: offset * step / 10 for name, offset in PHANTOMS.items()}
+        flagged = consortium.run_snapshots(1, {4: ramp})
+    assert flagged == [[4]]
+
+
+def test_accepted_baseline_clears_the_flag_and_later_faults_are_still_caught(consortium):
+    assert consortium.run_snapshots(2, {4: REPLAY}) == [[4]] * 2
+    assert list_flagged(consortium.run_round(accepted_baselines=["bank-04"])) == []
+    assert consortium.run_snapshots(2, {4: REPLAY}) == [[]] * 2
+    assert consortium.run_snapshots(1, {4: REPLAY | {"repeated_ids": 0.4}}) == [[4]]
+
+
+@pytest.mark.parametrize(("remaining", "trust"), [(0.0, 0.5), (0.1, 0.01)])
+def test_repaired_bank_stays_flagged_and_regains_trust_only_with_clean_scores(
+    consortium, remaining, trust
+):
+    consortium.ingest_snapshot({0: {"repeated_ids": 0.2}})
+    first, *others = consortium.list_contributions()
+    repaired = replace(first, repaired_scores=first.scores | {"repeated_ids": remaining})
+    contributor = consortium.run_round([repaired, *others])[0]
+    assert (contributor.flagged, contributor.trust) == (True, trust)

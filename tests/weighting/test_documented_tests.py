@@ -1,0 +1,31 @@
+from pathlib import Path
+
+from fedspectra.protocol.signature import ERROR_SUFFIX, NEW_PREFIX, SIGNATURE_NAMES
+from fedspectra.weighting.hypotheses import HYPOTHESES
+
+DOCS = Path(__file__).parents[2] / "docs"
+
+
+def format_hypothesis(hypothesis):
+    loadings = ", ".join(f"`{name}` {value:g}" for name, value in hypothesis.loadings.items())
+    names = (
+        "history",
+        "consortium",
+        "peers",
+        "volume_effect",
+        "unreported_shift",
+        "relative_shift",
+    )
+    numbers = [f"{value:g}" if (value := getattr(hypothesis, name)) else "" for name in names]
+    return "| " + " | ".join([hypothesis.kind, loadings, *numbers, hypothesis.fix_response]) + " |"
+
+
+def test_documented_table_matches_the_hypotheses():
+    assert "\n".join(map(format_hypothesis, HYPOTHESES)) in (DOCS / "weighting.md").read_text()
+
+
+def test_every_statistic_is_documented():
+    text = (DOCS / "detection.md").read_text()
+    for name in SIGNATURE_NAMES:
+        base = name.removesuffix(ERROR_SUFFIX).removesuffix(".contrast").removeprefix(NEW_PREFIX)
+        assert f"`{base}`" in text or f"`{name}`" in text
