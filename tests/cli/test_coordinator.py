@@ -3,14 +3,12 @@ import signal
 import subprocess
 import sys
 
-import numpy as np
 import psutil
 import pytest
 
-from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
-from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.policy import Policy
+from tests.kits import write_kits
 from tests.polling import is_running, wait_until
 
 
@@ -22,8 +20,7 @@ def address():
 @pytest.fixture
 def replica(tmp_path, address):
     """A ready `fedspectra coordinator` process, whose JSON log has been parsed up to there."""
-    policy = Policy(model=ModelSpec(feature_names=("x",)))
-    create_consortium(tmp_path, policy, {"weight": np.zeros(2, np.float32)}, [address])
+    write_kits(tmp_path, [address])
     command = [sys.executable, "-m", "fedspectra", "coordinator", tmp_path / "replicas/replica-1"]
     command += ["--etcd-binary", find_etcd_binary(allow_install=True), "--log-format", "json"]
     with subprocess.Popen(command, stderr=subprocess.PIPE) as process:

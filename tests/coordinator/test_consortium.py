@@ -1,14 +1,10 @@
-import numpy as np
 import pytest
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.kit import ReplicaAddress
-from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.policy import Policy
+from tests.kits import PARAMETERS, POLICY
 
-POLICY = Policy(model=ModelSpec(feature_names=("x",)))
-PARAMETERS = {"weight": np.zeros(2, np.float32)}
 FIRST_TWO = [ReplicaAddress("a", "a.test", 1, 2), ReplicaAddress("b", "b.test", 1, 2)]
 
 

@@ -4,11 +4,10 @@ import shutil
 import ssl
 from datetime import timedelta
 
-import numpy as np
 import pytest
 
 from fedspectra.client.operator.certificates import renew_certificate
-from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.pki import authority
 from fedspectra.pki.identity import get_peer_identity
 from fedspectra.pki.keys import CertificateError
@@ -16,14 +15,11 @@ from fedspectra.pki.signing import HeaderSigner, HeaderVerifier
 from fedspectra.pki.tls import create_client_context, create_server_context
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import read_kit
-from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.policy import Policy
+from tests.kits import write_kits
 
 
 def create_kits(directory):
-    policy = Policy(model=ModelSpec(feature_names=("x",)))
-    parameters = {"weight": np.zeros(2, np.float32)}
-    create_consortium(directory, policy, parameters, allocate_local_addresses(3), {"a": 1, "b": 1})
+    write_kits(directory, allocate_local_addresses(3), ["a", "b"])
     return directory
 
 

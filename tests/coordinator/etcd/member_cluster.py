@@ -4,18 +4,16 @@ import asyncio
 import contextlib
 import shutil
 
-import numpy as np
 from aiohttp import web
 
 from fedspectra.coordinator.config import load_replica_config
-from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.pki.tls import create_server_context
-from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.policy import Policy
+from tests.kits import write_kits
 from tests.polling import TIMEOUT, wait_until
 
 
@@ -24,9 +22,7 @@ class MemberCluster:
 
     def __init__(self, directory, replica_count):
         addresses = allocate_local_addresses(replica_count)
-        policy = Policy(model=ModelSpec(feature_names=("balance",)))
-        parameters = {"weight": np.zeros(2, np.float32)}
-        create_consortium(directory, policy, parameters, addresses, {"bank": 10})
+        write_kits(directory, addresses)
         binary = find_etcd_binary(allow_install=True)
         self.directory = directory
         self.configs = [
