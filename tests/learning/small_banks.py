@@ -44,6 +44,12 @@ def create_graph(seed, **settings):
     return build_graph(*create_frames(seed, **settings))
 
 
+def compute_log_odds(scores):
+    """Return log-odds relative to their mean, which cancels the bank's intercept."""
+    log_odds = np.log(scores[:, 1]) - np.log(scores[:, 0])
+    return log_odds - log_odds.mean()
+
+
 def remove_labels(accounts):
     return accounts.with_columns(label=pl.lit(None, pl.Int16))
 

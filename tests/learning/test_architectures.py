@@ -16,7 +16,13 @@ from fedspectra.learning import (
 from fedspectra.learning.network import DefaultNetwork
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
-from tests.learning.small_banks import MODEL, create_frames, create_graph, train_federated
+from tests.learning.small_banks import (
+    MODEL,
+    compute_log_odds,
+    create_frames,
+    create_graph,
+    train_federated,
+)
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "custom_model"
 
@@ -45,11 +51,14 @@ def test_installed_pyg_example_trains_and_predicts(example_model):
     scores = predict_scores(graph, parameters, example_model)
     assert average_precision_score(accounts["label"], scores[:, 1]) > 0.7
     batch_scores = predict_accounts(graph, parameters, example_model, np.arange(50))
-    np.testing.assert_allclose(scores[:50], batch_scores, atol=0.02)
+    np.testing.assert_allclose(
+        compute_log_odds(scores[:50]), compute_log_odds(batch_scores), atol=0.2
+    )
 
     accounts[0, "label"] = 1 - accounts[0, "label"]
-    relabelled = predict_scores(build_graph(accounts, transfers), parameters, example_model)
-    assert relabelled[0, 1] == scores[0, 1]
+    graph = build_graph(accounts, transfers)
+    relabelled = predict_accounts(graph, parameters, example_model, np.arange(50))
+    assert relabelled[0, 1] == batch_scores[0, 1]
 
 
 def test_import_path_is_not_an_architecture():

@@ -5,7 +5,13 @@ from sklearn.metrics import roc_auc_score
 
 from fedspectra.graph.build import build_graph
 from fedspectra.learning import predict_accounts, predict_scores
-from tests.learning.small_banks import MODEL, create_frames, create_graph, train_federated
+from tests.learning.small_banks import (
+    MODEL,
+    compute_log_odds,
+    create_frames,
+    create_graph,
+    train_federated,
+)
 
 
 @pytest.fixture(scope="module")
@@ -18,8 +24,8 @@ def test_whole_graph_inference_matches_mini_batch_inference(parameters):
     graph = build_graph(accounts, pl.concat([transfers, transfers.with_columns(pl.col("src") % 3)]))
     rows = np.random.default_rng(0).permutation(5000)
     np.testing.assert_allclose(
-        predict_scores(graph, parameters, MODEL)[rows],
-        predict_accounts(graph, parameters, MODEL, rows),
+        compute_log_odds(predict_scores(graph, parameters, MODEL)[rows]),
+        compute_log_odds(predict_accounts(graph, parameters, MODEL, rows)),
         atol=0.02,
     )
 
@@ -39,7 +45,11 @@ def test_score_is_independent_of_its_own_label_but_not_of_other_labels(parameter
     scores = []
     for label in (0, 1, None):
         accounts[row, "label"] = label
-        scores.append(predict_scores(build_graph(accounts, transfers), parameters, MODEL)[:, 1])
+        graph = build_graph(accounts, transfers)
+        batch_scores = predict_accounts(graph, parameters, MODEL, np.arange(60))
+        scores.append(batch_scores[:, 1])
+        log_odds = compute_log_odds(predict_scores(graph, parameters, MODEL))
+        np.testing.assert_allclose(log_odds, compute_log_odds(batch_scores), atol=0.02)
     assert scores[0][row] == scores[1][row] == scores[2][row]
     assert not np.array_equal(scores[0], scores[1])
 

@@ -12,9 +12,10 @@ from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs import InputBuilder, Nodes
+from fedspectra.learning.intercept import fit_intercept
 from fedspectra.learning.label_evidence import LabelSets
 from fedspectra.learning.labels import Rows
-from fedspectra.learning.model import load_model
+from fedspectra.learning.model import FederatedModel, load_model
 from fedspectra.learning.network import Network, NetworkShape
 from fedspectra.learning.sampling import FANOUT
 from fedspectra.learning.states import StateTable
@@ -30,7 +31,10 @@ _CHUNK_VALUE_COUNT = 12_000_000
 def predict_accounts(
     graph: Graph, parameters: Tensors, model: ModelSpec, rows: Rows
 ) -> NDArray[np.float32]:
-    """Return [row, class] probabilities of account `rows`, reading only their neighborhoods."""
+    """Return [row, class] probabilities of account `rows`, reading only their neighborhoods.
+
+    They lack the bank's intercept, which does not change a binary ranking within the bank.
+    """
     module = load_model(model, parameters)
     builder = InputBuilder(graph, model)
     probabilities = np.empty((len(rows), model.class_count), np.float32)
@@ -44,17 +48,30 @@ def predict_accounts(
 
 
 def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArray[np.float32]:
-    """Return [account, class] probabilities. None depends on its own account's label.
+    """Return [account, class] probabilities.
 
-    Each hop is computed once for all nodes, in parallel chunks. Between hops only one quantized
-    state per node is kept, so memory does not grow with the transfer count.
+    An account's own label only enters the intercept, which shifts all of the bank's logits alike.
     """
-    probabilities = np.empty((graph.account_count, model.class_count), np.float32)
     if graph.account_count == 0:
-        return probabilities
-    module = load_model(model, parameters)
-    network = module.network
+        return np.empty((0, model.class_count), np.float32)
     builder = InputBuilder(graph, model)
+    scores = _compute_all_logits(load_model(model, parameters), builder)
+    intercept = fit_intercept(scores, builder.labels)
+
+    def convert_logits(start: int, stop: int) -> None:
+        scores[start:stop] = (torch.from_numpy(scores[start:stop]) + intercept).softmax(1).numpy()
+
+    run_in_parallel(convert_logits, len(scores))
+    return scores
+
+
+def _compute_all_logits(module: FederatedModel, builder: InputBuilder) -> NDArray[np.float32]:
+    """Compute each hop once for all nodes, in parallel chunks.
+
+    Between hops only one quantized state per node is kept, and nothing per transfer.
+    """
+    graph, network = builder.graph, module.network
+    logits = np.empty((graph.account_count, builder.shape.class_count), np.float32)
     label_sets = builder.allocate_label_sets(graph.node_count)
 
     def encode_nodes(nodes: Nodes) -> Tensor:
@@ -72,15 +89,13 @@ def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArr
     def classify_accounts(start: int, stop: int) -> None:
         nodes = graph.account_nodes[start:stop]
         last_states = _propagate_states(network, builder, last_hop, states, label_sets, nodes)
-        logits = module.compute_logits(
-            last_states, builder.count_other_labels(np.arange(start, stop))
-        )
-        probabilities[start:stop] = torch.softmax(logits, dim=1).numpy()
+        label_counts = builder.count_other_labels(np.arange(start, stop))
+        logits[start:stop] = module.compute_logits(last_states, label_counts).numpy()
 
     run_in_parallel(
         classify_accounts, graph.account_count, chunk_size=_get_chunk_size(builder.shape)
     )
-    return probabilities
+    return logits
 
 
 def _get_chunk_size(shape: NetworkShape) -> int:
