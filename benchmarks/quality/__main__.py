@@ -17,8 +17,10 @@ from benchmarks.quality.consortia import PUBLIC_DATASETS, Case
 from benchmarks.quality.fraud import CLEAN_METHODS, FAULT_METHODS, measure_fraud_method
 from benchmarks.quality.node_classification import NODE_METHODS, measure_node_method
 from benchmarks.quality.node_clients import PROTOCOLS
+from benchmarks.repair.__main__ import main as measure_repair
 
-SUITES = ("clean", "faults", "nodes")
+SUITES = ("clean", "faults", "nodes", "repair")
+FIRST_SEED = 10
 CLEAN_CASES = [Case(name) for name in ("held_out", *PUBLIC_DATASETS)]
 FAULT_CASES = [
     Case("held_out", "uniform_phantom"),
@@ -26,8 +28,9 @@ FAULT_CASES = [
     Case("held_out", "random_drop"),
     Case("held_out", "wrong_join", timing="from_start"),
     *(Case(name, "uniform_phantom") for name in PUBLIC_DATASETS),
-    # The largest bank has 40% of the accounts.
-    Case("amlsim_fanin", "wrong_join", rate=1.0, bank_count=10, size_ratio=100),
+    # Poisoning: few banks, and every row of the largest one is wrong.
+    Case("held_out", "wrong_join", rate=1.0, bank_count=6, size_ratio=60),
+    Case("amlsim_fanin", "wrong_join", rate=1.0, bank_count=5, size_ratio=60),
 ]
 
 Figures = dict[str, float]
@@ -47,20 +50,21 @@ class Table:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="two seeds, two cases, fewer methods")
-    parser.add_argument("--data", type=Path, help="directory of the public datasets, by name")
+    parser.add_argument("--data-directory", type=Path, help="holds the public datasets")
     parser.add_argument("--suite", action="append", choices=SUITES)
-    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    tables = list_tables(arguments.suite or SUITES, arguments.data is not None, arguments.quick)
-    seeds = range(2 if arguments.quick else 5)
+    suites = arguments.suite or SUITES
+    tables = list_tables(suites, arguments.data_directory is not None, arguments.quick)
+    seeds = range(FIRST_SEED, FIRST_SEED + (2 if arguments.quick else 5))
 
     os.environ.update(OMP_NUM_THREADS="1", NUMBA_NUM_THREADS="1", POLARS_MAX_THREADS="1")
     context = multiprocessing.get_context("spawn")
     results = {}
-    with ProcessPoolExecutor(arguments.workers, context, torch.set_num_threads, (1,)) as pool:
+    with ProcessPoolExecutor(arguments.processes, context, torch.set_num_threads, (1,)) as pool:
         futures = {
             (table.name, method): [
-                pool.submit(table.measure, table.case, method, seed, arguments.data)
+                pool.submit(table.measure, table.case, method, seed, arguments.data_directory)
                 for seed in seeds
             ]
             for table in tables
@@ -73,6 +77,11 @@ def main() -> None:
             }
             results[table.name] = summarize_runs(runs, table.reference)
             print_table(table.name, results[table.name])
+    if "repair" in suites:
+        options = [f"--processes={arguments.processes}", *(["--quick"] if arguments.quick else [])]
+        if arguments.data_directory:
+            options.append(f"--data-directory={arguments.data_directory}")
+        results["repair"] = measure_repair(options)
     print(json.dumps(results))
 
 

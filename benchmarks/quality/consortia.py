@@ -1,6 +1,6 @@
 """The fraud datasets and fault cases, as lists of banks in memory."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -33,9 +33,6 @@ class Case:
     def name(self) -> str:
         fault = f"{self.fault} {self.rate:.0%} {self.timing}" if self.fault else "clean"
         return f"{self.dataset}, {self.bank_count} banks, {fault}"
-
-    def remove_fault(self) -> "Case":
-        return replace(self, fault=None)
 
 
 @dataclass(frozen=True)

@@ -15,13 +15,12 @@ class Protocol:
     client_count: int
     training_share: float
     validation_share: float
-    published_accuracy: float
 
 
 PROTOCOLS = {
-    "pubmed": Protocol(10, 0.2, 0.4, 0.8257),
-    "coauthor_cs": Protocol(50, 0.2, 0.4, 0.8229),
-    "actor": Protocol(20, 0.5, 0.25, 0.3236),
+    "pubmed": Protocol(10, 0.2, 0.4),
+    "coauthor_cs": Protocol(50, 0.2, 0.4),
+    "actor": Protocol(20, 0.5, 0.25),
 }
 TRAINING, VALIDATION, TEST = range(3)
 
