@@ -20,6 +20,7 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 _MIN_CANDIDATE_COUNT = 200
+_MIN_KNOWN_COUNT = 1000
 _SAMPLE_SIZE = 1 << 16
 _FRAUD_ACCOUNT_COUNT = 1 << 12
 _BOUND_QUANTILE = 0.75
@@ -68,7 +69,8 @@ class PhantomScorer:
         observed = self._build_inputs(generator.choice(candidates, _SAMPLE_SIZE))
         null_samples = [
             self._builder.build_inputs(transfers, is_in_graph=False)
-            for transfers in _draw_null_rows(survey.snapshot, generator)
+            for transfers in _draw_known_phantoms(survey, generator)
+            or _draw_null_rows(survey.snapshot, generator)
         ]
         self._null_ratio = NetworkRatio(observed, null_samples)
         fraud_rows = _sample_fraud_rows(survey, model, generator)
@@ -103,6 +105,15 @@ def _sample_fraud_rows(survey: Survey, model: ModelSpec, generator: np.random.Ge
     nodes = snapshot.account_nodes[generator.permutation(accounts)[:_FRAUD_ACCOUNT_COUNT]]
     rows = snapshot.sample_transfers(nodes, "incoming", FANOUT, 0, ()).transfers.row
     return np.asarray(rows[survey.statuses[rows] == Status.ONE_OFF])
+
+
+def _draw_known_phantoms(survey: Survey, generator: np.random.Generator) -> list[Transfers]:
+    """Return backdated rows if there are enough: unlike a null model, they show the real fault."""
+    rows = survey.sample.row
+    rows = rows[(survey.statuses[rows] == Status.CONFLICTING) & (survey.delay_classes[rows] == 0)]
+    if len(rows) < _MIN_KNOWN_COUNT:
+        return []
+    return [survey.snapshot.read_transfers(generator.choice(rows, _SAMPLE_SIZE), ("amount",))]
 
 
 def _draw_null_rows(snapshot: Graph, generator: np.random.Generator) -> list[Transfers]:
