@@ -25,18 +25,18 @@ def main(arguments: Sequence[str] | None = None) -> dict:
     parser.add_argument("suite", nargs="?", choices=SUITES, default="recovery")
     parser.add_argument("--quick", action="store_true", help="2 seeds, 6 banks and 3 faults")
     parser.add_argument("--dataset", nargs="+", choices=("held_out", "tuning", *PUBLIC_DATASETS))
-    parser.add_argument("--data-directory", type=Path, help="holds the public datasets")
-    parser.add_argument("--first-seed", type=int, default=100)
-    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--data", type=Path, help="holds the public datasets")
+    parser.add_argument("--first-seed", type=int, default=200)
+    parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--records", type=Path, help="Parquet file for the results per bank")
     options = parser.parse_args(arguments)
-    datasets = options.dataset or ["held_out", *(PUBLIC_DATASETS if options.data_directory else ())]
-    if options.data_directory is None and set(datasets) & set(PUBLIC_DATASETS):
-        parser.error("a public dataset needs --data-directory")
+    datasets = options.dataset or ["held_out", *(PUBLIC_DATASETS if options.data else ())]
+    if options.data is None and set(datasets) & set(PUBLIC_DATASETS):
+        parser.error("a public dataset needs --data")
     seeds = range(options.first_seed, options.first_seed + (2 if options.quick else 5))
     jobs = [(dataset, seed) for dataset in datasets for seed in seeds]
     context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(min(options.processes, len(jobs)), context) as pool:
+    with ProcessPoolExecutor(min(options.workers, len(jobs)), context) as pool:
         records = pl.concat(pool.map(partial(run_job, options), jobs))
     if options.records:
         records.write_parquet(options.records)

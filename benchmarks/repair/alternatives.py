@@ -17,8 +17,8 @@ from fedspectra.learning.inputs import InputBuilder
 from fedspectra.learning.model import load_model
 from fedspectra.learning.repair import guard, procedure, row_inputs
 from fedspectra.learning.repair.phantoms import PhantomScorer, select_phantoms
-from fedspectra.learning.repair.rows import Status, find_rows
-from fedspectra.learning.repair.survey import Survey
+from fedspectra.learning.repair.row_analysis import RowAnalysis
+from fedspectra.learning.repair.rows import RowStatus, find_rows
 from fedspectra.protocol.model import TrainingSpec
 
 _FEDSDR_PRUNED_SHARE = 0.3
@@ -90,7 +90,7 @@ def _score_product(trial: Trial, model: GlobalModel, snapshot: Graph, trusted) -
 
 def _score_guard_designs(trial: Trial, model: GlobalModel, snapshot: Graph, trusted) -> Scores:
     yield "product", _score_product(trial, model, snapshot, trusted)
-    with mock.patch.object(procedure, "compute_evidence", return_value=np.inf):
+    with mock.patch.object(procedure, "compute_z_score", return_value=np.inf):
         yield "no guard", _score_product(trial, model, snapshot, trusted)
     with mock.patch.object(guard, "_TARGET_CLASS_SIZE", 0):
         yield "guard on held-out labels only", _score_product(trial, model, snapshot, trusted)
@@ -103,8 +103,8 @@ def _score_pruning_designs(trial: Trial, model: GlobalModel, snapshot: Graph, _t
 
     transfers = next(snapshot.iter_transfers())
     count = int(trial.current.is_spurious.sum())
-    survey = Survey(snapshot, None)
-    one_offs = find_rows(survey.statuses, Status.ONE_OFF)
+    analysis = RowAnalysis(snapshot, None)
+    one_offs = find_rows(analysis.statuses, RowStatus.ONE_OFF)
     embeddings = _embed_nodes(snapshot, model)
     cosines = np.einsum("ij,ij->i", embeddings[transfers.src], embeddings[transfers.dst])
     links = LinkScorer(snapshot, model.parameters, model.spec).score_pairs(
@@ -116,23 +116,23 @@ def _score_pruning_designs(trial: Trial, model: GlobalModel, snapshot: Graph, _t
     yield "link head, one-off rows", prune_rows(one_offs[np.argsort(links[one_offs])[:count]])
 
     arguments = (count, model.parameters, model.spec)
-    probabilities, _ = PhantomScorer(survey, one_offs, *arguments).score_rows(one_offs)
+    probabilities, _ = PhantomScorer(analysis, one_offs, *arguments).score_rows(one_offs)
     yield "density ratio, hard", prune_rows(one_offs[probabilities > 0.5])
     # The model reads sampled rows, so an edge weight is a row's probability of being sampled.
     draws = np.random.default_rng(0).random((_SOFT_DRAW_COUNT, len(one_offs)))
     logarithms = [np.log(prune_rows(one_offs[draw < probabilities]) + 1e-30) for draw in draws]
     yield "density ratio, soft weights", np.mean(logarithms, axis=0)
-    yield "density ratio, fraud-like rows spared", prune_rows(select_phantoms(survey, *arguments))
+    yield "density ratio, fraud-like rows spared", prune_rows(select_phantoms(analysis, *arguments))
     for name, get_values in {
         "without amount": lambda rows: np.ones(len(rows), np.float32),
         "time in place of amount": lambda rows: _measure_hours(snapshot, rows),
     }.items():
         with mock.patch.object(row_inputs, "_get_amounts", get_values):
-            yield f"  the same, {name}", prune_rows(select_phantoms(survey, *arguments))
+            yield f"  the same, {name}", prune_rows(select_phantoms(analysis, *arguments))
     with mock.patch.object(
         LinkScorer, "embed_nodes", lambda _, nodes: np.zeros((len(nodes), 2, 1))
     ):
-        yield "  the same, without link head", prune_rows(select_phantoms(survey, *arguments))
+        yield "  the same, without link head", prune_rows(select_phantoms(analysis, *arguments))
     yield "oracle pruning", prune_rows(np.flatnonzero(trial.current.is_spurious))
 
 
@@ -145,7 +145,7 @@ def _measure_hours(snapshot: Graph, transfers: Transfers) -> np.ndarray:
 
 def _score_restoring_designs(trial: Trial, model: GlobalModel, snapshot: Graph, trusted) -> Scores:
     yield "product", _score_product(trial, model, snapshot, trusted)
-    with mock.patch.dict(procedure.REQUIRED_EVIDENCE, imputed=np.inf):
+    with mock.patch.dict(procedure.REQUIRED_Z_SCORES, imputed=np.inf):
         yield "without imputation", _score_product(trial, model, snapshot, trusted)
     with mock.patch.object(procedure, "MIN_PERSISTENCE", -np.inf):
         yield "without persistence test", _score_product(trial, model, snapshot, trusted)

@@ -19,7 +19,7 @@ def run_job(options: Namespace, job: tuple[str, int]) -> pl.DataFrame:
     torch.set_num_threads(1)
     set_thread_count(1)
     dataset, seed = job
-    source = create_source(dataset, seed, 6 if options.quick else 12, options.data_directory)
+    source = create_source(dataset, seed, 6 if options.quick else 12, options.data)
     if options.suite == "recovery":
         records = measure_recovery(source, seed, _QUICK_FAULTS if options.quick else None)
     else:

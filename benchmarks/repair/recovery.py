@@ -7,7 +7,7 @@ from benchmarks.repair.trials import GlobalModel, Source, Trial, train_model
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.signature import FaultKind
 
-KINDS = get_args(FaultKind)
+_DIAGNOSES = get_args(FaultKind)
 
 
 def measure_recovery(source: Source, seed: int, faults: Sequence[str] | None) -> list[dict]:
@@ -22,7 +22,9 @@ def measure_recovery(source: Source, seed: int, faults: Sequence[str] | None) ->
                 results = _repair_corrupted_bank(trial, model, window, is_first_window, index)
                 records += [{"case": kind, "fault": fault} | result for result in results]
         for index, trial in enumerate(source.create_trials(window, "wrong_join")):
-            results = _repair_healthy_bank(trial, model, window, is_first_window, KINDS[index % 3])
+            results = _repair_healthy_bank(
+                trial, model, window, is_first_window, _DIAGNOSES[index % 3]
+            )
             records += [{"case": "healthy", "fault": "none"} | result for result in results]
     return [record | {"seed": seed} for record in records]
 
@@ -34,7 +36,7 @@ def _repair_corrupted_bank(
     diagnosis = trial.create_diagnosis()
     histories = {window: (trusted, diagnosis, trusted)}
     if is_first_window:
-        wrong_kinds = [kind for kind in KINDS if kind not in trial.kinds]
+        wrong_kinds = [kind for kind in _DIAGNOSES if kind not in trial.kinds]
         wrong_diagnosis = trial.create_diagnosis(wrong_kinds[index % len(wrong_kinds)])
         flagged = build_graph(trial.earlier.accounts, trial.earlier.transfers)
         histories |= {

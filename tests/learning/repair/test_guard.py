@@ -10,7 +10,7 @@ from fedspectra.learning import predict_scores
 from fedspectra.learning.repair import repair_graph
 from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.phantoms import select_phantoms
-from fedspectra.learning.repair.survey import Survey
+from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.simulation.fault_schedule import FaultSettings
@@ -106,9 +106,9 @@ def test_without_labels_only_lossless_changes_apply(bank):
 def test_pruning_selects_phantoms_and_spares_payments_to_fraud_accounts(bank):
     rows = bank.corrupt_rows(bank.last, "uniform_phantom")
     is_injected = rows["is_injected"].to_numpy()
-    survey = Survey(bank.create_graph(rows), None)
+    analysis = RowAnalysis(bank.create_graph(rows), None)
     is_pruned = np.zeros(rows.height, np.bool_)
-    is_pruned[select_phantoms(survey, is_injected.sum(), bank.parameters, bank.model)] = True
+    is_pruned[select_phantoms(analysis, is_injected.sum(), bank.parameters, bank.model)] = True
     is_fraud = rows["dst"].is_in(bank.labels.filter(label=1)["account_id"].implode()).to_numpy()
     assert is_injected[is_pruned].mean() > 0.7
     assert is_pruned[is_injected].mean() > 0.4
@@ -118,7 +118,7 @@ def test_pruning_selects_phantoms_and_spares_payments_to_fraud_accounts(bank):
 def test_pair_known_from_trusted_snapshot_is_never_pruned(bank):
     rows = bank.corrupt_rows(bank.last, "uniform_phantom")
     snapshot = bank.create_graph(rows)
-    survey = Survey(snapshot, History(snapshot, bank.trusted))
-    pruned = rows[select_phantoms(survey, rows.height, bank.parameters, bank.model)]
+    analysis = RowAnalysis(snapshot, History(snapshot, bank.trusted))
+    pruned = rows[select_phantoms(analysis, rows.height, bank.parameters, bank.model)]
     assert pruned.height > 0
     assert pruned.join(bank.first.transfers, ["src", "dst"]).is_empty()

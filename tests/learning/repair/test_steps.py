@@ -152,6 +152,16 @@ def test_phantoms_that_differ_between_flagged_exports_are_hidden_and_none_is_add
     assert result.overlay.added is None
 
 
+@pytest.mark.parametrize("is_labelled", [False, True])
+def test_rows_of_flagged_export_are_restored_only_under_the_guard(is_labelled):
+    previous, snapshot = (
+        create_graph(corrupt_rows(rows, "random_drop", seed=seed)[0], create_accounts(is_labelled))
+        for seed, rows in enumerate((export_days(0, 40), export_days(10, 50)))
+    )
+    result = repair_snapshot(snapshot, None, "drop", 0.3, previous)
+    assert bool(get_changed_rows(result, "restored")) == is_labelled
+
+
 @pytest.mark.parametrize("columns", COLUMN_SETS)
 @pytest.mark.parametrize("is_shuffled", [False, True])
 @pytest.mark.parametrize("days", [(10, 50), (40, 80), (0, 50)])
@@ -191,7 +201,9 @@ def test_result_is_independent_of_thread_count_and_chunk_size(monkeypatch):
     try:
         for threads, chunk_size in ((1, 1 << 17), (4, 100)):
             set_thread_count(threads)
-            monkeypatch.setattr("fedspectra.learning.repair.survey._CHUNK_ROW_COUNT", chunk_size)
+            monkeypatch.setattr(
+                "fedspectra.learning.repair.row_analysis._CHUNK_ROW_COUNT", chunk_size
+            )
             overlay = repair_snapshot(snapshot, trusted, "phantom", 0.3).overlay
             versions.add(snapshot.with_overlay(overlay).version)
     finally:

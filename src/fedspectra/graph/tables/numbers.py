@@ -10,7 +10,7 @@ BOOLEAN_VALUES = {
     **dict.fromkeys(("true", "t", "yes", "y"), 1),
 }
 _UNLABELLED = -1
-_MAXIMUM_LABEL = 2**15 - 1
+_MAX_LABEL = 2**15 - 1
 _NUMBER_PATTERNS: dict[DecimalSeparator, str] = {
     ".": r"^[+-]?(\d*|[1-9]\d{0,2}(,\d{2,3})*,\d{3})(\.\d*)?([eE][+-]?\d+)?$",
     ",": r"^[+-]?(\d*|[1-9]\d{0,2}(\.\d{3})+)(,\d*)?([eE][+-]?\d+)?$",
@@ -45,7 +45,7 @@ def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
         numbers = convert_numbers(values, context, pl.Float64()).fill_nan(None)
         is_unknown = pl.Series([False])
     fix = "Use 0, 1, true, false or an empty cell, or map it with --label-value TEXT=CLASS."
-    is_valid = numbers.is_between(_UNLABELLED, _MAXIMUM_LABEL) & (numbers == numbers.floor())
+    is_valid = numbers.is_between(_UNLABELLED, _MAX_LABEL) & (numbers == numbers.floor())
     context.reject_values(values, is_unknown | ~is_valid, f"is not a label. {fix}")
     labels = numbers.cast(pl.Int16)
     if not named and (labels == 1).any() and not (labels == 0).any():

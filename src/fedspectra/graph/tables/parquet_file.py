@@ -8,9 +8,9 @@ import polars as pl
 
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
-MAGIC = b"PAR1"
+PARQUET_MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 1 << 23
-_MINIMUM_BATCH_SIZE = 1 << 15
+_MIN_BATCH_SIZE = 1 << 15
 
 
 class ParquetFile:
@@ -21,8 +21,8 @@ class ParquetFile:
     def __init__(self, path: Path) -> None:
         self._path = path
         with path.open("rb") as file:
-            file.seek(-len(MAGIC), 2)
-            if file.tell() == 0 or file.read() != MAGIC:
+            file.seek(-len(PARQUET_MAGIC), 2)
+            if file.tell() == 0 or file.read() != PARQUET_MAGIC:
                 raise IncompleteFileError(
                     f"{path}: the Parquet file has no footer, so it is truncated or still being "
                     "written. Write it under a name that ends in .tmp, then rename it."
@@ -35,7 +35,7 @@ class ParquetFile:
         """Yield `columns` in row order, in at least one batch."""
         indices = {name: index for index, name in enumerate(self.names)}
         scan = self._scan.select(pl.nth([indices[column] for column in columns]))
-        batch_size = max(_MINIMUM_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
+        batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
         with self._translate_errors():
             if self._scan.select(pl.len()).collect().item() <= batch_size:
                 yield scan.collect()

@@ -13,7 +13,7 @@ from fedspectra.graph.tables.context import FileContext, is_text
 from fedspectra.graph.tables.features import convert_features, plan_features, select_feature_columns
 from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
 from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
-from fedspectra.graph.tables.parquet_file import MAGIC, ParquetFile
+from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC, ParquetFile
 from fedspectra.graph.tables.parts import check_unchanged, list_parts, stat_part, wait_until_settled
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES, BankSource, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
@@ -78,7 +78,7 @@ def iter_transfer_parts(paths: Iterable[Path], options: TableOptions) -> Iterato
 
 def read_accounts(path: Path, options: TableOptions) -> pl.DataFrame:
     """Return the accounts of one file."""
-    return _concatenate(iter_account_parts([path], options))
+    return _concatenate_batches(iter_account_parts([path], options))
 
 
 def read_labels(path: Path, options: TableOptions) -> pl.DataFrame:
@@ -92,8 +92,8 @@ def read_tables(source: BankSource) -> tuple[pl.DataFrame, pl.DataFrame]:
     account_paths = [part.path for part in list_parts(source.accounts)]
     transfer_paths = [part.path for part in list_parts(source.transfers)]
     return (
-        _concatenate(iter_account_parts(account_paths, source)),
-        _concatenate(iter_transfer_parts(transfer_paths, source)),
+        _concatenate_batches(iter_account_parts(account_paths, source)),
+        _concatenate_batches(iter_transfer_parts(transfer_paths, source)),
     )
 
 
@@ -113,7 +113,7 @@ def _iter_file(path: Path, roles: Sequence[str], options: TableOptions) -> Itera
     try:
         table: _Table
         with path.open("rb") as file:
-            is_parquet = file.read(len(MAGIC)) == MAGIC
+            is_parquet = file.read(len(PARQUET_MAGIC)) == PARQUET_MAGIC
         if is_parquet:
             table = ParquetFile(path)
         else:
@@ -189,7 +189,7 @@ def _learn_formats(batch: pl.DataFrame, columns: list[str], context: FileContext
             learn_decimal_separator(batch[column].head(_FORMAT_SAMPLE_SIZE), context)
 
 
-def _concatenate(batches: Iterable[pl.DataFrame]) -> pl.DataFrame:
+def _concatenate_batches(batches: Iterable[pl.DataFrame]) -> pl.DataFrame:
     frames = list(batches)
     frames = [frame for frame in frames if frame.height] or frames[:1]
     # Only id columns can differ in type, and String is the one type that holds every id.

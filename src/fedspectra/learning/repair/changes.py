@@ -31,19 +31,19 @@ class Change:
 
 
 @dataclass(frozen=True)
-class Decision:
+class ChangeDecision:
     """What happened to one proposed change."""
 
     reason: Reason
     row_count: int
     is_applied: bool
-    evidence: float | None = None
+    z_score: float | None = None
     """The guard's z-score. None for repeated ids, or with too few labels or rows."""
 
-    def describe(self) -> str:
+    def format_message(self) -> str:
         """Return a sentence for the bank's log."""
         action = "add" if self.reason in ADDING_REASONS else "hide"
-        guard = "not tested" if self.evidence is None else f"guard z-score {self.evidence:+.1f}"
+        guard = "not tested" if self.z_score is None else f"guard z-score {self.z_score:+.1f}"
         outcome = "applied" if self.is_applied else "rejected"
         return f"{outcome} the change to {action} {self.row_count:,} {self.reason} rows ({guard})"
 
@@ -56,7 +56,7 @@ class RepairResult:
     """None if the snapshot is best left as it is."""
     changes: tuple[Change, ...]
     """The applied changes. The overlay's added rows are in this order."""
-    decisions: tuple[Decision, ...]
+    decisions: tuple[ChangeDecision, ...]
     earlier_snapshot: Graph | None
     """The snapshot that added rows come from."""
 

@@ -10,6 +10,7 @@ from fedspectra.learning.labels import (
     group_labelled_accounts,
     resolve_labels,
 )
+from fedspectra.learning.repair.history import History
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
@@ -53,8 +54,8 @@ class Guard:
             precisions.append((positives / totals)[thresholds[is_positive]])
         return np.concatenate(precisions)
 
-    def measure_persistence(self, earlier: Graph) -> float:
-        """Return how far unlabelled suspects were suspects in `earlier`, relative to labelled ones.
+    def measure_persistence(self, history: History) -> float:
+        """Return the score of unlabelled suspects on their old rows, over that of labelled ones.
 
         Labels arrive late, so labelled fraud is old and gains from old rows. The result is near 1
         if that holds for the undetected fraud too, and near 0 if that fraud is new.
@@ -65,15 +66,15 @@ class Guard:
             is_unlabelled if is_unlabelled.mean() > _MIN_UNLABELLED_SHARE else labels <= 0
         )
         rows = np.random.default_rng(0).choice(rows, min(len(rows), _SAMPLE_SIZE), replace=False)
-        unlabelled_score = self._average_earlier_scores(earlier, rows, np.ones(len(rows)))
-        labelled_score = self._average_earlier_scores(earlier, self._rows, self._weights)
+        unlabelled_score = self._average_earlier_scores(history, rows, np.ones(len(rows)))
+        labelled_score = self._average_earlier_scores(history, self._rows, self._weights)
         return unlabelled_score / max(labelled_score, 1e-9)
 
     def _average_earlier_scores(
-        self, earlier: Graph, rows: NDArray[np.int64], weights: NDArray[np.float64]
+        self, history: History, rows: NDArray[np.int64], weights: NDArray[np.float64]
     ) -> float:
-        """Return the mean score in `earlier` of `rows`, weighted toward the present suspects."""
-        snapshot = self._snapshot
+        """Return the mean score that the present suspects among `rows` have on their old rows."""
+        snapshot, earlier = self._snapshot, history.graph
         probabilities = predict_accounts(snapshot, self._parameters, self._model, rows)
         classes = 1 + probabilities[:, 1:].argmax(axis=1)
         weights = weights * probabilities[:, 1:].max(axis=1) ** 2
@@ -82,13 +83,14 @@ class Guard:
         nodes = earlier.find_nodes(snapshot.node_keys[snapshot.account_nodes[rows[suspects]]])
         earlier_rows = np.where(nodes >= 0, earlier.account_rows[nodes], -1)
         suspects, earlier_rows = suspects[earlier_rows >= 0], earlier_rows[earlier_rows >= 0]
+        earlier = history.hide_shared_rows(earlier.account_nodes[earlier_rows])
         scores = predict_accounts(earlier, self._parameters, self._model, earlier_rows)
         return float(
             weights[suspects] @ scores[np.arange(len(scores)), classes[suspects]] / total_weight
         )
 
 
-def compute_evidence(before: Precisions, after: Precisions) -> float:
+def compute_z_score(before: Precisions, after: Precisions) -> float:
     """Return the mean gain in precision over its standard error."""
     gains = after - before
     return float(gains.mean() / max(gains.std(ddof=1) / np.sqrt(len(gains)), 1e-9))

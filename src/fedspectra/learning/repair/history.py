@@ -7,11 +7,12 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Keys, Mask
-from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.graph.transfers import Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.learning.repair.keys import Nodes, extend_keys, hash_pairs, match_keys
+from fedspectra.learning.repair.keys import Nodes, extend_keys, hash_node_pairs, match_keys
 from fedspectra.learning.repair.overlap import find_overlap
-from fedspectra.learning.repair.rows import Status, Statuses, sample_senders
+from fedspectra.learning.repair.rows import RowStatus, RowStatuses, sample_senders
+from fedspectra.learning.sampling import DIRECTIONS
 
 
 class History:
@@ -40,16 +41,15 @@ class History:
         self._identity_columns: list[Column] = [
             name for name in shared if name != "transfer_key" or "timestamp" not in shared
         ]
-        keys = extend_keys(hash_pairs(sample.src, sample.dst), sample, self._identity_columns)
+        keys = extend_keys(hash_node_pairs(sample.src, sample.dst), sample, self._identity_columns)
         trusted_pairs = self._hash_trusted_pairs(self.sample)
         trusted_keys = extend_keys(trusted_pairs, self.sample, self._identity_columns)
         self.overlap = find_overlap(sample, keys, self.sample, trusted_keys)
         is_inside = self.overlap.current.contains(sample)
-        self.overlap_share = np.count_nonzero(is_inside) / max(len(keys), 1)
         self.conflict_share = np.sum(match_keys(keys[is_inside], trusted_keys) < 0) / max(
             len(keys), 1
         )
-        """The estimated share of the snapshot's rows that are `Status.CONFLICTING`."""
+        """The estimated share of the snapshot's rows that are `RowStatus.CONFLICTING`."""
         self.statuses = self._create_statuses(
             _find_own_accounts(trusted, snapshot, np.where(is_present, nodes, -1))
         )
@@ -61,7 +61,7 @@ class History:
 
     def match_rows(
         self, senders: Nodes, transfers: Transfers, pair_keys: Keys
-    ) -> tuple[Statuses, Keys]:
+    ) -> tuple[RowStatuses, Keys]:
         """Return the statuses of all `transfers` of `senders`, and the senders' trusted pairs.
 
         It also records which trusted rows they match. Calls for other senders may run in parallel.
@@ -79,19 +79,25 @@ class History:
             + self.overlap.trusted.contains(candidates),
         )
         is_matched = matches >= 0
-        self.statuses[candidates.row[matches[is_matched]]] = Status.MATCHED.value
-        statuses = is_matched * np.uint8(Status.MATCHED)
+        self.statuses[candidates.row[matches[is_matched]]] = RowStatus.MATCHED.value
+        statuses = is_matched * np.uint8(RowStatus.MATCHED)
         # The earlier rows that come with a new account, as in a merger, conflict with nothing.
         indices = np.flatnonzero(is_inside & ~is_matched)
         is_new = self._is_new_account
         statuses[indices] = ~(is_new[transfers.src[indices]] | is_new[transfers.dst[indices]])
         return statuses, candidate_pairs
 
+    def hide_shared_rows(self, nodes: Nodes) -> Graph:
+        """Return the trusted snapshot in which `nodes` have only the rows that could be imputed."""
+        groups = [self.graph.gather_transfers(nodes, direction, ()) for direction in DIRECTIONS]
+        rows = np.concatenate([group.transfers.row for group in groups])
+        return self.graph.with_overlay(Overlay(rows[self.statuses[rows] != RowStatus.UNMATCHED]))
+
     def _hash_trusted_pairs(self, transfers: Transfers) -> Keys:
         translated = self.translate_endpoints(transfers)
-        return hash_pairs(translated.src, translated.dst)
+        return hash_node_pairs(translated.src, translated.dst)
 
-    def _create_statuses(self, is_closed: Mask) -> Statuses:
+    def _create_statuses(self, is_closed: Mask) -> RowStatuses:
         """Return the status that each trusted row has unless it is matched."""
         statuses = np.empty(self.graph.transfer_count, np.uint8)
         has_closed_accounts = is_closed.any()
@@ -99,7 +105,9 @@ class History:
             output = statuses[chunk.row[0] :][: len(chunk)]
             output[:] = self.overlap.trusted.contains(chunk)
             if has_closed_accounts:
-                output[is_closed.take(chunk.src) | is_closed.take(chunk.dst)] = Status.CLOSED.value
+                output[is_closed.take(chunk.src) | is_closed.take(chunk.dst)] = (
+                    RowStatus.CLOSED.value
+                )
         return statuses
 
 

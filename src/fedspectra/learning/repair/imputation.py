@@ -10,14 +10,14 @@ from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.repair.changes import Change
 from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.keys import draw_uniform
+from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.rows import (
     SAMPLE_ROW_COUNT,
     Rows,
-    Status,
+    RowStatus,
     find_rows,
     measure_time_range,
 )
-from fedspectra.learning.repair.survey import Survey
 
 _TIME_BIN_COUNT = 28
 _PRIOR_ROW_COUNT = 2
@@ -27,17 +27,17 @@ _MIN_LOSS = 0.02
 _CHUNK_SIZE = 1 << 18
 
 
-def select_imputed_rows(survey: Survey, history: History, row_count: float) -> Change:
+def select_imputed_rows(analysis: RowAnalysis, history: History, row_count: float) -> Change:
     """Return about `row_count` trusted rows from before the overlap, moved to the new period.
 
     A row is more likely to be chosen if its sender, its receiver or its part of the period has
     lost more rows. That covers dropped partitions, hubs and time windows alike.
     """
-    rows = find_rows(history.statuses, Status.UNMATCHED)
+    rows = find_rows(history.statuses, RowStatus.UNMATCHED)
     if len(rows) == 0:
         return Change("imputed", rows)
-    time_shift = _measure_time_shift(survey.sample, history.sample)
-    model = _LossModel(survey, history, time_shift)
+    time_shift = _measure_time_shift(analysis.sample, history.sample)
+    model = _LossModel(analysis, history, time_shift)
     sample = history.graph.read_transfers(rows[:: len(rows) // SAMPLE_ROW_COUNT + 1])
     factor = _solve_factor(model.estimate_losses(sample), row_count / len(rows))
 
@@ -53,8 +53,8 @@ def select_imputed_rows(survey: Survey, history: History, row_count: float) -> C
 class _LossModel:
     """The share of its rows that each node and each time bin has lost."""
 
-    def __init__(self, survey: Survey, history: History, time_shift: float) -> None:
-        snapshot, trusted = survey.snapshot, history.graph
+    def __init__(self, analysis: RowAnalysis, history: History, time_shift: float) -> None:
+        snapshot, trusted = analysis.snapshot, history.graph
         self._sender_losses, self._receiver_losses = (
             _compute_node_losses(np.append(degrees, 0), trusted_degrees, history)
             for degrees, trusted_degrees in (
@@ -63,7 +63,7 @@ class _LossModel:
             )
         )
         self._bin_edges, self._bin_losses = np.empty(0), np.zeros(1, np.float32)
-        times, trusted_times = survey.sample.timestamp, history.sample.timestamp
+        times, trusted_times = analysis.sample.timestamp, history.sample.timestamp
         if time_shift and times is not None and trusted_times is not None:
             edges = np.nanquantile(trusted_times, np.linspace(0, 1, _TIME_BIN_COUNT + 1))
             observed = np.histogram(times - time_shift, edges)[0]

@@ -14,7 +14,7 @@ Nodes = NDArray[np.uint32]
 
 
 @compile_kernel
-def hash_pairs(payers: Nodes, payees: Nodes) -> Keys:
+def hash_node_pairs(payers: Nodes, payees: Nodes) -> Keys:
     """Return a key for each directed pair. Distinct pairs have distinct keys."""
     keys = np.empty(len(payers), np.uint64)
     for index in range(len(keys)):
@@ -68,13 +68,13 @@ def _find_first_indices(keys: Keys) -> NDArray[np.uint32]:
 
 
 @compile_kernel
-def find_repeats(keys: Keys) -> Mask:
+def find_repeated_keys(keys: Keys) -> Mask:
     """Return whether each key occurs at an earlier index."""
     return _find_first_indices(keys) != np.arange(len(keys))  # type: ignore[no-any-return]
 
 
 @compile_kernel
-def find_unique(keys: Keys) -> Mask:
+def find_unique_keys(keys: Keys) -> Mask:
     """Return whether each key occurs exactly once."""
     is_unique = np.ones(len(keys), np.bool_)
     for index, first_index in enumerate(_find_first_indices(keys)):

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.signature.grouping import Floats, Keys, Mask
 from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.repair.keys import find_unique, match_keys
+from fedspectra.learning.repair.keys import find_unique_keys, match_keys
 from fedspectra.learning.repair.rows import measure_time_range
 
 _MIN_MATCH_COUNT = 30
@@ -53,7 +53,7 @@ def find_overlap(
     """Return the overlap of two samples of the same senders, given each row's identity."""
     time_ranges = measure_time_range(current), measure_time_range(trusted)
     # A repeated identity, such as a standing order without a date, matches in any window.
-    is_unique = find_unique(current_keys), find_unique(trusted_keys)
+    is_unique = find_unique_keys(current_keys), find_unique_keys(trusted_keys)
     current, trusted = current.select_rows(is_unique[0]), trusted.select_rows(is_unique[1])
     matches = match_keys(trusted_keys[is_unique[1]], current_keys[is_unique[0]])
     if np.count_nonzero(matches >= 0) < _MIN_MATCH_COUNT:

@@ -12,9 +12,9 @@ from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.labels import group_labelled_accounts, resolve_labels
 from fedspectra.learning.repair.density_ratios import LinearRatio, NetworkRatio
+from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.row_inputs import Floats, RowInputBuilder
-from fedspectra.learning.repair.rows import Rows, Status, find_rows
-from fedspectra.learning.repair.survey import Survey
+from fedspectra.learning.repair.rows import Rows, RowStatus, find_rows
 from fedspectra.learning.sampling import FANOUT
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
@@ -31,17 +31,17 @@ _CHUNK_SIZE = 1 << 15
 
 
 def select_phantoms(
-    survey: Survey, row_count: float, parameters: Tensors, model: ModelSpec
+    analysis: RowAnalysis, row_count: float, parameters: Tensors, model: ModelSpec
 ) -> Rows:
     """Return the one-off rows that are probably among about `row_count` phantoms.
 
     A payment to a fraud account looks invented too, and losing one costs more than keeping a
     phantom. So the more a row resembles those payments, the higher the odds that it needs.
     """
-    candidates = find_rows(survey.statuses, Status.ONE_OFF)
+    candidates = find_rows(analysis.statuses, RowStatus.ONE_OFF)
     if len(candidates) < _MIN_CANDIDATE_COUNT:
         return candidates[:0]
-    scorer = PhantomScorer(survey, candidates, row_count, parameters, model)
+    scorer = PhantomScorer(analysis, candidates, row_count, parameters, model)
 
     def select_chunk(start: int, stop: int) -> Rows:
         probabilities, fraud_ratios = scorer.score_rows(candidates[start:stop])
@@ -57,23 +57,23 @@ class PhantomScorer:
 
     def __init__(
         self,
-        survey: Survey,
+        analysis: RowAnalysis,
         candidates: Rows,
         row_count: float,
         parameters: Tensors,
         model: ModelSpec,
     ) -> None:
         generator = np.random.default_rng(0)
-        self._snapshot = survey.snapshot
-        self._builder = RowInputBuilder(survey, parameters, model)
+        self._snapshot = analysis.snapshot
+        self._builder = RowInputBuilder(analysis, parameters, model)
         observed = self._build_inputs(generator.choice(candidates, _SAMPLE_SIZE))
         null_samples = [
             self._builder.build_inputs(transfers, is_in_graph=False)
-            for transfers in _draw_known_phantoms(survey, generator)
-            or _draw_null_rows(survey.snapshot, generator)
+            for transfers in _draw_known_phantoms(analysis, generator)
+            or _draw_null_rows(analysis.snapshot, generator)
         ]
         self._null_ratio = NetworkRatio(observed, null_samples)
-        fraud_rows = _sample_fraud_rows(survey, model, generator)
+        fraud_rows = _sample_fraud_rows(analysis, model, generator)
         self._fraud_ratio = LinearRatio(observed, self._build_inputs(fraud_rows))
 
         # A component of a mixture cannot be denser than the mixture, which bounds its share. So a
@@ -96,24 +96,28 @@ class PhantomScorer:
         return self._builder.build_inputs(transfers, is_in_graph=True)
 
 
-def _sample_fraud_rows(survey: Survey, model: ModelSpec, generator: np.random.Generator) -> Rows:
+def _sample_fraud_rows(
+    analysis: RowAnalysis, model: ModelSpec, generator: np.random.Generator
+) -> Rows:
     """Return one-off payments to fraud accounts. No held-out label is used."""
-    snapshot = survey.snapshot
+    snapshot = analysis.snapshot
     labels = resolve_labels(snapshot, model.class_count)
     accounts = np.concatenate(group_labelled_accounts(snapshot, labels, model.class_count)[0])
     accounts = accounts[(labels[accounts] == 1) & (model.class_count == 2)]
     nodes = snapshot.account_nodes[generator.permutation(accounts)[:_FRAUD_ACCOUNT_COUNT]]
     rows = snapshot.sample_transfers(nodes, "incoming", FANOUT, 0, ()).transfers.row
-    return np.asarray(rows[survey.statuses[rows] == Status.ONE_OFF])
+    return np.asarray(rows[analysis.statuses[rows] == RowStatus.ONE_OFF])
 
 
-def _draw_known_phantoms(survey: Survey, generator: np.random.Generator) -> list[Transfers]:
+def _draw_known_phantoms(analysis: RowAnalysis, generator: np.random.Generator) -> list[Transfers]:
     """Return backdated rows if there are enough: unlike a null model, they show the real fault."""
-    rows = survey.sample.row
-    rows = rows[(survey.statuses[rows] == Status.CONFLICTING) & (survey.delay_classes[rows] == 0)]
+    rows = analysis.sample.row
+    rows = rows[
+        (analysis.statuses[rows] == RowStatus.CONFLICTING) & (analysis.delay_classes[rows] == 0)
+    ]
     if len(rows) < _MIN_KNOWN_COUNT:
         return []
-    return [survey.snapshot.read_transfers(generator.choice(rows, _SAMPLE_SIZE), ("amount",))]
+    return [analysis.snapshot.read_transfers(generator.choice(rows, _SAMPLE_SIZE), ("amount",))]
 
 
 def _draw_null_rows(snapshot: Graph, generator: np.random.Generator) -> list[Transfers]:

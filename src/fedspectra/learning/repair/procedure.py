@@ -5,25 +5,25 @@ import logging
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.changes import (
     Change,
-    Decision,
+    ChangeDecision,
     Reason,
     RepairResult,
     create_overlay,
 )
 from fedspectra.learning.repair.copies import select_copies
-from fedspectra.learning.repair.guard import Guard, Precisions, compute_evidence
+from fedspectra.learning.repair.guard import Guard, Precisions, compute_z_score
 from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.imputation import select_imputed_rows
 from fedspectra.learning.repair.phantoms import select_phantoms
-from fedspectra.learning.repair.rows import Rows, Status, find_rows, select_rows
-from fedspectra.learning.repair.survey import Survey
+from fedspectra.learning.repair.row_analysis import RowAnalysis
+from fedspectra.learning.repair.rows import Rows, RowStatus, find_rows, select_rows
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.signature import Diagnosis, FaultKind
+from fedspectra.protocol.signature import NEW_PREFIX, Diagnosis, FaultKind
 from fedspectra.protocol.tensors import Tensors
 
 logger = logging.getLogger(__name__)
 
-REQUIRED_EVIDENCE: dict[Reason, float] = {
+REQUIRED_Z_SCORES: dict[Reason, float] = {
     "restored": -1.0,
     "copy": -1.0,
     "backdated": 0.0,
@@ -34,7 +34,7 @@ REQUIRED_EVIDENCE: dict[Reason, float] = {
 MAX_ADDED_ROW_COUNT = 1 << 27
 """An added row takes up to 32 bytes of memory."""
 MIN_PERSISTENCE = 0.5
-_MAX_IMPUTED_OVERLAP_SHARE = 0.5
+"""Measured: about 1 for fraud that continues, and about 0.2 for fraud that is new."""
 _LOSSLESS_REASONS = ("repeated_id", "restored")
 _MIN_CHANGED_SHARE = 0.002
 _MIN_CONFLICT_SHARE = 0.01
@@ -58,40 +58,39 @@ def repair_graph(
     if snapshot.transfer_count == 0:
         return RepairResult(None, (), (), None)
     history = _select_history(snapshot, trusted, previous, diagnosis)
-    survey = Survey(snapshot, history)
-    repair = _Repair(survey, diagnosis, Guard(snapshot, parameters, model))
-    # A flagged snapshot's rows are real only if it was flagged for drops.
-    donor = history if history and (not history.is_flagged or diagnosis.kind == "drop") else None
+    analysis = RowAnalysis(snapshot, history)
+    repair = _Repair(analysis, diagnosis, Guard(snapshot, parameters, model))
+    # A flagged snapshot's rows are real only if the diagnosis "drop" is right, which needs a test.
+    can_use_flagged_rows = diagnosis.kind == "drop" and repair.guard.has_enough_labels
+    row_source = history if history and (can_use_flagged_rows or not history.is_flagged) else None
 
-    repair.try_change(Change("repeated_id", find_rows(survey.statuses, Status.REPEATED_ID)))
-    if donor is not None:
-        rows = find_rows(donor.statuses, Status.CONFLICTING)
+    repair.try_change(Change("repeated_id", find_rows(analysis.statuses, RowStatus.REPEATED_ID)))
+    if row_source is not None:
+        rows = find_rows(row_source.statuses, RowStatus.CONFLICTING)
         repair.try_change(Change("restored", rows[-MAX_ADDED_ROW_COUNT:]))
     if history is None or not history.is_flagged or diagnosis.kind == "phantom":
         copy_count = repair.count_unexplained_rows("duplicate")
         copy_rate = copy_count / max(repair.count_remaining_rows() - copy_count, 1)
-        repair.try_change(Change("copy", select_copies(survey, copy_rate)))
-        repair.try_change(Change("backdated", _select_backdated_rows(survey)))
+        repair.try_change(Change("copy", select_copies(analysis, copy_rate)))
+        repair.try_change(Change("backdated", _select_backdated_rows(analysis)))
     if not repair.guard.has_enough_labels:
         return repair.create_result()
 
     phantom_count = repair.count_unexplained_rows("phantom")
     if repair.is_significant(phantom_count):
-        rows = select_phantoms(survey, phantom_count, parameters, model)
+        rows = select_phantoms(analysis, phantom_count, parameters, model)
         repair.try_change(Change("phantom", rows))
-    # Where the overlap is most of the window, imputation gains as little as it can lose.
-    if donor is not None and donor.overlap_share < _MAX_IMPUTED_OVERLAP_SHARE:
+    if row_source is not None:
         # A wrong join replaces real rows, so each phantom can stand for a missing row too.
-        lost_count = donor.graph.transfer_count - repair.count_remaining_rows()
+        lost_count = row_source.graph.transfer_count - repair.count_remaining_rows()
         row_count = max(lost_count, repair.count_unexplained_rows("drop"), phantom_count)
-        row_count = min(
-            row_count, MAX_ADDED_ROW_COUNT - repair.count_changed_rows(is_addition=True)
-        )
+        capacity = MAX_ADDED_ROW_COUNT - repair.count_changed_rows(is_addition=True)
+        row_count = min(row_count, capacity)
         if (
             repair.is_significant(row_count)
-            and repair.guard.measure_persistence(donor.graph) > MIN_PERSISTENCE
+            and repair.guard.measure_persistence(row_source) > MIN_PERSISTENCE
         ):
-            repair.try_change(select_imputed_rows(survey, donor, row_count))
+            repair.try_change(select_imputed_rows(analysis, row_source, row_count))
     return repair.create_result()
 
 
@@ -114,24 +113,24 @@ def _select_history(
     )
 
 
-def _select_backdated_rows(survey: Survey) -> Rows:
+def _select_backdated_rows(analysis: RowAnalysis) -> Rows:
     """Return the rows of the overlap that the trusted snapshot lacks and that are not copies."""
-    statuses, classes = survey.statuses, survey.delay_classes
+    statuses, classes = analysis.statuses, analysis.delay_classes
     return select_rows(
         len(statuses),
-        lambda rows: (statuses[rows] == Status.CONFLICTING.value) & (classes[rows] == 0),
+        lambda rows: (statuses[rows] == RowStatus.CONFLICTING.value) & (classes[rows] == 0),
     )
 
 
 class _Repair:
     """The changes that have been applied so far."""
 
-    def __init__(self, survey: Survey, diagnosis: Diagnosis, guard: Guard) -> None:
+    def __init__(self, analysis: RowAnalysis, diagnosis: Diagnosis, guard: Guard) -> None:
         self.guard = guard
-        self._snapshot, self._history = survey.snapshot, survey.history
+        self._snapshot, self._history = analysis.snapshot, analysis.history
         self._diagnosis = diagnosis
         self._changes: list[Change] = []
-        self._decisions: list[Decision] = []
+        self._decisions: list[ChangeDecision] = []
         self._precisions: Precisions | None = None
 
     def is_significant(self, row_count: float) -> bool:
@@ -149,7 +148,7 @@ class _Repair:
         if self._diagnosis.kind != kind:
             return 0.0
         row_count, rate = self._snapshot.transfer_count, max(self._diagnosis.rate, 0.0)
-        if any(name.startswith("new.") for name in self._diagnosis.evidence):
+        if any(name.startswith(NEW_PREFIX) for name in self._diagnosis.evidence):
             # The rate describes appended rows, and all appends since the trusted one are suspect.
             start = self._history.graph.transfer_count if self._history else row_count
             row_count -= min(start, self._snapshot.new_row_start)
@@ -166,15 +165,15 @@ class _Repair:
         is_significant = self.is_significant(len(change.rows))
         if len(change.rows) == 0 or not (is_applied or is_significant):
             return
-        precisions, evidence = None, None
-        if is_significant and self.guard.has_enough_labels and change.reason in REQUIRED_EVIDENCE:
+        precisions, z_score = None, None
+        if is_significant and self.guard.has_enough_labels and change.reason in REQUIRED_Z_SCORES:
             if self._precisions is None:
                 self._precisions = self._measure_precisions(self._changes)
             precisions = self._measure_precisions([*self._changes, change])
-            evidence = compute_evidence(self._precisions, precisions)
-            is_applied = evidence >= REQUIRED_EVIDENCE[change.reason]
-        decision = Decision(change.reason, len(change.rows), is_applied, evidence)
-        logger.info("Repair of snapshot %d: %s", self._snapshot.snapshot, decision.describe())
+            z_score = compute_z_score(self._precisions, precisions)
+            is_applied = z_score >= REQUIRED_Z_SCORES[change.reason]
+        decision = ChangeDecision(change.reason, len(change.rows), is_applied, z_score)
+        logger.info("Repair of snapshot %d: %s", self._snapshot.snapshot, decision.format_message())
         self._decisions.append(decision)
         if is_applied:
             self._changes.append(change)

@@ -9,8 +9,8 @@ from fedspectra.learning.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
 from fedspectra.learning.repair.keys import Nodes
-from fedspectra.learning.repair.rows import Rows, Status, Statuses
-from fedspectra.learning.repair.survey import Survey
+from fedspectra.learning.repair.row_analysis import RowAnalysis
+from fedspectra.learning.repair.rows import Rows, RowStatus, RowStatuses
 from fedspectra.learning.sampling import DIRECTIONS
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
@@ -27,10 +27,10 @@ _MAX_CODE = 127
 class RowInputBuilder:
     """Holds 64 bytes per node. `build_inputs` may run in several threads."""
 
-    def __init__(self, survey: Survey, parameters: Tensors, model: ModelSpec) -> None:
-        snapshot = self._snapshot = survey.snapshot
-        self._statuses = survey.statuses
-        amounts = np.abs(_get_amounts(survey.sample))
+    def __init__(self, analysis: RowAnalysis, parameters: Tensors, model: ModelSpec) -> None:
+        snapshot = self._snapshot = analysis.snapshot
+        self._statuses = analysis.statuses
+        amounts = np.abs(_get_amounts(analysis.sample))
         self._median_amount = float(np.median(amounts[amounts > 0])) if (amounts > 0).any() else 1.0
         self._scorer = LinkScorer(snapshot, parameters, model)
         accounts = snapshot.account_nodes[:: snapshot.account_count // _CALIBRATION_COUNT + 1]
@@ -88,7 +88,7 @@ def _encode_amounts(amounts: Floats, median_amount: float) -> Floats:
 
 @compile_kernel
 def _add_totals(
-    offsets: NDArray[np.int64], rows: Rows, amounts: Floats, statuses: Statuses, totals: Floats
+    offsets: NDArray[np.int64], rows: Rows, amounts: Floats, statuses: RowStatuses, totals: Floats
 ) -> None:
     """Conflicting rows and copies are left out: the repair has other evidence against them."""
     for node in range(len(totals)):
@@ -96,8 +96,10 @@ def _add_totals(
         for index in range(offsets[node], offsets[node + 1]):
             prefetch(statuses, rows[min(index + PREFETCH_DISTANCE, len(rows) - 1)])
             status = statuses[rows[index]]
-            is_kept = (status != Status.CONFLICTING.value) & (status != Status.REPEATED_ID.value)
-            is_one_off = status == Status.ONE_OFF.value
+            is_kept = (status != RowStatus.CONFLICTING.value) & (
+                status != RowStatus.REPEATED_ID.value
+            )
+            is_one_off = status == RowStatus.ONE_OFF.value
             count += is_kept
             one_off_count += is_one_off
             amount_sum += amounts[index] * is_kept

@@ -8,18 +8,19 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.signature.grouping import Mask
+from fedspectra.graph.signature.sampling import choose_nodes
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 
 Rows = NDArray[np.uint32]
-Statuses = NDArray[np.uint8]
+RowStatuses = NDArray[np.uint8]
 
 SAMPLE_ROW_COUNT = 1 << 18
 _SCAN_ROW_COUNT = 1 << 20
 _TAIL_SHARE = 0.001
 
 
-class Status(enum.IntEnum):
+class RowStatus(enum.IntEnum):
     """How a row relates to the other rows of its snapshot and to the other snapshot."""
 
     UNMATCHED = 0
@@ -45,7 +46,7 @@ def select_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> Rows:
     return np.concatenate([np.empty(0, np.uint32), *chunks])
 
 
-def find_rows(statuses: Statuses, status: Status) -> Rows:
+def find_rows(statuses: RowStatuses, status: RowStatus) -> Rows:
     """Return the ascending rows that have `status`."""
     return select_rows(len(statuses), lambda rows: statuses[rows] == status.value)
 
@@ -53,7 +54,7 @@ def find_rows(statuses: Statuses, status: Status) -> Rows:
 def sample_senders(graph: Graph, snapshot: Graph) -> Transfers:
     """Return all rows in `graph` of the senders that have `SAMPLE_ROW_COUNT` in `snapshot`."""
     share = SAMPLE_ROW_COUNT / snapshot.transfer_count
-    nodes = np.flatnonzero(graph.node_keys <= np.uint64(min(int(share * 2**64), 2**64 - 1)))
+    nodes = choose_nodes(graph, share)
     senders = nodes[graph.out_degree[nodes] <= SAMPLE_ROW_COUNT]
     return graph.gather_transfers(senders, "outgoing").transfers
 

@@ -10,13 +10,18 @@ from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.delays import DelayScale
 from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.keys import extend_keys, find_repeats, find_unique, hash_pairs
-from fedspectra.learning.repair.rows import Status, sample_senders
+from fedspectra.learning.repair.keys import (
+    extend_keys,
+    find_repeated_keys,
+    find_unique_keys,
+    hash_node_pairs,
+)
+from fedspectra.learning.repair.rows import RowStatus, sample_senders
 
 _CHUNK_ROW_COUNT = 1 << 17
 
 
-class Survey:
+class RowAnalysis:
     """The status and the delay class of every row of `snapshot`, at 2 bytes per row."""
 
     def __init__(self, snapshot: Graph, history: History | None) -> None:
@@ -29,33 +34,33 @@ class Survey:
         row_counts = np.cumsum(snapshot.out_degree + snapshot.in_degree // 4, dtype=np.int64)
         starts = np.searchsorted(row_counts, np.arange(0, row_counts[-1], _CHUNK_ROW_COUNT))
         self._boundaries = np.unique([*starts, snapshot.node_count])
-        run_in_parallel(self._survey_chunk, len(self._boundaries) - 1, chunk_size=1)
+        run_in_parallel(self._analyze_chunk, len(self._boundaries) - 1, chunk_size=1)
 
-    def _survey_chunk(self, start: int, stop: int) -> None:
+    def _analyze_chunk(self, start: int, stop: int) -> None:
         snapshot = self.snapshot
         nodes = np.arange(self._boundaries[start], self._boundaries[stop], dtype=np.uint32)
         senders = nodes[snapshot.out_degree[nodes] > 0]
         transfers = snapshot.gather_transfers(senders, "outgoing").transfers
         incoming = snapshot.gather_transfers(senders, "incoming", ()).transfers
-        pair_keys = hash_pairs(transfers.src, transfers.dst)
-        known_pairs = [pair_keys, hash_pairs(incoming.dst, incoming.src)]
+        pair_keys = hash_node_pairs(transfers.src, transfers.dst)
+        known_pairs = [pair_keys, hash_node_pairs(incoming.dst, incoming.src)]
         if self.history is None:
             statuses = np.zeros(len(transfers), np.uint8)
         else:
             statuses, trusted_pairs = self.history.match_rows(senders, transfers, pair_keys)
             known_pairs.append(trusted_pairs)
-        is_one_off = find_unique(np.concatenate(known_pairs))[: len(transfers)]
-        statuses[is_one_off & (statuses == Status.UNMATCHED.value)] = Status.ONE_OFF.value
+        is_one_off = find_unique_keys(np.concatenate(known_pairs))[: len(transfers)]
+        statuses[is_one_off & (statuses == RowStatus.UNMATCHED.value)] = RowStatus.ONE_OFF.value
 
         # Only a row that shares its endpoints and amount with another can be a copy.
         content_keys = extend_keys(pair_keys, transfers, ("amount",))
-        indices = np.flatnonzero(~find_unique(content_keys))
+        indices = np.flatnonzero(~find_unique_keys(content_keys))
         repeated, content_keys = transfers.select_rows(indices), content_keys[indices]
         self.delay_classes[repeated.row] = self.delay_scale.classify_rows(repeated, content_keys)
         if repeated.transfer_key is not None:
-            is_copy = find_repeats(
+            is_copy = find_repeated_keys(
                 extend_keys(content_keys, repeated, ("timestamp", "transfer_key"))
             )
             is_copy &= repeated.transfer_key != 0  # An empty id.
-            statuses[indices[is_copy]] = Status.REPEATED_ID.value
+            statuses[indices[is_copy]] = RowStatus.REPEATED_ID.value
         self.statuses[transfers.row] = statuses
