@@ -1,14 +1,23 @@
 """Architectures that lost to the default one. journal/model-architecture.md has the numbers.
 
-Pass one to `register_architecture` to train it.
+`python -m benchmarks.alternatives.networks` trains each on a generated consortium.
 """
 
+import json
+
+import numpy as np
 import torch
+from sklearn.metrics import average_precision_score
 from torch import Tensor, nn
 
+from benchmarks.quality.federation import Federation
 from examples.custom_model.attention_network import AttentionNetwork
-from fedspectra.learning import Block, NetworkShape
+from fedspectra.graph.build import build_graph
+from fedspectra.learning import Block, NetworkShape, predict_scores, register_architecture
 from fedspectra.learning.network import DefaultNetwork
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.simulation.settings import CONVERGENCE_ROUND_COUNT
 
 
 class FixedAggregationNetwork(DefaultNetwork):
@@ -48,8 +57,30 @@ class TwoHopNetwork(DefaultNetwork):
         return torch.cat([self.projection(hidden), hidden], dim=1)
 
 
-ARCHITECTURES = {
-    "fixed_aggregation": FixedAggregationNetwork,
-    "two_hops": TwoHopNetwork,
-    "attention": AttentionNetwork,
-}
+def main() -> None:
+    torch.set_num_threads(1)
+    settings = GenerationSettings(bank_count=8, size_ratio=10, snapshot_count=1)
+    banks = list(generate_consortium(settings))
+    graphs = [
+        build_graph(bank.snapshots[0].accounts, bank.snapshots[0].clean_transfers) for bank in banks
+    ]
+    labels = np.concatenate([bank.labels["label"] for bank in banks])
+    is_withheld = np.concatenate([graph.labels < 0 for graph in graphs])
+    precisions = {}
+    for network in (DefaultNetwork, FixedAggregationNetwork, TwoHopNetwork, AttentionNetwork):
+        register_architecture(network.__name__, network)
+        model = ModelSpec(feature_names=graphs[0].feature_names, architecture=network.__name__)
+        federation = Federation(model, "fedavg", seed=0)
+        federation.ingest_snapshots(graphs)
+        federation.run_rounds(CONVERGENCE_ROUND_COUNT)
+        scores = np.vstack(
+            [predict_scores(graph, federation.parameters, model) for graph in graphs]
+        )
+        precisions[network.__name__] = average_precision_score(
+            labels[is_withheld], scores[is_withheld, 1]
+        )
+    print(json.dumps(precisions))
+
+
+if __name__ == "__main__":
+    main()

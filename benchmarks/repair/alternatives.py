@@ -13,8 +13,8 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning import LinkScorer
-from fedspectra.learning.inputs import InputBuilder
-from fedspectra.learning.model import load_model
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.model import instantiate_model
 from fedspectra.learning.repair import guard, procedure, row_inputs
 from fedspectra.learning.repair.phantoms import PhantomScorer, select_phantoms
 from fedspectra.learning.repair.row_analysis import RowAnalysis
@@ -107,9 +107,12 @@ def _score_pruning_designs(trial: Trial, model: GlobalModel, snapshot: Graph, _t
     one_offs = find_rows(analysis.statuses, RowStatus.ONE_OFF)
     embeddings = _embed_nodes(snapshot, model)
     cosines = np.einsum("ij,ij->i", embeddings[transfers.src], embeddings[transfers.dst])
-    links = LinkScorer(snapshot, model.parameters, model.spec).score_pairs(
-        transfers.src, transfers.dst
+    scorer = LinkScorer(snapshot, model.parameters, model.spec)
+    payers, payees = (
+        scorer.embed_nodes(transfers.src)[:, 0],
+        scorer.embed_nodes(transfers.dst)[:, 1],
     )
+    links = np.einsum("ij,ij->i", payers, payees)
     yield from _score_guard_designs(trial, model, snapshot, None)
     yield "classifier embeddings alone", prune_rows(np.argsort(cosines)[:count])
     yield "link head alone", prune_rows(np.argsort(links)[:count])
@@ -179,7 +182,9 @@ def _embed_nodes(graph: Graph, model: GlobalModel) -> np.ndarray:
     inputs = builder.allocate_inputs(graph.node_count)
     nodes = np.arange(graph.node_count, dtype=np.uint32)
     builder.write_node_inputs(nodes, inputs, builder.allocate_label_sets(graph.node_count))
-    states = load_model(model.spec, model.parameters).network.encode(torch.from_numpy(inputs))
+    states = instantiate_model(model.spec, model.parameters).network.encode(
+        torch.from_numpy(inputs)
+    )
     return torch.nn.functional.normalize(states).numpy()
 
 

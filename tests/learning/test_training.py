@@ -153,8 +153,11 @@ def test_link_head_ranks_real_pairs_above_shuffled_pairs():
     payers, payees = by_risk[ranks], by_risk[ranks + generator.integers(-20, 20, len(ranks))]
     graph = build_graph(accounts, pl.DataFrame({"src": payers, "dst": payees}))
     scorer = LinkScorer(graph, train_federated([graph]), MODEL)
-    payers, payees = graph.account_nodes[payers], graph.account_nodes[payees]
-    scores = [scorer.score_pairs(payers, nodes) for nodes in (payees, np.roll(payees, 1))]
+    embeddings = scorer.embed_nodes(graph.account_nodes)
+    scores = [
+        (embeddings[payers, 0] * embeddings[rows, 1]).sum(1)
+        for rows in (payees, np.roll(payees, 1))
+    ]
     assert roc_auc_score(np.repeat([1, 0], len(payers)), np.concatenate(scores)) > 0.85
 
 

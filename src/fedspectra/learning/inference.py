@@ -11,15 +11,15 @@ from torch import Tensor
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs import InputBuilder, Nodes
+from fedspectra.learning.inputs.builder import InputBuilder, Nodes
+from fedspectra.learning.inputs.label_evidence import LabelSets
+from fedspectra.learning.inputs.sampling import FANOUT
+from fedspectra.learning.inputs.subgraphs import sample_subgraphs
 from fedspectra.learning.intercept import fit_intercept
-from fedspectra.learning.label_evidence import LabelSets
-from fedspectra.learning.labels import Rows
-from fedspectra.learning.model import FederatedModel, load_model
+from fedspectra.learning.labels import AccountRows
+from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.network import Network, NetworkShape
-from fedspectra.learning.sampling import FANOUT
 from fedspectra.learning.states import StateTable
-from fedspectra.learning.subgraphs import sample_subgraphs
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
@@ -29,13 +29,13 @@ _CHUNK_VALUE_COUNT = 12_000_000
 
 @torch.inference_mode()
 def predict_accounts(
-    graph: Graph, parameters: Tensors, model: ModelSpec, rows: Rows
+    graph: Graph, parameters: Tensors, model: ModelSpec, rows: AccountRows
 ) -> NDArray[np.float32]:
     """Return [row, class] probabilities of account `rows`, reading only their neighborhoods.
 
     They lack the bank's intercept, which does not change a binary ranking within the bank.
     """
-    module = load_model(model, parameters)
+    module = instantiate_model(model, parameters)
     builder = InputBuilder(graph, model)
     probabilities = np.empty((len(rows), model.class_count), np.float32)
     # Here every partner has node inputs too.
@@ -55,7 +55,7 @@ def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArr
     if graph.account_count == 0:
         return np.empty((0, model.class_count), np.float32)
     builder = InputBuilder(graph, model)
-    scores = _compute_all_logits(load_model(model, parameters), builder)
+    scores = _compute_all_logits(instantiate_model(model, parameters), builder)
     intercept = fit_intercept(scores, builder.labels)
 
     def convert_logits(start: int, stop: int) -> None:

@@ -12,7 +12,7 @@ from fedspectra.protocol.errors import InputError
 
 HELD_OUT_PERCENT = 10
 
-Rows = NDArray[np.int64]
+AccountRows = NDArray[np.int64]
 
 
 def resolve_labels(graph: Graph, class_count: int) -> NDArray[np.int16]:
@@ -36,7 +36,7 @@ def resolve_labels(graph: Graph, class_count: int) -> NDArray[np.int16]:
 
 def group_labelled_accounts(
     graph: Graph, labels: NDArray[np.int16], class_count: int
-) -> tuple[list[Rows], list[Rows]]:
+) -> tuple[list[AccountRows], list[AccountRows]]:
     """Return the account rows of each class for training, and the held-out ones.
 
     The split is by the hash of the account id, so it is the same in every snapshot.
@@ -49,12 +49,12 @@ def group_labelled_accounts(
 
 @compile_kernel
 def _sort_into_groups(
-    rows: Rows,
+    rows: AccountRows,
     labels: NDArray[np.int16],
     account_nodes: NDArray[np.uint32],
     node_keys: NDArray[np.uint64],
     class_count: int,
-) -> tuple[Rows, NDArray[np.int64]]:
+) -> tuple[AccountRows, NDArray[np.int64]]:
     groups = np.empty(len(rows), np.int32)
     positions = np.zeros(2 * class_count + 1, np.int64)
     for index, row in enumerate(rows):
@@ -73,12 +73,12 @@ def _sort_into_groups(
 class BalancedSample:
     """Account rows, and the probability with which each class was included."""
 
-    rows: Rows
+    rows: AccountRows
     inclusion_rates: NDArray[np.float32]
 
 
 def draw_balanced_sample(
-    class_rows: Sequence[Rows], size: int, generator: np.random.Generator
+    class_rows: Sequence[AccountRows], size: int, generator: np.random.Generator
 ) -> BalancedSample:
     """Draw at most `size` distinct rows, as evenly across the classes as their sizes allow.
 

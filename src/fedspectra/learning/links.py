@@ -6,8 +6,8 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs import InputBuilder, Nodes
-from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, load_model
+from fedspectra.learning.inputs.builder import InputBuilder, Nodes
+from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, instantiate_model
 from fedspectra.learning.optimizer import Adam
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
@@ -61,11 +61,14 @@ class LinkScorer:
 
     def __init__(self, graph: Graph, parameters: Tensors, model: ModelSpec) -> None:
         self._builder = InputBuilder(graph, model)
-        self._link_head = load_model(model, parameters).link_head
+        self._link_head = instantiate_model(model, parameters).link_head
 
     @torch.inference_mode()
     def embed_nodes(self, nodes: Nodes) -> NDArray[np.float32]:
-        """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee."""
+        """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee.
+
+        `payer . payee` is the log-odds that a transfer between two accounts is real.
+        """
         if len(nodes) and not 0 <= nodes.min() <= nodes.max() < self._builder.graph.node_count:
             raise IndexError(f"nodes ranges from {nodes.min()} to {nodes.max()}, outside the graph")
         embeddings = np.empty((len(nodes), 2, LINK_EMBEDDING_SIZE), np.float32)
@@ -74,10 +77,3 @@ class LinkScorer:
             inputs = self._builder.build_link_inputs(np.ascontiguousarray(nodes[chunk], np.uint32))
             embeddings[chunk] = self._link_head(inputs).numpy()
         return embeddings
-
-    def score_pairs(self, payers: Nodes, payees: Nodes) -> NDArray[np.float32]:
-        """Return the log-odds that each pair of accounts is real and not paired at random."""
-        scores: NDArray[np.float32] = np.einsum(
-            "ij,ij->i", self.embed_nodes(payers)[:, 0], self.embed_nodes(payees)[:, 1]
-        )
-        return scores

@@ -9,8 +9,8 @@ from torch import Tensor, nn
 
 from fedspectra.learning.architectures import find_architecture
 from fedspectra.learning.dropout import apply_dropout, gather_with_dropout
-from fedspectra.learning.inputs import get_link_input_size, get_network_shape
-from fedspectra.learning.subgraphs import Subgraph
+from fedspectra.learning.inputs.builder import get_link_input_size, get_network_shape
+from fedspectra.learning.inputs.subgraphs import Subgraph
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
@@ -58,13 +58,13 @@ class LinkHead(nn.Module):
 class FederatedModel(nn.Module):
     """Everything that a model version holds."""
 
-    def __init__(self, spec: ModelSpec) -> None:
+    def __init__(self, model: ModelSpec) -> None:
         super().__init__()
-        self.network = find_architecture(spec.architecture)(get_network_shape(spec))
-        self.prior = ClassPrior(spec.class_count)
-        self.link_head = LinkHead(get_link_input_size(spec))
+        self.network = find_architecture(model.architecture)(get_network_shape(model))
+        self.prior = ClassPrior(model.class_count)
+        self.link_head = LinkHead(get_link_input_size(model))
         # Dropout shifts the mean logit, so a bias is fitted without it, outside of training mode.
-        self.calibration = nn.Parameter(torch.zeros(spec.class_count))
+        self.calibration = nn.Parameter(torch.zeros(model.class_count))
 
     def forward(
         self, subgraph: Subgraph, dropout: float = 0.0, generator: np.random.Generator | None = None
@@ -97,16 +97,16 @@ def create_initial_parameters(model: ModelSpec, seed: int) -> Tensors:
     return {name: tensor.detach().numpy() for name, tensor in module.named_parameters()}
 
 
-def load_model(spec: ModelSpec, parameters: Tensors) -> FederatedModel:
+def instantiate_model(model: ModelSpec, parameters: Tensors) -> FederatedModel:
     """Return a model in evaluation mode that holds a copy of `parameters`."""
-    module = _construct_model(spec, seed=0)
+    module = _construct_model(model, seed=0)
     expected = {name: tuple(tensor.shape) for name, tensor in module.named_parameters()}
     for name in sorted(expected.keys() | parameters.keys()):
         actual = parameters[name].shape if name in parameters else None
         if actual != expected.get(name):
             raise ConfigurationError(
                 f"parameter {name!r} has shape {actual} in the model version, but "
-                f"{expected.get(name)} in the installed architecture {spec.architecture!r}. "
+                f"{expected.get(name)} in the installed architecture {model.architecture!r}. "
                 "Install the release that the consortium uses."
             )
     for name, tensor in module.named_parameters():
@@ -114,14 +114,14 @@ def load_model(spec: ModelSpec, parameters: Tensors) -> FederatedModel:
     return module.eval()
 
 
-def _construct_model(spec: ModelSpec, seed: int) -> FederatedModel:
+def _construct_model(model: ModelSpec, seed: int) -> FederatedModel:
     with _construction_lock, torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(seed)
-        module = FederatedModel(spec)
+        module = FederatedModel(model)
     for name, layer in module.named_modules():
         if getattr(layer, "running_mean", None) is not None:
             raise ConfigurationError(
-                f"layer {name!r} of architecture {spec.architecture!r} keeps batch statistics, "
+                f"layer {name!r} of architecture {model.architecture!r} keeps batch statistics, "
                 "which a model version does not carry. Use LayerNorm."
             )
     return module

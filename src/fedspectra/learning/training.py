@@ -7,17 +7,17 @@ import torch
 from torch import Tensor
 
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs import InputBuilder
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.subgraphs import sample_subgraphs
 from fedspectra.learning.labels import (
+    AccountRows,
     BalancedSample,
-    Rows,
     draw_balanced_sample,
     group_labelled_accounts,
 )
 from fedspectra.learning.links import train_link_head
-from fedspectra.learning.model import FederatedModel, load_model
+from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.optimizer import Adam
-from fedspectra.learning.subgraphs import sample_subgraphs
 from fedspectra.learning.validation import compute_metrics
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.tensors import Tensors
@@ -44,7 +44,7 @@ def train_update(
 ) -> TrainingResult:
     """Validate `parameters` on `graph`, then train them. Equal arguments give equal results."""
     generator = np.random.default_rng(seed)
-    module = load_model(model, parameters)
+    module = instantiate_model(model, parameters)
     builder = InputBuilder(graph, model, seed=int(generator.integers(2**31)))
     training_rows, held_out_rows = group_labelled_accounts(graph, builder.labels, model.class_count)
     validation = ValidationMetrics()
@@ -64,7 +64,7 @@ def train_update(
 
 @torch.no_grad()
 def _validate_and_calibrate(
-    module: FederatedModel, builder: InputBuilder, class_rows: list[Rows]
+    module: FederatedModel, builder: InputBuilder, class_rows: list[AccountRows]
 ) -> ValidationMetrics:
     """Return the metrics on held-out accounts, and take one step on the calibration bias."""
     # The same sample in each round, so that the metrics of two versions compare.
@@ -86,7 +86,7 @@ def _validate_and_calibrate(
 def _train_classifier(
     module: FederatedModel,
     builder: InputBuilder,
-    class_rows: list[Rows],
+    class_rows: list[AccountRows],
     training: TrainingSpec,
     generator: np.random.Generator,
 ) -> None:

@@ -9,10 +9,10 @@ from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Keys, Mask
 from fedspectra.graph.transfers import Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.learning.inputs.sampling import DIRECTIONS
 from fedspectra.learning.repair.keys import Nodes, extend_keys, hash_node_pairs, match_keys
 from fedspectra.learning.repair.overlap import find_overlap
 from fedspectra.learning.repair.rows import RowStatus, RowStatuses, sample_senders
-from fedspectra.learning.sampling import DIRECTIONS
 
 
 class History:

@@ -10,12 +10,12 @@ import numpy as np
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.learning.inputs.sampling import FANOUT
 from fedspectra.learning.labels import group_labelled_accounts, resolve_labels
 from fedspectra.learning.repair.density_ratios import LinearRatio, NetworkRatio
 from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.row_inputs import Floats, RowInputBuilder
 from fedspectra.learning.repair.rows import Rows, RowStatus, find_rows
-from fedspectra.learning.sampling import FANOUT
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 

@@ -5,13 +5,13 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.approximations import approximate_log2
+from fedspectra.learning.inputs.approximations import approximate_log2
+from fedspectra.learning.inputs.sampling import DIRECTIONS
 from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
 from fedspectra.learning.repair.keys import Nodes
 from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.rows import Rows, RowStatus, RowStatuses
-from fedspectra.learning.sampling import DIRECTIONS
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 

@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.learning.approximations import approximate_log2
-from fedspectra.learning.sampling import TransferSample
+from fedspectra.learning.inputs.approximations import approximate_log2
+from fedspectra.learning.inputs.sampling import TransferSample
 
 _PARTNER_STATISTIC_COUNT = 10
 _AMOUNT_STATISTIC_COUNT = 7

@@ -27,8 +27,8 @@ def compress_tails(value: np.float32) -> np.float32:
 
 
 @compile_kernel
-def compute_wave(phase: np.float32) -> np.float32:
+def approximate_sine(phase: np.float32) -> np.float32:
     """Return sin(2 pi `phase`) as two parabolas, with an error below 0.06."""
     offset = phase - np.floor(phase + np.float32(0.5))
-    wave: np.float32 = np.float32(16) * offset * (np.float32(0.5) - abs(offset))
-    return wave
+    sine: np.float32 = np.float32(16) * offset * (np.float32(0.5) - abs(offset))
+    return sine

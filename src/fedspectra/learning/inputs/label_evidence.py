@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.learning.sampling import NodeAttributes, TransferSample
-from fedspectra.learning.transfer_statistics import encode_count
+from fedspectra.learning.inputs.sampling import NodeAttributes, TransferSample
+from fedspectra.learning.inputs.transfer_statistics import encode_count
 
 LabelSets = NDArray[np.uint32]
 """Shape [node, 3, class]: the labelled payees, the labelled payers, and the node itself."""

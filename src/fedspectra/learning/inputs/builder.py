@@ -8,22 +8,22 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 from fedspectra.graph.version import Graph
-from fedspectra.learning.features import FeatureEncoder, get_encoded_size, get_sketch_size
-from fedspectra.learning.label_evidence import (
+from fedspectra.learning.inputs.features import FeatureEncoder, get_encoded_size, get_sketch_size
+from fedspectra.learning.inputs.label_evidence import (
     LabelSets,
     collect_label_sets,
     get_evidence_size,
     write_label_evidence,
 )
-from fedspectra.learning.labels import resolve_labels
-from fedspectra.learning.network import Block, NetworkShape
-from fedspectra.learning.sampling import NodeAttributes, TransferSample, TransferSampler
-from fedspectra.learning.transfer_statistics import (
+from fedspectra.learning.inputs.sampling import NodeAttributes, TransferSample, TransferSampler
+from fedspectra.learning.inputs.transfer_statistics import (
     EDGE_STATISTIC_COUNT,
     NODE_STATISTIC_COUNT,
     summarize_edges,
     summarize_nodes,
 )
+from fedspectra.learning.labels import resolve_labels
+from fedspectra.learning.network import Block, NetworkShape
 from fedspectra.protocol.model import ModelSpec
 
 Nodes = NDArray[np.uint32]

@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.learning.inputs import InputBuilder, Nodes
-from fedspectra.learning.labels import Rows
+from fedspectra.learning.inputs.builder import InputBuilder, Nodes
+from fedspectra.learning.inputs.sampling import TransferSample
+from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.network import Block
-from fedspectra.learning.sampling import TransferSample
 
 _CHUNK_SIZE = 2048
 
@@ -34,12 +34,12 @@ class _Hop:
     targets: Nodes
     sample: TransferSample
     sources: Nodes
-    indices: Rows
+    indices: NDArray[np.int64]
     """The index in `sources` of each target, then of each edge's partner."""
 
 
 def sample_subgraphs(
-    builder: InputBuilder, batches: Sequence[Rows], hop_count: int
+    builder: InputBuilder, batches: Sequence[AccountRows], hop_count: int
 ) -> list[Subgraph]:
     """Return the subgraph of each batch of account rows.
 

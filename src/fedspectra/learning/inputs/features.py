@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch
 from fedspectra.graph.version import Graph
-from fedspectra.learning.approximations import compress_tails, compute_wave
+from fedspectra.learning.inputs.approximations import approximate_sine, compress_tails
 from fedspectra.protocol.errors import InputError
 
 MAX_SKETCH_SIZE = 32
@@ -16,7 +16,7 @@ _WINSORIZED_SHARE = 0.05
 _PREFETCH_DISTANCE = 12
 _LOG_RESOLUTION = np.float32(256)
 _CYCLES_PER_OCTAVE = np.float32(0.08)
-_WAVE_AMPLITUDE = np.float32(0.7)
+_SINE_AMPLITUDE = np.float32(0.7)
 
 Floats = NDArray[np.float32]
 
@@ -156,12 +156,12 @@ def _encode_accounts(
             continue
         # One loop per view, over slices, so that each vectorizes.
         for view, shift in ((1, np.float32(0)), (2, np.float32(0.25))):
-            waves = encoded[view * count :]
+            sines = encoded[view * count :]
             for position in range(count):
                 value = values[position]
                 phase = compress_tails(value * _LOG_RESOLUTION) * _CYCLES_PER_OCTAVE + shift
-                wave = compute_wave(phase) * _WAVE_AMPLITUDE
-                waves[position] = wave if np.isfinite(value) else np.float32(0)
+                sine = approximate_sine(phase) * _SINE_AMPLITUDE
+                sines[position] = sine if np.isfinite(value) else np.float32(0)
         flags = encoded[3 * count :]
         for position in range(count):
             value = values[position]

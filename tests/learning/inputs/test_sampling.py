@@ -7,8 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning.sampling import FANOUT, TransferSampler
-from fedspectra.learning.transfer_statistics import compare_transfers
+from fedspectra.learning.inputs.sampling import FANOUT, TransferSampler
+from fedspectra.learning.inputs.transfer_statistics import compare_transfers
 from tests.learning.small_banks import create_graph
 
 ENDPOINTS = st.integers(0, 7)

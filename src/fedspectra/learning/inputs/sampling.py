@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel, mix_bits
 from fedspectra.graph.transfers import Column, Direction
 from fedspectra.graph.version import Graph
-from fedspectra.learning.approximations import approximate_log2
+from fedspectra.learning.inputs.approximations import approximate_log2
 
 FANOUT = 32
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")

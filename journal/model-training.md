@@ -1,0 +1,58 @@
+# Local training and the server optimizer
+
+## Problem
+
+Banks have few fraud labels, unlike rates, and no state between rounds. The first version (8 steps
+of plain Adam, plain averaging) overfitted one tuning set from 32 down to 26 within 30 rounds, and
+was 9 points below the trees on another. The sets and their noise are described in
+[model-architecture.md](model-architecture.md).
+
+## Class balance
+
+Oversampling a bank's one fraud case 64 times adds only variance, and each bank's scores would be
+inflated by another factor. A batch therefore takes each account at most once, and the loss adds the
+log of each class's sampling rate to the logits. That is the exact likelihood of the sample, and a
+bank without fraud still contributes a gradient.
+
+## One change at a time
+
+42 rounds, before the bank intercept was added.
+
+| Variant | small | latent | tolokers | amlsim | Mean |
+|---|---|---|---|---|---|
+| **Default** | 46.9 | 37.6 | 57.3 | 87.1 | 57.2 |
+| No dropout | 46.1 | 33.4 | 54.4 | 87.6 | 55.3 |
+| No server momentum | 44.1 | 40.7 | 55.4 | 85.9 | 56.5 |
+| Undamped Adam, rate 0.01 | 45.3 | 36.4 | 53.6 | 87.3 | 55.7 |
+| 12 local steps | 44.9 | 36.1 | 56.6 | 87.2 | 56.2 |
+| Batches of 512 | 46.4 | 39.4 | 57.2 | 87.3 | 57.5 |
+
+Batches of 512 gain no more than the noise and double a large bank's round, so 256 stays.
+
+- Clipped local SGD was 11 points behind Adam on `small` after 30 rounds. Adam with a fixed epsilon
+  of 0.01 worked, but stalled on 1,000 sparse features, whose gradients are all below it (41% accuracy
+  after 3 rounds, against over 90%). Damping relative to the gradient's own size has no such scale,
+  and converged faster on three of the four sets.
+- Dropout on the edge inputs was the largest single gain, 1.9 on the mean. Dropout on hidden layers
+  added nothing after it.
+- More local steps hurt, through client drift, although the time budget allowed them.
+- On a small, frozen dataset the model does overfit slowly: from round 40 to round 120, `latent` went
+  from 38.9 to 35.2 and tolokers from 57.2 to 55.6, while amlsim rose from 87.2 to 88.1.
+
+## Calibration
+
+Dropout made the mean score 55% to 92% of the true rate. One bias per class, fitted on the held-out
+labels without dropout, brought it to 75% to 105%. The bank's intercept corrects the rest.
+
+## Training with invented transfers
+
+In a share of its rounds, a bank adds 0.3 copies of random other transfers per sampled transfer.
+
+| Share of rounds | Clean mean, 5 sets, 2 seeds | amlsim with 30% uniform phantoms | small, the same | amlsim with 30% drops |
+|---|---|---|---|---|
+| 0 | 59.6, 59.6 | 72.9 | 36.4 | 84.5 |
+| **0.25** | 59.5, 59.1 | not run | not run | not run |
+| 0.5 | 59.1, 58.7 | 84.8 | 37.9 | 83.6 |
+
+Every bank pays the loss on clean data and only about 5% of them get the gain, so the share is a
+quarter.

@@ -1,0 +1,1 @@
+"""From a graph version to the tensors that a network reads."""
