@@ -9,27 +9,14 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.multi_site.history import WallClockHistory
+from fedspectra.client.operator import OperatorClient
 from fedspectra.graph.compute import set_thread_count
-from fedspectra.protocol.update import ModelVersion
 from fedspectra.simulation.cluster.worker import BankPlan, SimulatedClient
 from fedspectra.simulation.dataset import list_banks
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 
 STRAGGLER_STRIDE = 50
 STRAGGLER_SLOWDOWN = 10.0
-
-
-class StoppingClient(SimulatedClient):
-    """Sets `finished` when it sees the last version."""
-
-    def __init__(self, plan: BankPlan, finished: asyncio.Event) -> None:
-        super().__init__(plan)
-        self._last_version, self._finished = plan.round_count, finished
-
-    def observe_version(self, model_version: ModelVersion) -> None:
-        super().observe_version(model_version)
-        if model_version.version >= self._last_version:
-            self._finished.set()
 
 
 def run_shard(directory: Path, dataset: Path, shard: int, shard_count: int, rounds: int) -> None:
@@ -54,18 +41,19 @@ def run_shard(directory: Path, dataset: Path, shard: int, shard_count: int, roun
 def _run_process(directory: Path, plans: list[BankPlan]) -> None:
     set_thread_count(1)
     ClientNetwork(WallClockHistory(directory / "history"))
-    uvloop.run(_run_clients(plans))
+    uvloop.run(_run_clients(directory, plans))
 
 
-async def _run_clients(plans: list[BankPlan]) -> None:
-    finished = asyncio.Event()
-
-    async def run_client(client: StoppingClient) -> None:
+async def _run_clients(directory: Path, plans: list[BankPlan]) -> None:
+    async def run_client(client: SimulatedClient) -> None:
         CURRENT_CLIENT.set(client.client_id)
         await client.run()
 
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(run_client(StoppingClient(plan, finished))) for plan in plans]
-        await finished.wait()
+        tasks = [group.create_task(run_client(SimulatedClient(plan))) for plan in plans]
+        # A straggler never sees the last version itself: its update is in the round after it.
+        async with OperatorClient(directory / "kits" / "operator") as operator:
+            CURRENT_CLIENT.set("operator")
+            await operator.wait_for_version(plans[0].round_count)
         for task in tasks:
             task.cancel()
