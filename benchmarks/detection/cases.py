@@ -9,7 +9,7 @@ from benchmarks.detection.baselines import compute_update
 from benchmarks.detection.generators.injection import inject_variant
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature
-from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 
 RATES = (0.05, 0.1, 0.2, 0.5)
 TIMINGS = ("from_start", "later", "recovering", "fixed", "ramp", "intermittent")
@@ -58,7 +58,7 @@ def measure_snapshots(snapshots, fault_rates, known=(), has_updates=False):
 def create_case(snapshots, seed, bank_index):
     """Return the case of a bank whose clean snapshots are `snapshots`."""
     rng = np.random.default_rng([seed, bank_index, 1])
-    plans = list(product(FAULT_KINDS, RATES, TIMINGS))
+    plans = list(product(FAULT_KINDS_BY_MODE, RATES, TIMINGS))
     mode, rate, timing = plans[
         np.random.default_rng(seed).permutation(len(plans))[bank_index % len(plans)]
     ]
@@ -88,4 +88,4 @@ def create_case(snapshots, seed, bank_index):
     ]
     healthy = measure_snapshots(snapshots, [0.0] * count)
     faulty = measure_snapshots(corrupted, rates, healthy[:start])
-    return Case(healthy, faulty, mode, FAULT_KINDS[mode], timing)
+    return Case(healthy, faulty, mode, FAULT_KINDS_BY_MODE[mode], timing)

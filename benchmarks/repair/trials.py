@@ -20,7 +20,7 @@ from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.signature import Diagnosis, FaultKind
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
-from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 from fedspectra.simulation.partition import Partition, PartitionSettings
 
 RATES = (0.1, 0.3, 0.5)
@@ -144,7 +144,7 @@ class HeldOutSource:
 class InjectedSource:
     """The generator that repair was tuned on, or a public dataset, with the product's injector."""
 
-    fault_kinds = FAULT_KINDS
+    fault_kinds = FAULT_KINDS_BY_MODE
 
     def __init__(self, seed: int, bank_count: int, data_directory: Path | None = None) -> None:
         self._seed = seed
@@ -186,7 +186,7 @@ class InjectedSource:
                     )
                 )
             labels = ids.to_frame().join(bank.labels, "account_id", maintain_order="left")["label"]
-            yield Trial(*exports, labels.to_numpy(), FAULT_KINDS[fault], defect.rate)
+            yield Trial(*exports, labels.to_numpy(), FAULT_KINDS_BY_MODE[fault], defect.rate)
 
 
 Source = HeldOutSource | InjectedSource

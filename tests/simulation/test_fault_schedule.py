@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedspectra.simulation.fault_schedule import FaultSettings, schedule_faults
-from fedspectra.simulation.injection import FAULT_KINDS
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 
 
 def create_schedule(bank_count, **settings):
@@ -13,7 +13,9 @@ def create_schedule(bank_count, **settings):
 def test_twenty_of_400_banks_are_corrupted_and_cover_every_mode():
     corrupted = [faults for faults in create_schedule(400) if any(faults)]
     assert len(corrupted) == 20
-    assert {fault.mode for faults in corrupted for fault in faults if fault} == set(FAULT_KINDS)
+    assert {fault.mode for faults in corrupted for fault in faults if fault} == set(
+        FAULT_KINDS_BY_MODE
+    )
 
 
 @pytest.mark.parametrize("timing", ["from_start", "later", "ramp", "intermittent", "recovering"])

@@ -4,7 +4,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 
 ACCOUNT_IDS = pl.Series(np.arange(300))
 ROW_COUNT = 4000
@@ -27,14 +27,14 @@ def create_transfers(resolution=1, id_step=1):
     )
 
 
-@pytest.mark.parametrize("mode", FAULT_KINDS)
+@pytest.mark.parametrize("mode", FAULT_KINDS_BY_MODE)
 @pytest.mark.parametrize("rate", [0.02, 0.3, 1.0])
 @pytest.mark.parametrize("columns", [["src", "dst"], ["*"]])
 def test_row_count_changes_by_the_rate(mode, rate, columns):
     clean = create_transfers().select(columns)
     rows = inject_fault(clean, ACCOUNT_IDS, Fault(mode, rate), seed=1)
-    is_neutral = mode == "wrong_join" or len(FAULT_KINDS[mode]) == 2
-    sign = 0 if is_neutral else -1 if FAULT_KINDS[mode] == ("drop",) else 1
+    is_neutral = mode == "wrong_join" or len(FAULT_KINDS_BY_MODE[mode]) == 2
+    sign = 0 if is_neutral else -1 if FAULT_KINDS_BY_MODE[mode] == ("drop",) else 1
     assert rows.height == ROW_COUNT + sign * round(rate * ROW_COUNT)
     assert rows.schema == clean.schema
     assert not rows.equals(clean)
@@ -69,7 +69,7 @@ def test_truncation_lowers_the_highest_degree_and_keeps_small_accounts():
     assert rows["dst"].n_unique() == pytest.approx(clean["dst"].n_unique(), rel=0.02)
 
 
-@pytest.mark.parametrize("mode", FAULT_KINDS)
+@pytest.mark.parametrize("mode", FAULT_KINDS_BY_MODE)
 @pytest.mark.parametrize("row_count", [0, 1, 3, 500])
 def test_text_ids_empty_cells_and_tiny_tables_keep_their_schema(mode, row_count):
     is_filled = pl.int_range(pl.len()) % 3 > 0

@@ -8,7 +8,7 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
-from fedspectra.simulation.injection import FAULT_KINDS, Fault, inject_fault
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 from tests.weighting.rounds import Consortium, list_flagged
 
 SNAPSHOT_COUNT = 3
@@ -56,14 +56,14 @@ def test_healthy_banks_are_not_flagged(banks):
     assert list_flagged(decide_last_snapshot(banks, lambda snapshot: snapshot.transfers)) == []
 
 
-@pytest.mark.parametrize("mode", FAULT_KINDS)
+@pytest.mark.parametrize("mode", FAULT_KINDS_BY_MODE)
 def test_each_fault_mode_is_flagged_with_the_right_kind(banks, mode):
     contributors = decide_last_snapshot(
         banks,
         lambda each: inject_fault(each.transfers, each.accounts["account_id"], Fault(mode, 0.4), 0),
     )
     assert list_flagged(contributors) == [0]
-    assert contributors[0].diagnosis.kind in FAULT_KINDS[mode]
+    assert contributors[0].diagnosis.kind in FAULT_KINDS_BY_MODE[mode]
 
 
 def test_export_of_almost_no_rows_is_flagged_as_a_drop(banks):

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import count_banks
-from fedspectra.simulation.injection import FAULT_KINDS, Fault, FaultMode
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, FaultMode
 
 Timing = Literal["from_start", "later", "ramp", "intermittent", "recovering"]
 TIMINGS: tuple[Timing, ...] = get_args(Timing)
@@ -20,7 +20,7 @@ class FaultSettings:
 
     corrupted_share: float = 0.05
     """Share of the banks, rounded up."""
-    modes: tuple[FaultMode, ...] = tuple(FAULT_KINDS)
+    modes: tuple[FaultMode, ...] = tuple(FAULT_KINDS_BY_MODE)
     rates: tuple[float, ...] = (0.1, 0.2, 0.3, 0.5)
     timings: tuple[Timing, ...] = TIMINGS
     corrupt_largest: bool = False

@@ -31,7 +31,7 @@ FaultMode = Literal[
     "phantom_and_drop",
 ]
 
-FAULT_KINDS: dict[FaultMode, tuple[FaultKind, ...]] = {
+FAULT_KINDS_BY_MODE: dict[FaultMode, tuple[FaultKind, ...]] = {
     "replayed_batch": ("duplicate",),
     "duplicate_new_id": ("duplicate",),
     "duplicate_jittered": ("duplicate",),
@@ -60,8 +60,10 @@ class Fault:
     rate: float
 
     def __post_init__(self) -> None:
-        if self.mode not in FAULT_KINDS:
-            raise InputError(f"fault mode {self.mode!r} is not one of {', '.join(FAULT_KINDS)}.")
+        if self.mode not in FAULT_KINDS_BY_MODE:
+            raise InputError(
+                f"fault mode {self.mode!r} is not one of {', '.join(FAULT_KINDS_BY_MODE)}."
+            )
         if not 0 < self.rate <= 1:
             raise InputError(f"fault rate {self.rate} must be greater than 0 and at most 1.")
 

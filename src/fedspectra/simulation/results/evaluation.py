@@ -9,7 +9,7 @@ import polars as pl
 from fedspectra.learning.validation import compute_average_precision
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import list_banks, read_labels, read_snapshot_truth
-from fedspectra.simulation.injection import FAULT_KINDS
+from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 from fedspectra.simulation.results.feature_baseline import predict_from_features
 from fedspectra.simulation.results.layout import RunLayout, read_run_table
 
@@ -99,7 +99,7 @@ def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
         false_flag_count=healthy.filter("flagged").height,
         unreported_snapshot_count=snapshots.height - reported.height,
         diagnosis_accuracy=_compute_mean(
-            [kind in FAULT_KINDS[mode] for mode, kind in diagnosed.iter_rows()]
+            [kind in FAULT_KINDS_BY_MODE[mode] for mode, kind in diagnosed.iter_rows()]
         ),
         healthy_mean_trust=_compute_mean(healthy["trust"]),
         withheld_account_count=withheld.height,
