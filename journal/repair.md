@@ -1,0 +1,108 @@
+# Repairing a corrupted graph
+
+## Problem
+A corrupted bank loses much of its own AUPRC, and no weighting gives that back. The published
+repair (FedSDR) prunes the least similar 30% of the edges and adds the most similar non-edges.
+Payments to fraud accounts are dissimilar by nature, so that rule removes the signal. The goal was
+to recover at least half of the loss, and never to be worse than no repair.
+
+Designs were chosen on the product's generator. Unless a section says otherwise, figures are from
+`python -m benchmarks.repair alternatives --dataset tuning --first-seed 10` at commit 737c984:
+5 seeds, 12 banks each, fault rates of 10, 30 and 50%, AUPRC on withheld labels, 95% intervals.
+The clean AUPRC is 0.616. [docs/repair.md](../docs/repair.md) has the current results.
+
+## Pruning phantoms without any history
+Change in AUPRC. The losses are 0.100 (uniform phantoms) and 0.135 (wrong join).
+
+| Design | Uniform phantoms | Wrong join |
+|---|---|---|
+| FedSDR's rule | -0.250 ± 0.038 | -0.251 ± 0.026 |
+| Cosine of the classifier's embeddings, true phantom count | -0.180 ± 0.044 | -0.226 ± 0.025 |
+| Link head, true phantom count | -0.156 ± 0.026 | -0.162 ± 0.020 |
+| + recurrence: only one-off rows | -0.116 ± 0.024 | -0.140 ± 0.014 |
+| + amount and endpoint statistics in a density ratio, hard pruning above 0.5 | -0.052 ± 0.023 | -0.102 ± 0.019 |
+| The same probabilities as soft weights | -0.017 ± 0.021 | -0.077 ± 0.018 |
+| Hard, sparing rows that resemble payments to known fraud | +0.002 ± 0.012 | -0.019 ± 0.007 |
+| ... without amount | -0.017 ± 0.011 | -0.021 ± 0.011 |
+| ... with time of day in place of amount | -0.012 ± 0.013 | -0.021 ± 0.009 |
+| ... without the link head | +0.007 ± 0.012 | -0.016 ± 0.005 |
+| Hard, sparing, and guarded (chosen) | +0.008 ± 0.023 | +0.001 ± 0.004 |
+| Oracle: hide exactly the injected rows | +0.100 ± 0.026 | +0.041 ± 0.010 |
+
+- **Without history, pruning recovers next to nothing.** Each refinement removes harm, and none
+  yields a clear gain. That is a miss, and probably a limit of the data: a boosted-tree classifier
+  trained on the *true* phantom flags, with common neighbours, fraud scores and all features,
+  recovered at most 31% for uniform phantoms and nothing for a wrong join (one seed, an earlier
+  model). A victim's payment to a mule is a one-off row between strangers, like a phantom.
+- **The link head beats the classifier's embeddings, but adds nothing measurable** once recurrence
+  and amount are known. It stays as an input for banks whose features predict who pays whom better
+  than the generator's do. That benefit is unproven.
+- **Soft weights beat plain hard pruning, and lose to sparing.** The model reads sampled rows, so a
+  weight was measured as a probability of being sampled, averaged over 8 draws. Real weights would
+  also cost a column per row and a weighted sampler.
+- With the first, smaller model, sparing was worth more: from 9% to 32-38% of the loss, by 3 seeds.
+  Without a floor of 0.5 on the probability it hid 29% of the rows at a precision of 0.56; with
+  the floor, 15% at 0.76, for the same AUPRC. Estimates above 0.99 were right 59-90% of the time,
+  hence the cap of 0.85.
+
+## Training with injected edge noise
+On the first model, training on graphs with degree-preserving phantoms raised the AUPRC under
+uniform phantoms from 0.438 to 0.493 and did not lower the clean one (one seed). Training with
+dropped rows lowered every figure. Phantom noise became the default. With the tuned model, which
+also has dropout, its effect here is within noise: +0.002 ± 0.008 under uniform phantoms and
++0.012 ± 0.014 under a wrong join.
+
+## History is what works
+In the period that two snapshots share, a fault is a set difference and needs no model. Change in
+AUPRC after random drops, whose loss is 0.093:
+
+| Design | Sliding window | Disjoint window | Disjoint, and all unlabelled fraud is new |
+|---|---|---|---|
+| FedSDR's rule | -0.289 ± 0.068 | the same | the same |
+| Nearest neighbours by the link head | -0.049 ± 0.050 | the same | the same |
+| Roll back to the trusted snapshot | +0.083 ± 0.023 | +0.068 ± 0.054 | **-0.423** ± 0.044 |
+| Restore the overlap | +0.072 ± 0.006 | 0 | 0 |
+| + impute older rows, guarded | +0.090 ± 0.010 | +0.098 ± 0.019 | **-0.023** ± 0.021 |
+| + persistence test (chosen) | about +0.090 | +0.091 ± 0.023 | -0.001 ± 0.001 |
+
+**Imputation first looked free.** It even raised a healthy bank's AUPRC by 0.04, which was the
+warning: in both generators a fraud account is active for ever, so any old row is extra evidence.
+Real undetected fraud is new, while labelled fraud is old, so the guard approves a change that
+harms exactly the accounts that matter. The last column models that. Four label-free statistics
+were tried to tell the two cases apart; three that compare scores before and after the change
+overlapped widely. The fourth, the score of today's unlabelled suspects on their old rows over that
+of the labelled ones, had medians of 0.94-1.01 against 0.17-0.26, for overlaps of 0, 50 and 75%.
+It must see only the imputable rows: on the whole trusted snapshot it gave 1.00 against 0.93 for
+sliding windows. Part of every reported gain of imputation is still a longer history, not repair.
+
+Choosing the imputed rows by each account's and each day's loss, cubed, against uniformly (share of
+the loss recovered, 3 seeds, first model): random drops 70% against 55%, a dropped partition 67%
+against 47%, a dropped time window 81% against 50%.
+
+**Finding the overlap without timestamps.** The first method looked for the range of rows with a
+high share of matches. Standing orders recur in the same order every 28 days, so it found an overlap
+in 10 of 24 healthy disjoint windows and proposed to replace 62% of their rows. Anchoring on the
+first and last matched rows, with checks for order, match share and a step, found none.
+
+**A bank that was never trusted** compares with its previous, flagged snapshot. On the product's
+injector, which draws a fault anew for each export, that raised the recovery of uniform phantoms
+from 8% to 67% and of random drops from 0 to 64%. A deterministic fault gains nothing from it.
+
+## Duplicates
+Equal ids are exact. Otherwise a copy is a row that follows an equal row sooner than legitimate
+repeats do. With a trusted snapshot, each class of delay loses only its excess, and repair hid
+23.1% of the rows where 23.1% were copies. Without one it hid 24.9%: a customer's two identical
+payments cannot be told from a copy, so the diagnosed rate and the guard limit the damage.
+
+## The guard
+| Guard | Healthy bank, diagnosed with phantoms | Wrong join, sliding window |
+|---|---|---|
+| None | -0.025 ± 0.009 | +0.093 ± 0.010 |
+| Held-out labels only | -0.001 ± 0.003 | +0.072 ± 0.003 |
+| All labels if the held-out ones are few (chosen) | 0.000 ± 0.002 | +0.091 ± 0.007 |
+
+A bank of 5,000 accounts has about 6 held-out fraud labels, too few for any decision. Training
+labels are usable because a score never depends on the account's own label. They are slightly
+optimistic for `phantom`, whose sparing is fitted on them, which is why that step needs z ≥ 1.
+Restoration is guarded too: after the fix of an undetected fault, the trusted snapshot is the wrong
+one.
