@@ -49,8 +49,11 @@ time and comparing each with the highest version seen before its request began d
 concurrent operations with a choice of order are enrolment changes; for them the checker computes
 the set of totals that the seal may have seen.
 
-Recomputing a suspicion from the documentation, one bank at a time, is slow but tests the
-documentation too.
+The checker's detector was written from `docs/weighting.md`, and reads that page's table of tests,
+so the documentation is under test too. The first version agreed to 1e-3. Two omissions of the page
+explained the rest: when the state is rounded to float32, and that `repeat_volume` has the sampling
+variance of a count. Locating the second took a look at the product's source. The tolerance on a
+suspicion is now 1e-6, and flags must be equal.
 
 ## Wrong guesses
 

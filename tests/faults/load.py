@@ -31,8 +31,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     jitter: float = 0.5
     """A training takes `training_time` times a uniform factor of `1 - jitter` to `1 + jitter`."""
     delay_probability: float = 0.02
-    """Chance that a training takes up to `maximum_delay` longer, and so races a seal."""
-    maximum_delay: float = 1.0
+    """Chance that a training takes up to `max_delay` longer, and so races a seal."""
+    max_delay: float = 1.0
     stragglers: tuple[str, ...] = ()
     """Banks whose every training takes 10 times as long."""
 
@@ -82,7 +82,7 @@ class Load:
             if client in workload.stragglers:
                 duration *= 10
             if random.random() < workload.delay_probability:
-                duration += random.uniform(0, workload.maximum_delay)
+                duration += random.uniform(0, workload.max_delay)
             await asyncio.sleep(duration)
             return create_update(client, version.version, version.parameters, random)
 

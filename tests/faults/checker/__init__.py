@@ -1,6 +1,6 @@
 """Checks a history against the five promises.
 
-The checker imports nothing of fedspectra. It follows docs/protocol.md and docs/detection.md, and
+The checker imports nothing of fedspectra. It follows docs/protocol.md and docs/weighting.md, and
 draws no conclusion from a request that has no definite reply.
 """
 

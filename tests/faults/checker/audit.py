@@ -10,6 +10,7 @@ from tests.faults.checker.record import Record, flatten_tensors
 from tests.faults.checker.weights import WeightModel
 
 TOLERANCE = 1e-9
+SUSPICION_TOLERANCE = 1e-6
 MAX_SCORE_COUNT = 128
 UPDATE_FIELDS = {"client_id", "base_version", "graph_version", "report", "validation"}
 REPORT_FIELDS = {"graph_version", "snapshot", "snapshot_id", "scores", "repaired_scores"}
@@ -27,9 +28,14 @@ def check_weights(record: Record) -> Iterator[str]:
             if entry["update_digest"] in record.submissions:
                 delta = flatten_tensors(record.read_payload(entry["update_digest"]).tensors)
                 expected["update_norm"] = math.sqrt(np.square(delta).sum())
-            for name, value in expected.items():
-                if not math.isclose(entry[name], value, rel_tol=TOLERANCE, abs_tol=1e-15):
-                    yield f"{name} of {entry['update_id']} is {entry[name]}, expected {value}"
+            yield from compare_fields(entry, expected)
+
+
+def compare_fields(entry: dict, expected: dict[str, float]) -> Iterator[str]:
+    for name, value in expected.items():
+        absolute_tolerance = SUSPICION_TOLERANCE if name == "suspicion" else 0
+        if not math.isclose(entry[name], value, rel_tol=TOLERANCE, abs_tol=absolute_tolerance):
+            yield f"{name} of {entry['update_id']} is {entry[name]}, expected {value}"
 
 
 def check_traffic(record: Record) -> Iterator[str]:

@@ -1,0 +1,1 @@
+"""The detector, as docs/weighting.md specifies it. Arrays have a row per bank."""
