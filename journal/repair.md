@@ -66,7 +66,7 @@ AUPRC after random drops, whose loss is 0.093:
 | + persistence test (chosen) | about +0.090 | +0.091 ± 0.023 | -0.001 ± 0.001 |
 
 **Imputation first looked free.** It even raised a healthy bank's AUPRC by 0.04, which was the
-warning: in both generators a fraud account is active for ever, so any old row is extra evidence.
+warning: in the generator a fraud account is active for ever, so any old row is extra evidence.
 Real undetected fraud is new, while labelled fraud is old, so the guard approves a change that
 harms exactly the accounts that matter. The last column models that. Four label-free statistics
 were tried to tell the two cases apart; three that compare scores before and after the change

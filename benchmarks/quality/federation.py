@@ -10,7 +10,7 @@ from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.version import Graph
 from fedspectra.learning import create_initial_parameters, train_update
 from fedspectra.protocol.manifest import Contribution, Contributor
-from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
 from fedspectra.weighting import create_initial_state, weigh_round
@@ -22,10 +22,12 @@ class Federation:
     `rule` is a value of `--aggregation`, or a key of `ROBUST_RULES`.
     """
 
-    def __init__(self, model: ModelSpec, rule: str, seed: int) -> None:
+    def __init__(
+        self, model: ModelSpec, rule: str, seed: int, training: TrainingSpec | None = None
+    ) -> None:
         self._robust_rule = ROBUST_RULES.get(rule)
         weighting = WeightingPolicy(aggregation="fedavg" if self._robust_rule else rule)
-        self._policy = Policy(model=model, weighting=weighting)
+        self._policy = Policy(model=model, training=training or TrainingSpec(), weighting=weighting)
         self._generator = np.random.default_rng(seed)
         self._model = encode_tensors(create_initial_parameters(model, seed))
         self._layout = TensorLayout.from_model(self._model)

@@ -4,7 +4,6 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import polars as pl
 from sklearn.metrics import average_precision_score
@@ -79,10 +78,10 @@ class Trial:
 class GlobalModel:
     """The product's model after federated training on clean earlier snapshots."""
 
-    def __init__(self, trials: Sequence[Trial], seed: int, training: TrainingSpec) -> None:
+    def __init__(self, trials: Sequence[Trial], seed: int, training: TrainingSpec | None) -> None:
         graphs = [trial.build_graphs()[0] for trial in trials]
         self.spec = ModelSpec(feature_names=graphs[0].feature_names)
-        federation = _CustomFederation(self.spec, seed, training)
+        federation = Federation(self.spec, "fedavg", seed, training)
         federation.ingest_snapshots(graphs)
         federation.run_rounds(ROUND_COUNT)
         self.parameters = federation.parameters
@@ -95,12 +94,6 @@ class GlobalModel:
     ) -> tuple[Graph, RepairResult]:
         result = repair_graph(snapshot, trusted, diagnosis, self.parameters, self.spec, previous)
         return snapshot.with_overlay(result.overlay) if result.overlay else snapshot, result
-
-
-class _CustomFederation(Federation):
-    def __init__(self, model: ModelSpec, seed: int, training: TrainingSpec) -> None:
-        super().__init__(model, "fedavg", seed)
-        self._policy = msgspec.structs.replace(self._policy, training=training)
 
 
 class HeldOutSource:
@@ -205,4 +198,4 @@ def train_model(source: Source, seed: int, training: TrainingSpec | None = None)
     """Return the model of `source`, which has seen none of the snapshots under repair."""
     window = "disjoint" if "disjoint" in source.windows else source.windows[0]
     trials = list(source.create_trials(window, "random_drop"))
-    return GlobalModel(trials, seed, training or TrainingSpec())
+    return GlobalModel(trials, seed, training)

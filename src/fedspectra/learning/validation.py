@@ -12,11 +12,19 @@ MIN_POSITIVE_COUNT = 2
 def compute_average_precision(
     is_positive: NDArray[np.bool_], scores: NDArray[np.float32], weights: NDArray[np.floating]
 ) -> float:
-    """Return the area under the weighted precision-recall curve. Tied scores share a threshold."""
+    """Return the area under the weighted precision-recall curve."""
+    precisions = compute_precisions(is_positive, scores, weights)
+    return min(float(np.average(precisions, weights=weights[is_positive])), 1.0)
+
+
+def compute_precisions(
+    is_positive: NDArray[np.bool_], scores: NDArray[np.float32], weights: NDArray[np.floating]
+) -> NDArray[np.float64]:
+    """Return the weighted precision at each positive's score. Tied scores share a threshold."""
     _, thresholds = np.unique(-scores, return_inverse=True)
-    positives = np.bincount(thresholds, weights * is_positive)
-    precisions = positives.cumsum() / np.bincount(thresholds, weights).cumsum()
-    return min(float(precisions @ positives / positives.sum()), 1.0)
+    positives = np.bincount(thresholds, weights * is_positive).cumsum()
+    precisions = positives / np.bincount(thresholds, weights).cumsum()
+    return np.asarray(precisions[thresholds[is_positive]], np.float64)
 
 
 def compute_metrics(

@@ -11,6 +11,7 @@ from fedspectra.learning.labels import (
     resolve_labels,
 )
 from fedspectra.learning.repair.history import History
+from fedspectra.learning.validation import compute_precisions
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
@@ -45,14 +46,13 @@ class Guard:
     def measure_precisions(self, graph: Graph) -> Precisions:
         """Return the precision at the score of each labelled account of a positive class."""
         probabilities = predict_accounts(graph, self._parameters, self._model, self._rows)
-        precisions = []
-        for label in range(1 if self._model.class_count == 2 else 0, self._model.class_count):
-            is_positive = self._labels == label
-            _, thresholds = np.unique(-probabilities[:, label], return_inverse=True)
-            positives = np.bincount(thresholds, self._weights * is_positive).cumsum()
-            totals = np.bincount(thresholds, self._weights).cumsum()
-            precisions.append((positives / totals)[thresholds[is_positive]])
-        return np.concatenate(precisions)
+        labels = [1] if self._model.class_count == 2 else range(self._model.class_count)
+        return np.concatenate(
+            [
+                compute_precisions(self._labels == label, probabilities[:, label], self._weights)
+                for label in labels
+            ]
+        )
 
     def measure_persistence(self, history: History) -> float:
         """Return the score of unlabelled suspects on their old rows, over that of labelled ones.
