@@ -112,7 +112,7 @@ class Transport:
     ) -> Response:
         inactivity_timeout, backoff = INACTIVITY_TIMEOUT, _MIN_BACKOFF
         warned_at = time.monotonic()
-        failure_count = 0
+        failure_count = timeout_count = 0
         while True:
             pool_index = self._pool_index
             pool = self._pools[pool_index]
@@ -122,9 +122,7 @@ class Transport:
                 )
             except OSError as error:
                 cause = str(error) or "connection timed out"
-                if isinstance(error, TimeoutError):
-                    # If the replicas are overloaded and not dead, quick retries add to the load.
-                    inactivity_timeout = min(2 * inactivity_timeout, _MAX_INACTIVITY_TIMEOUT)
+                timeout_count += isinstance(error, TimeoutError)
             else:
                 if response.status == 429:
                     await asyncio.sleep(random.uniform(0.5, 1) * _MAX_BACKOFF)
@@ -142,6 +140,10 @@ class Transport:
                     warned_at = time.monotonic()
                 await asyncio.sleep(random.uniform(0, backoff))
                 backoff = min(2 * backoff, _MAX_BACKOFF)
+                if timeout_count:
+                    # No replica answered, so the silent ones may be overloaded and not dead.
+                    inactivity_timeout = min(2 * inactivity_timeout, _MAX_INACTIVITY_TIMEOUT)
+                timeout_count = 0
 
     def _select_next_replica(self, failed_index: int) -> None:
         self._pool_index = (failed_index + 1) % len(self._pools)

@@ -60,7 +60,7 @@ class HealthMonitor:
         """
         index, aggregator = self._replica_names.index(self._name), self.rank_replicas()[0]
         peers = [*self._replica_names[index + 1 :], *self._replica_names[:index]]
-        return sorted(peers, key=lambda name: (name != aggregator, not self.is_healthy(name)))
+        return sorted(peers, key=lambda name: name != aggregator)
 
     async def run(self) -> None:
         """Send heartbeats and track the majority, until cancelled."""

@@ -49,7 +49,7 @@ class Node:
         context = create_client_context(config.kit_directory)
         pools = {peer.name: ConnectionPool(peer.host, peer.port, context) for peer in config.peers}
         disk = DiskStore(config.data_directory)
-        self.store = ReplicatedStore(disk, pools, self.health.rank_peers)
+        self.store = ReplicatedStore(disk, pools, self.health)
         self.chain = VersionChain(self.store)
         self.acceptor = Acceptor(self.metadata, self.store, self.chain)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)

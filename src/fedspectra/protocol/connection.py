@@ -182,7 +182,6 @@ class ConnectionPool:
         while self._idle:
             if (connection := self._idle.pop()).is_open:
                 return connection
-        # The TCP and TLS handshakes take two round trips.
-        async with asyncio.timeout(2 * timeout):
+        async with asyncio.timeout(timeout):
             await open_connection(self.host, self.port, self._context, connection := _Connection())
         return connection

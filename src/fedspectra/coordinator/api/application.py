@@ -91,7 +91,7 @@ class _RequestGate:
             reply = ErrorReply(code=error.code, message=str(error), round=error.round)
         except (InputError, ProtocolError) as error:
             reply = ErrorReply(code="invalid", message=str(error))
-        except (StorageError, UnavailableError) as error:
+        except (StorageError, UnavailableError, ConnectionResetError) as error:
             reply = ErrorReply(code="unavailable", message=str(error))
         except web.HTTPRequestEntityTooLarge as error:
             reply = ErrorReply(code="too_large", message=error.text or error.reason)

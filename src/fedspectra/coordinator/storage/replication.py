@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from typing import TypeVar
 
+from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
 from fedspectra.protocol.base import Digest, compute_digest
@@ -38,12 +39,11 @@ class ReplicatedStore:
         self,
         disk: DiskStore,
         pools: Mapping[str, ConnectionPool],
-        rank_peers: Callable[[], Sequence[str]],
+        health: HealthMonitor,
     ) -> None:
-        """`rank_peers` returns the keys of `pools`: the aggregator first, unhealthy peers last."""
         self.disk = disk
         self._pools = pools
-        self._rank_peers = rank_peers
+        self._health = health
         self._required_peer_count = (len(pools) + 1) // 2
         self._suspected_until = dict.fromkeys(pools, 0.0)
         self._write_counts = dict.fromkeys(pools, 0)
@@ -72,7 +72,9 @@ class ReplicatedStore:
             return all(await asyncio.gather(*requests))
 
         # An unresponsive peer fetches the blobs itself later, so that requests do not pile up.
-        responsive_count = sum(map(self._is_responsive, self._pools))
+        responsive_count = sum(
+            map(self._is_responsive, filter(self._health.is_healthy, self._pools))
+        )
         await asyncio.gather(
             self._replicate(
                 send_blobs, max(responsive_count, self._required_peer_count), _HEDGE_DELAY
@@ -217,7 +219,11 @@ class ReplicatedStore:
         return task
 
     def _order_peers(self) -> list[str]:
-        return sorted(self._rank_peers(), key=lambda peer: not self._is_responsive(peer))
+        # A slow peer still comes before one whose heartbeats have stopped.
+        return sorted(
+            self._health.rank_peers(),
+            key=lambda peer: (not self._health.is_healthy(peer), not self._is_responsive(peer)),
+        )
 
     def _is_responsive(self, peer: str) -> bool:
         is_suspected = self._suspected_until[peer] > time.monotonic()
