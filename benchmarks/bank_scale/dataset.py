@@ -77,7 +77,7 @@ class Dataset:
     def create_test_labels(self, count: int = 100_000) -> pl.DataFrame:
         """Return `account_id` and the true `label` of accounts that no file labels."""
         ranks = np.arange(min(2 * count, self.account_count)) * _SHUFFLE_PRIME % self.account_count
-        ranks = ranks[_hash(ranks, 1) % 100 >= 2 * _LABELLED_PERCENT][:count]
+        ranks = ranks[_hash_values(ranks, 1) % 100 >= 2 * _LABELLED_PERCENT][:count]
         return pl.DataFrame({"account_id": self._create_ids(ranks), "label": _is_fraud(ranks)})
 
     def _create_accounts(self, ranks: np.ndarray, part: int) -> pl.DataFrame:
@@ -88,14 +88,14 @@ class Dataset:
         features[8:] += centroids[8:, ranks % _COMMUNITY_COUNT]
         features[:8] += np.float32(0.5) * _is_fraud(ranks)
         labels = pl.Series(_is_fraud(ranks)).cast(pl.Int8)
-        labels = labels.set(pl.Series(_hash(ranks, 1) % 100 >= _LABELLED_PERCENT), None)
+        labels = labels.set(pl.Series(_hash_values(ranks, 1) % 100 >= _LABELLED_PERCENT), None)
         columns = dict(zip(FEATURE_NAMES, features, strict=True))
         return pl.DataFrame({"account_id": self._create_ids(ranks), "label": labels, **columns})
 
     def _create_labels(self, part: int) -> pl.DataFrame:
         generator = np.random.default_rng([self.seed, 2, part])
         ranks = generator.integers(self.account_count, size=self.account_count // 1000)
-        ranks = np.unique(ranks[_hash(ranks, 1) % 100 < 2 * _LABELLED_PERCENT])
+        ranks = np.unique(ranks[_hash_values(ranks, 1) % 100 < 2 * _LABELLED_PERCENT])
         labels = _is_fraud(ranks).astype(np.int8)
         return pl.DataFrame({"account_id": self._create_ids(ranks), "label": labels})
 
@@ -110,7 +110,7 @@ class Dataset:
         # A busy payer has more payees. The payee is a function of the payer and a skewed choice.
         payee_counts = 12 * np.sqrt(account_count / (payers + 1.0))
         choices = (generator.random(count) ** 2 * payee_counts).astype(np.int64)
-        pairs = _hash(payers << 24 | choices, 2 + self.seed)
+        pairs = _hash_values(payers << 24 | choices, 2 + self.seed)
         uniform, percent = (pairs >> 32) / 2.0**32, pairs % 100
         payees = (uniform**3 * (account_count - _COMMUNITY_COUNT)).astype(np.int64)
         payees += (percent < 70) * (payers % _COMMUNITY_COUNT - payees % _COMMUNITY_COUNT)
@@ -137,7 +137,7 @@ class Dataset:
         )
 
     def _create_ids(self, ranks: np.ndarray) -> pl.Series:
-        ids = pl.Series(_hash(ranks, 0).view(np.int64))
+        ids = pl.Series(_hash_values(ranks, 0).view(np.int64))
         # 22 characters, like an IBAN.
         return (
             "DE" + ids.reinterpret(signed=False).cast(pl.String).str.zfill(20)
@@ -162,7 +162,7 @@ def _is_fraud(ranks: np.ndarray) -> np.ndarray:
     return ranks % _FRAUD_PERIOD == _FRAUD_PERIOD - 1
 
 
-def _hash(values: np.ndarray, salt: int) -> np.ndarray:
+def _hash_values(values: np.ndarray, salt: int) -> np.ndarray:
     """Return a bijective mix (the MurmurHash3 finalizer) that is unrelated to the store's own."""
     mixed = values.view(np.uint64) + np.uint64((salt + 1) * 0x9E3779B97F4A7C15 % 2**64)
     for multiplier in (0xFF51AFD7ED558CCD, 0xC4CEB9FE1A85EC53):

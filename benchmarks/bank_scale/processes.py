@@ -36,9 +36,11 @@ def limit_memory(limit_gib: float | None) -> Iterator[None]:
     total_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     excess_bytes = 0 if limit_gib is None else total_bytes - int(limit_gib * 2**30)
     with ThreadPoolExecutor(CORE_COUNT) as pool:
-        ballast = list(pool.map(np.ones, [max(excess_bytes, 0) // 8 // CORE_COUNT] * CORE_COUNT))
+        occupied_memory = list(
+            pool.map(np.ones, [max(excess_bytes, 0) // 8 // CORE_COUNT] * CORE_COUNT)
+        )
     yield
-    del ballast
+    del occupied_memory
 
 
 def evict_files(directory: Path) -> None:

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.checksums import compute_checksum
-from fedspectra.graph.compute import run_concurrently, run_in_parallel
+from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.gather import gather_columns, gather_values
 from fedspectra.graph.node_table import MISSING, NodeTable
 
@@ -60,3 +60,8 @@ def test_gathers_address_elements_past_32_bits(tmp_path):
     last_row = np.array([len(values) - 1], np.uint32)
     assert gather_columns([(values, values[:0])], last_row)[0].tolist() == [7]
     assert gather_values(values.reshape(-1, 16), last_row // 16)[0, -1] == 7
+
+
+def test_kernel_without_a_cache_location_still_compiles():
+    # Numba has no cache location for a function without a source file.
+    assert compile_kernel(eval("lambda value: value + 1"))(1) == 2

@@ -6,11 +6,12 @@ Python threads at once, and costs nothing on small inputs.
 """
 
 import itertools
+import logging
 import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from functools import partial
+from functools import cache, partial
 from typing import Any, ParamSpec, TypeVar, cast
 
 import numba
@@ -33,7 +34,20 @@ _thread_state = threading.local()
 
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
     """Compile `function` on its first call, cache it on disk and run it without the GIL."""
-    return cast(Callable[P, T], numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    compile_function = partial(numba.njit, nogil=True, error_model="numpy")
+    try:
+        return cast(Callable[P, T], compile_function(cache=True)(function))
+    except RuntimeError:
+        _warn_without_cache()
+        return cast(Callable[P, T], compile_function()(function))
+
+
+@cache
+def _warn_without_cache() -> None:
+    logging.getLogger(__name__).warning(
+        "Neither the installation nor the home directory is writable, so each start compiles the "
+        "kernels again. Set NUMBA_CACHE_DIR to a writable directory."
+    )
 
 
 def get_thread_count() -> int:

@@ -15,7 +15,7 @@ from fedspectra.graph.storage import create_damage_error
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.files import write_atomically
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 1
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True):
