@@ -37,6 +37,7 @@ def load_current_graph(config: ClientConfig, model_version: ModelVersion) -> Gra
 
     The graph is repaired if the bank's entry in `model_version` has a diagnosis.
     """
+    torch.set_num_threads(1)  # Repair spreads its chunks over the graph's thread pool.
     with try_lock_state(config.state_directory) as is_owner:
         open_graphs = ScoredGraphs.open_or_reset if is_owner else ScoredGraphs
         graphs = open_graphs(config.state_directory)
