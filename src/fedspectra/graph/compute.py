@@ -7,7 +7,6 @@ Python threads at once, and costs nothing on small inputs.
 
 import itertools
 import logging
-import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -28,7 +27,8 @@ PREFETCH_DISTANCE = 32
 """Iterations between a prefetch and its use: about one memory latency for a short loop body."""
 
 _thread_count: int = numba.config.NUMBA_NUM_THREADS  # type: ignore[attr-defined]
-_pool = ThreadPoolExecutor(os.cpu_count(), thread_name_prefix="kernel")
+# Each thread keeps a malloc arena, so a larger pool would only hold more memory.
+_pool = ThreadPoolExecutor(_thread_count, thread_name_prefix="kernel")
 _thread_state = threading.local()
 
 
@@ -56,7 +56,7 @@ def get_thread_count() -> int:
 
 
 def set_thread_count(thread_count: int) -> None:
-    """Set the threads per parallel call for this process."""
+    """Lower the threads per parallel call for this process."""
     global _thread_count
     _thread_count = thread_count
 
