@@ -1,0 +1,70 @@
+# Graph kernels and threads
+
+## Problem
+
+Training, inference, the signature and repair all read neighbourhoods, from several Python threads
+at once, across appended segments and an overlay. Cold compilation counts against a two-minute demo.
+
+Figures are single runs on 8 threads of a shared 32-core EPYC machine, at 4M accounts and 60M
+transfers.
+
+## Threads
+
+Numba's `parallel=True` was not used: it compiles slowly, and its fallback thread layer is not safe
+for concurrent callers. Kernels are serial, release the GIL and run on one pool. The caller works on
+its own chunks, so a background ingest cannot starve a round, and nested calls cannot deadlock. All
+graph kernels compile in about 4 s.
+
+The pool first had a thread per machine core. Each thread keeps a malloc arena, and a client
+confined to 8 of 32 cores grew to 1.35 GiB in nine rounds. With 8 threads it stays at 0.94 GiB.
+`MALLOC_ARENA_MAX=2` gave 0.65 GiB, but a library cannot set it.
+
+## Sampling every node, fanout 32
+
+| Design | Wall | User | System |
+|---|---|---|---|
+| NumPy for ranges and offsets, one kernel per segment and per column (commit 2cfcc90) | 5.1 s | 7.0 s | 4.9 s |
+| The same, with malloc's trimming and `mmap` threshold raised | 5.2 s | 7.3 s | 4.8 s |
+| **One kernel for the rows and one for all columns**, on huge-page mappings | 0.5 s | 3.0 s | 0.1 s |
+
+I took the system time for page faults, hence the second row. `perf` showed futex calls: about 25
+short calls per chunk each handed the GIL over. The fused kernel receives segments as a table of
+addresses, because a tuple's length is part of a Numba type and a typed list compiles in every
+process. The same cause made the first repair take 40 s with fewer than two busy cores.
+
+## Overlays
+
+An overlay must not cost a second index (4.8 GB at 600M), and sampling a hub must not scan its
+rows. Rejection sampling fails when most of a hub's rows are hidden. Instead each hidden row stores
+the number of kept rows before it in its node's list, and a binary search maps a position among the
+kept rows to a stored position. Preparing that for 10% hidden rows takes 0.2 to 0.4 s.
+
+## Adjacency
+
+A radix partition needs 8 bytes of temporary memory per row. Instead each thread scans all rows and
+sorts those of its own node range, balanced by a sample. That is stable, needs no atomics and no
+temporary copy, and takes 0.4 to 0.6 s for both directions.
+
+## The steady round
+
+| Change | Effect |
+|---|---|
+| Independent parts of the signature on several threads | 0.85 s to 0.45 s, same values |
+| Training beside the signature instead of after it | 0.65 to 1.3 s against 0.55 to 0.63 s, on a loaded machine. Not adopted: no gain was seen, and a round would train before its scores exist |
+
+A kernel for the mean over all neighbours was written first and removed: inference samples its
+neighbours as training does.
+
+## The PyG peer
+
+The peer was tuned before any comparison. `NeighborLoader` was skipped for direct calls of pyg-lib's
+sampler. Replacing one-dimensional `index_select`, which is serial, with `take` and indexing cut its
+steady round from 2.6 s to 2.0 s. Its AUPRC was 0.206 with one hop, 0.224 with fanouts (32, 8) and
+0.229 with (32, 4), and never reached the client's, so the comparison gives it less work than equal
+quality would. Most of its steady round is sorting all edges again, as PyG has no incremental index.
+A hand-written merge of the new edges would narrow that gap; it was not built.
+
+## Inference and repair at 40M
+
+The first run did both at once under a 32 GiB limit. It had not finished after 640 s and left no
+log, so the cause is unknown. One after the other they page little and keep 8 cores busy.
