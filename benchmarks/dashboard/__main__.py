@@ -15,7 +15,6 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import uvloop
 
@@ -27,8 +26,8 @@ from fedspectra.coordinator.dashboard.budget import TIME_SHARE
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import ScoreReport, Signature
-from fedspectra.protocol.tensors import encode_tensors
-from fedspectra.protocol.wire import UpdateMetadata
+from fedspectra.protocol.update import Update
+from fedspectra.protocol.wire import encode_update
 
 PARAMETERS = {"weight": np.ones(16_384, np.float32)}
 PAGES = {
@@ -64,14 +63,8 @@ class Consortium:
             snapshot_id=graph_version,
             scores=self._signatures[name],
         )
-        metadata = UpdateMetadata(
-            client_id=name,
-            base_version=self._version,
-            graph_version=graph_version,
-            report=report,
-            validation=ValidationMetrics(),
-        )
-        body = encode_tensors(PARAMETERS) + msgspec.json.encode(metadata)
+        update = Update(graph_version, PARAMETERS, report, ValidationMetrics())
+        body = encode_update(name, self._version, update)
         await self.banks[name].request("POST", "/v1/updates", body)
 
     async def request_pages(self, names: list[str], interval: float) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 
 from benchmarks.replicas import set_restored_header, write_blobs
 from fedspectra.coordinator.config import read_genesis
-from fedspectra.coordinator.publication import VersionContent, create_publication
+from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature

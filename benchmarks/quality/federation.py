@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from benchmarks.quality.robust_rules import ROBUST_RULES
-from fedspectra.coordinator.aggregation import apply_step, sum_block
+from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_block
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.version import Graph
 from fedspectra.learning import create_initial_parameters, train_update

@@ -12,15 +12,15 @@ from fedspectra.coordinator.consortium import allocate_local_addresses, create_c
 from fedspectra.coordinator.node import Node
 from fedspectra.coordinator.replica import serve_node
 from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol import wire
 from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.status import ClusterStatus
-from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import Update
-from fedspectra.protocol.wire import Receipt, UpdateMetadata, decode_message
+from fedspectra.protocol.wire import Receipt, decode_message
 from tests.polling import TIMEOUT, wait_until
 
 INITIAL_PARAMETERS = {"bias": np.zeros(3, np.float32), "weight": np.zeros((4, 5), np.float32)}
@@ -42,15 +42,7 @@ def create_update(value=1.0, graph_version="graph-1"):
 
 
 def encode_update(client_id, base_version, update=None):
-    update = update or create_update()
-    metadata = UpdateMetadata(
-        client_id=client_id,
-        base_version=base_version,
-        graph_version=update.graph_version,
-        report=update.report,
-        validation=update.validation,
-    )
-    return encode_tensors(update.delta) + msgspec.json.encode(metadata)
+    return wire.encode_update(client_id, base_version, update or create_update())
 
 
 class Cluster:

@@ -16,16 +16,16 @@ _SIGNALS = {"crash": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 _COORDINATOR = "fedspectra.coordinator."
 ACCEPT_STEPS = {
-    "validate_update": _COORDINATOR + "validation:validate_update",
+    "validate_update": _COORDINATOR + "pipeline.validation:validate_update",
     "write_segment": _COORDINATOR + "storage.disk:DiskStore.write_segment",
     "replicate_segment": _COORDINATOR + "storage.replication:ReplicatedStore.store_segment",
     "record_update": _COORDINATOR + "storage.metadata:MetadataStore.append_record",
-    "issue_receipt": _COORDINATOR + "acceptor:Acceptor.accept_update",
+    "issue_receipt": _COORDINATOR + "pipeline.acceptor:Acceptor.accept_update",
 }
 COMMIT_STEPS = {
     "seal_round": _COORDINATOR + "storage.metadata:MetadataStore.seal_round",
     "weigh_round": "fedspectra.weighting:weigh_round",
-    "merge_update": _COORDINATOR + "aggregation:merge_update",
+    "merge_update": _COORDINATOR + "pipeline.aggregation:merge_update",
     "write_blob": _COORDINATOR + "storage.disk:DiskStore.write_blob",
     "replicate_version": _COORDINATOR + "storage.replication:ReplicatedStore.store_blobs",
     "commit_version": _COORDINATOR + "storage.metadata:MetadataStore.commit_version",

@@ -4,13 +4,11 @@ import asyncio
 import json
 import time
 
-import msgspec
 import numpy as np
 
 from fedspectra.client.operator import OperatorClient
-from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import Update
-from fedspectra.protocol.wire import UpdateMetadata
+from fedspectra.protocol.wire import encode_update
 from tests.faults.cluster import Cluster, ClusterSettings, create_policy
 from tests.faults.history import EnrolmentChange
 from tests.faults.observer import TIMEOUT, DirectClient
@@ -37,14 +35,7 @@ class ManualBank(DirectClient):
         """Return a new update. `overrides` replace fields of `Update`."""
         update = create_update(self.name, base_version, self._parameters, np.random.default_rng())
         update = Update(**(vars(update) | overrides))
-        metadata = UpdateMetadata(
-            client_id=self.name,
-            base_version=base_version,
-            graph_version=update.graph_version,
-            report=update.report,
-            validation=update.validation,
-        )
-        return encode_tensors(update.delta) + msgspec.json.encode(metadata)
+        return encode_update(self.name, base_version, update)
 
     async def send_body(self, body: bytes, replica: str = "replica-1") -> dict:
         """Return the receipt or the rejection."""

@@ -53,9 +53,9 @@ SEEDED_BUGS = {
         ("coordinator.etcd.admission:can_start", start_without_admission),
         ("coordinator.storage.disk:DiskStore.read_blob", skip_blob_verification),
         ("coordinator.rounds.admission:decide_admission", forget_high_water_mark),
-        ("coordinator.aggregation:split_into_blocks", merge_half_of_the_updates),
+        ("coordinator.pipeline.aggregation:split_into_blocks", merge_half_of_the_updates),
         ("coordinator.rounds.sealing:has_quorum", round_quorum_share),
-        ("coordinator.validation:check_graph_version", skip_graph_version_check),
+        ("coordinator.pipeline.validation:check_graph_version", skip_graph_version_check),
         ("weighting:weigh_round", publish_equal_weights),
     ]
 }

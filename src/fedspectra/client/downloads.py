@@ -80,9 +80,11 @@ class VersionClient:
         """Return `version`, or the latest version if it is None."""
         known = self.known
         path = f"/v1/versions/{'latest' if version is None else version}/bundle"
-        download = await self._verify(await self.request("GET", path, timeout=timeout), timeout)
+        download = await self._verify_download(
+            await self.request("GET", path, timeout=timeout), timeout
+        )
         if version is None:
-            self._advance(known, download.known)
+            self._advance_known_version(known, download.known)
         elif download.known.header.version != version:
             raise VerificationError(
                 f"requested version {version}, received {download.known.header.version}"
@@ -95,11 +97,11 @@ class VersionClient:
         path = f"/v1/versions/next/bundle?round={round_number}"
         while (response := await self.request("GET", path)).status == 204:
             pass
-        download = await self._verify(response, None)
-        self._advance(known, download.known)
+        download = await self._verify_download(response, None)
+        self._advance_known_version(known, download.known)
         return download
 
-    async def _verify(self, response: Response, timeout: float | None) -> Download:
+    async def _verify_download(self, response: Response, timeout: float | None) -> Download:
         model_length = int(response.headers[MODEL_LENGTH_HEADER.lower()])
         model = response.body[:model_length]
         notice = decode_message(response.body[model_length:], VersionNotice)
@@ -122,7 +124,7 @@ class VersionClient:
         )
         return Download(known, model_version, time.monotonic() + notice.start_delay)
 
-    def _advance(self, known: KnownVersion | None, received: KnownVersion) -> None:
+    def _advance_known_version(self, known: KnownVersion | None, received: KnownVersion) -> None:
         """Check `received` against `known`, the known version when the request was sent."""
         if known and not is_continuation(known, received):
             raise VerificationError(

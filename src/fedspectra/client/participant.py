@@ -7,15 +7,17 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NoReturn, Self
 
-import msgspec
-
 from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
 from fedspectra.client.transport import Transport
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
-from fedspectra.protocol.wire import Receipt, RejectedError, UpdateMetadata, decode_message
+from fedspectra.protocol.wire import (
+    Receipt,
+    RejectedError,
+    decode_message,
+    encode_update,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -90,14 +92,7 @@ class Participant:
         return await self._versions.download_version(None, timeout=None)
 
     def _create_record(self, base: Download, update: Update) -> OutboxRecord:
-        metadata = UpdateMetadata(
-            client_id=self.client_id,
-            base_version=base.model_version.version,
-            graph_version=update.graph_version,
-            report=update.report,
-            validation=update.validation,
-        )
-        body = encode_tensors(update.delta) + msgspec.json.encode(metadata)
+        body = encode_update(self.client_id, base.model_version.version, update)
         return OutboxRecord(signed_header=base.known.signed_header, body=body)
 
     async def _deliver_update(self, body: bytes) -> Download:

@@ -6,7 +6,11 @@ import msgspec
 
 from fedspectra.coordinator.config import Genesis
 from fedspectra.coordinator.etcd.operations import Put
-from fedspectra.coordinator.publication import Publication, VersionContent, create_publication
+from fedspectra.coordinator.pipeline.publication import (
+    Publication,
+    VersionContent,
+    create_publication,
+)
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
@@ -50,11 +54,11 @@ async def roll_back_model(
     The open round keeps its accepted updates, which then count as one version staler.
     """
     await metadata.write_barrier()
-    await chain.wait_for_version(metadata.snapshot.state.version)
+    await chain.wait_for_version(metadata.view.state.version)
     model = await store.read_blob((await chain.read_header(source_version)).model_digest)
     while True:
-        await metadata.changed.wait_until(lambda: metadata.snapshot.state.head.seal is None)
-        basis = metadata.snapshot
+        await metadata.changed.wait_until(lambda: metadata.view.state.head.seal is None)
+        basis = metadata.view
         parent = basis.state.head
         if parent.header.origin == "rollback" and model == chain.latest.model:
             return parent.header.version  # This request is a retry.
@@ -73,7 +77,7 @@ async def roll_back_model(
             parent, header=publication.header, header_digest=publication.header_digest
         )
         await metadata.commit_version(basis, head, [create_audit_entry(content.version)])
-        await chain.wait_for_version(metadata.snapshot.state.version)
+        await chain.wait_for_version(metadata.view.state.version)
         if chain.find_header_digest(content.version) == publication.header_digest:
             return content.version
 

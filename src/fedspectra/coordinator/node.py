@@ -6,12 +6,12 @@ import time
 from collections.abc import Awaitable, Callable
 
 from fedspectra.coordinator import genesis
-from fedspectra.coordinator.acceptor import Acceptor
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.driver import RoundDriver
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
+from fedspectra.coordinator.pipeline.acceptor import Acceptor
+from fedspectra.coordinator.pipeline.driver import RoundDriver
 from fedspectra.coordinator.restore import load_genesis
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.status import describe_round
@@ -24,9 +24,8 @@ from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
-from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
-from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.protocol.wire import VersionHeader
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +58,7 @@ class Node:
     @property
     def state(self) -> RoundState:
         """The replicated state. It exists once the replica is caught up."""
-        return self.metadata.snapshot.state
+        return self.metadata.view.state
 
     @property
     def is_ready(self) -> bool:
@@ -106,7 +105,9 @@ class Node:
         await self.metadata.write_barrier()
         await self.chain.wait_for_version(self.state.version)
 
-    async def rollback(self, source_version: int, create_audit_entry: Callable[[int], Put]) -> int:
+    async def roll_back_model(
+        self, source_version: int, create_audit_entry: Callable[[int], Put]
+    ) -> int:
         """Publish the model of `source_version` as a new version, and return its number."""
         return await genesis.roll_back_model(
             source_version, create_audit_entry, self.metadata, self.store, self.chain
@@ -117,10 +118,6 @@ class Node:
 
     async def read_header(self, version: int) -> VersionHeader:
         return await self.chain.read_header(version)
-
-    async def read_manifest(self, version: int) -> Manifest:
-        content = await self.read_blob((await self.read_header(version)).manifest_digest)
-        return decode_message(content, Manifest)
 
     def get_status(self) -> ClusterStatus:
         """Return the cluster as this replica sees it."""

@@ -69,7 +69,7 @@ async def serve_node(node: Node) -> None:
     await runner.setup()
     server = cast(web.Server, runner.server)
     try:
-        with _listen(node.config) as listener:
+        with _open_listener(node.config) as listener:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(serve_connections(listener, context, server))
                 tasks.create_task(node.run())
@@ -79,7 +79,7 @@ async def serve_node(node: Node) -> None:
         await runner.cleanup()
 
 
-def _listen(config: ReplicaConfig) -> socket.socket:
+def _open_listener(config: ReplicaConfig) -> socket.socket:
     host, port = config.listen_host, config.address.port
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:

@@ -126,7 +126,7 @@ async def _read_own_state(config: ReplicaConfig, storage: MemberStorage) -> Back
             f"{config.data_directory} has no version. After a restore, start the replicas; "
             "otherwise pass --backup."
         )
-    state = metadata.snapshot.state
+    state = metadata.view.state
     return Backup(
         authority_digest=read_authority_digest(config.kit_directory),
         version=state.version,

@@ -9,6 +9,8 @@ from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
+from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.update import Update
 
 HEADER_FORMAT_VERSION = 1
 
@@ -29,7 +31,7 @@ RejectionCode = Literal[
     "unavailable",
 ]
 
-MessageT = TypeVar("MessageT")
+Decoded = TypeVar("Decoded")
 
 
 class VersionHeader(Message, frozen=True, kw_only=True):
@@ -119,7 +121,19 @@ def format_update_id(client_id: ClientId, base_version: int) -> str:
     return f"{client_id}:{base_version}"
 
 
-def decode_message(content: bytes | memoryview | str, message_type: type[MessageT]) -> MessageT:
+def encode_update(client_id: ClientId, base_version: int, update: Update) -> bytes:
+    """Return the request body of `update`: its tensors, followed by its `UpdateMetadata`."""
+    metadata = UpdateMetadata(
+        client_id=client_id,
+        base_version=base_version,
+        graph_version=update.graph_version,
+        report=update.report,
+        validation=update.validation,
+    )
+    return encode_tensors(update.delta) + msgspec.json.encode(metadata)
+
+
+def decode_message(content: bytes | memoryview | str, message_type: type[Decoded]) -> Decoded:
     """Return `content` decoded as `message_type`, or raise `ProtocolError`."""
     try:
         return msgspec.json.decode(content, type=message_type)

@@ -13,15 +13,15 @@ from fedspectra.protocol.wire import RejectedError
 NODE_KEY = web.AppKey("node", Node)
 IDENTITY_KEY = web.RequestKey("identity", Identity)
 
-HandlerT = TypeVar("HandlerT", bound=Callable[[web.Request], Awaitable[web.StreamResponse]])
+Handler = TypeVar("Handler", bound=Callable[[web.Request], Awaitable[web.StreamResponse]])
 
 _ROLES: dict[object, tuple[Role, ...]] = {}
 
 
-def require_role(*roles: Role) -> Callable[[HandlerT], HandlerT]:
+def require_role(*roles: Role) -> Callable[[Handler], Handler]:
     """Open a handler to `roles`. A handler without this decorator is open to replicas only."""
 
-    def register_handler(handler: HandlerT) -> HandlerT:
+    def register_handler(handler: Handler) -> Handler:
         _ROLES[handler] = roles
         return handler
 

@@ -79,7 +79,7 @@ async def post_rollback(request: web.Request) -> web.Response:
     def create_entry(version: int) -> Put:
         return audit.create_audit_entry(rollback.operation_id, [create_record(version)])
 
-    version = await node.rollback(rollback.source_version, create_entry)
+    version = await node.roll_back_model(rollback.source_version, create_entry)
     _log_record(create_record(version))
     return create_json_response(version)
 

@@ -4,7 +4,6 @@ import asyncio
 
 from aiohttp import web
 
-from fedspectra.coordinator import validation
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
     NODE_KEY,
@@ -14,6 +13,7 @@ from fedspectra.coordinator.api.context import (
 )
 from fedspectra.coordinator.api.versions import check_known_version
 from fedspectra.coordinator.concurrency import MemoryBudget
+from fedspectra.coordinator.pipeline import validation
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_MODEL_BYTES
 

@@ -12,6 +12,8 @@ from fedspectra.protocol.status import RoundPhase
 PUNCTUAL_STALENESS = 1
 """A round waits for the previous round's contributors with at most this staleness."""
 
+_MAX_STRAGGLER_SHARE = 0.04
+_MIN_FAILOVER_SHARE = 0.1
 _MIN_QUIET_PERIOD = 0.05
 _FAILOVER_QUIET_PERIOD = 3.0
 _OVERDUE_REJECTION_COUNT = 2
@@ -69,9 +71,9 @@ def compute_quiet_period(late_share: float, elapsed: float) -> float:
     A few late clients are stragglers. Many late clients mean that the machines are busy, or
     that the clients of a lost replica are failing over.
     """
-    if late_share <= 0.04:
+    if late_share <= _MAX_STRAGGLER_SHARE:
         return max(0.1 * elapsed, _MIN_QUIET_PERIOD)
-    if late_share < 0.1:
+    if late_share < _MIN_FAILOVER_SHARE:
         return max(0.5 * elapsed, _MIN_QUIET_PERIOD)
     return max(elapsed, _FAILOVER_QUIET_PERIOD)
 

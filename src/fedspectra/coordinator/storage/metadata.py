@@ -1,7 +1,7 @@
 """The metadata store: the only module that knows how the rounds are laid out in etcd.
 
 Every write is one transaction that compares the revisions of three guard keys with those of the
-snapshot that the decision was made on, and also reads whatever changed. The watch only says when
+view that the decision was made on, and also reads whatever changed. The watch only says when
 to read again, so a lost event costs time and nothing else.
 """
 
@@ -55,7 +55,7 @@ _RECORD_DECODER: msgspec.json.Decoder[RoundRecord] = msgspec.json.Decoder(RoundR
 
 
 @dataclass(frozen=True)
-class Snapshot:
+class StateView:
     """The state at `revision`, and the revisions of the guard keys.
 
     The incarnation key changes whenever a replica starts. Comparing it makes a write fail if a
@@ -66,14 +66,14 @@ class Snapshot:
     revision: int
     guard_revisions: Mapping[str, int]
 
-    def compare(self, *keys: str) -> list[Compare]:
+    def compare_guards(self, *keys: str) -> list[Compare]:
         return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
 
 
 class MetadataStore:
     """One replica's view of the replicated state, and the transactions that change it."""
 
-    snapshot: Snapshot
+    view: StateView
     """Set once `is_initialized`."""
 
     def __init__(self, gateway: EtcdGateway) -> None:
@@ -84,7 +84,7 @@ class MetadataStore:
         self.success_count = 0
         """Transactions answered so far. While it grows, this replica is part of a majority."""
         self.write_barrier = CoalescedCall(self._write_barrier)
-        """Returns once the snapshot has every write that was confirmed before the call."""
+        """Returns once the view has every write that was confirmed before the call."""
         self._gateway = gateway
         self._revision = 0
         self._incarnation_revision = 0
@@ -117,24 +117,26 @@ class MetadataStore:
         operations += [_put_json(_HEAD_KEY, head), Put(_ENROLMENT_KEY, b"")]
         await self._transact(guard, operations)
 
-    async def append_record(self, basis: Snapshot, record: RoundRecord) -> None:
+    async def append_record(self, basis: StateView, record: RoundRecord) -> None:
         """Add `record` to the round that is open in `basis`, if that is still current."""
         key = _RECORD_PREFIX + uuid.uuid4().hex
-        compare = [*basis.compare(*_GUARD_KEYS), Compare(key, "mod", "==", 0)]
+        compare = [*basis.compare_guards(*_GUARD_KEYS), Compare(key, "mod", "==", 0)]
         await self._transact(compare, [_put_json(key, record)])
 
-    async def seal_round(self, basis: Snapshot, head: Head) -> None:
-        """Close the round. The snapshot then has exactly the records below the seal."""
-        await self._transact(basis.compare(_HEAD_KEY, _ENROLMENT_KEY), [_put_json(_HEAD_KEY, head)])
+    async def seal_round(self, basis: StateView, head: Head) -> None:
+        """Close the round. The view then has exactly the records below the seal."""
+        await self._transact(
+            basis.compare_guards(_HEAD_KEY, _ENROLMENT_KEY), [_put_json(_HEAD_KEY, head)]
+        )
 
     async def commit_version(
-        self, basis: Snapshot, head: Head, audit_operations: Sequence[Put] = ()
+        self, basis: StateView, head: Head, audit_operations: Sequence[Put] = ()
     ) -> None:
         """Publish `head`, whose blobs became durable on a majority after `basis` was taken."""
         operations: list[Operation] = [_put_json(_HEAD_KEY, head), *audit_operations]
         if head.header.round != basis.state.head.header.round:
             operations.append(Delete(_RECORD_PREFIX, prefix=True))
-        await self._transact(basis.compare(_HEAD_KEY, _INCARNATION_KEY), operations)
+        await self._transact(basis.compare_guards(_HEAD_KEY, _INCARNATION_KEY), operations)
 
     async def change_enrolment(
         self,
@@ -148,12 +150,14 @@ class MetadataStore:
         """
         await self.write_barrier()
         while True:
-            basis = self.snapshot
+            basis = self.view
             current = basis.state.enrolments.get(client_id)
             if (changed := change(current)) == current:
                 return changed
             operations = [_put_json(_CLIENT_PREFIX + client_id, changed), Put(_ENROLMENT_KEY, b"")]
-            await self._transact(basis.compare(_ENROLMENT_KEY), [*operations, *audit_operations])
+            await self._transact(
+                basis.compare_guards(_ENROLMENT_KEY), [*operations, *audit_operations]
+            )
 
     async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, KeyValue]:
         """Write this replica's heartbeat, and return the latest heartbeat of every replica."""
@@ -173,7 +177,7 @@ class MetadataStore:
     ) -> TransactionResult:
         """Repeat an idempotent transaction until etcd answers, and apply what has changed.
 
-        An earlier attempt may have succeeded, so callers read the outcome from the snapshot.
+        An earlier attempt may have succeeded, so callers read the outcome from the view.
         """
         timeout = _MIN_TIMEOUT
         while True:
@@ -229,7 +233,7 @@ class MetadataStore:
                 return
             changes = {item.key: item for item in items if item.mod_revision > self._revision}
             if changes and (self.is_initialized or _HEAD_KEY in changes):
-                self.snapshot = await self._create_snapshot(revision, changes)
+                self.view = await self._create_view(revision, changes)
                 self.is_initialized = True
                 self.changed.notify()
             if _INCARNATION_KEY in changes:
@@ -237,11 +241,11 @@ class MetadataStore:
             if self.is_initialized:
                 self._revision = revision
 
-    async def _create_snapshot(self, revision: int, changes: Mapping[str, KeyValue]) -> Snapshot:
+    async def _create_view(self, revision: int, changes: Mapping[str, KeyValue]) -> StateView:
         if not self.is_initialized:
             state, guards = RoundState(_decode_head(changes[_HEAD_KEY].value), {}), {}
         else:
-            state, guards = self.snapshot.state, dict(self.snapshot.guard_revisions)
+            state, guards = self.view.state, dict(self.view.guard_revisions)
             if _HEAD_KEY in changes:
                 state = apply_head(state, _decode_head(changes[_HEAD_KEY].value))
         if _ENROLMENT_KEY in changes:
@@ -252,7 +256,7 @@ class MetadataStore:
         records.sort(key=lambda item: item.mod_revision)
         state = apply_records(state, [_RECORD_DECODER.decode(item.value) for item in records])
         guards |= {key: changes[key].mod_revision for key in _GUARD_KEYS if key in changes}
-        return Snapshot(state, revision, guards)
+        return StateView(state, revision, guards)
 
     async def _read_clients(self, revision: int) -> dict[ClientId, Enrolment]:
         result = await self._gateway.read_range(

@@ -16,7 +16,7 @@ from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
 
-ItemT = TypeVar("ItemT")
+Item = TypeVar("Item")
 
 _REPAIR_INTERVAL = 0.5
 _CONCURRENCY = 16
@@ -28,6 +28,7 @@ _MIN_READ_COST_BYTES = 16 << 10
 _SCRUB_BYTES = 2 << 20
 _SCRUB_VERSION_COUNT = 4
 _SEGMENT_COPY_DELAY = 10.0
+_SEGMENT_CHECK_INTERVAL = 60.0
 
 
 class Repairer:
@@ -53,11 +54,11 @@ class Repairer:
 
     async def catch_up(self) -> None:
         """Fetch everything that the state refers to. Raise if a peer that may have it is down."""
-        state = self._metadata.snapshot.state
+        state = self._metadata.view.state
         await _repair_all(self._repair_segment, state.batches)
         # A round that committed meanwhile may have lost its segments; its version replaces them.
         await self._metadata.write_barrier()
-        await self._chain.wait_for_version(self._metadata.snapshot.state.version)
+        await self._chain.wait_for_version(self._metadata.view.state.version)
         await self._repair_new_versions()
 
     async def run(self) -> None:
@@ -82,12 +83,12 @@ class Repairer:
         await asyncio.to_thread(self._store.disk.delete_segments, last_round)
 
     async def _repair_round_segments(self) -> None:
-        state, now = self._metadata.snapshot.state, time.monotonic()
+        state, now = self._metadata.view.state, time.monotonic()
         if state.round != self._round:
             self._round, self._round_seen_at, self._segment_verified_at = state.round, now, {}
             return
         if self._is_degraded() or now - self._round_seen_at > _SEGMENT_COPY_DELAY:
-            oldest = now - 6 * _SEGMENT_COPY_DELAY
+            oldest = now - _SEGMENT_CHECK_INTERVAL
             batches = [
                 batch
                 for batch in state.batches
@@ -96,7 +97,7 @@ class Repairer:
             await _repair_all(self._repair_segment, batches)
 
     async def _repair_segment(self, batch: Batch) -> None:
-        if batch in self._metadata.snapshot.state.batches:
+        if batch in self._metadata.view.state.batches:
             await self._store.repair_segment(batch)
             self._segment_verified_at[batch.segment] = time.monotonic()
 
@@ -142,7 +143,7 @@ class Repairer:
             self._verified_bytes += size
 
 
-async def _repair_all(repair: Callable[[ItemT], Awaitable[None]], items: Iterable[ItemT]) -> None:
+async def _repair_all(repair: Callable[[Item], Awaitable[None]], items: Iterable[Item]) -> None:
     """Repair every item that can be repaired now, then raise the first failure."""
     iterator = iter(items)
     failures: list[Exception] = []

@@ -18,12 +18,12 @@ from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
 
-ResultT = TypeVar("ResultT")
+Result = TypeVar("Result")
 
 _MAX_HEADER_COUNT = 1000
 _HEDGE_DELAY = 0.4
 _HEDGE_BYTES_PER_SECOND = 8 << 20
-_SUSPICION_PERIOD = 2.0
+_DEMOTION_PERIOD = 2.0
 _MAX_PENDING_WRITES = 12
 _PEER_TIMEOUT = 2 * INACTIVITY_TIMEOUT
 
@@ -45,7 +45,7 @@ class ReplicatedStore:
         self._pools = pools
         self._health = health
         self._required_peer_count = (len(pools) + 1) // 2
-        self._suspected_until = dict.fromkeys(pools, 0.0)
+        self._demoted_until = dict.fromkeys(pools, 0.0)
         self._write_counts = dict.fromkeys(pools, 0)
         self._requests: set[asyncio.Task[object]] = set()
 
@@ -152,7 +152,7 @@ class ReplicatedStore:
                 pending, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
-                self._suspect_peers(*pending.values())
+                self._demote_peers(*pending.values())
             results = [request.result() for request in done]
             confirmed_count += sum(results)
             start_count = results.count(False) if done else len(pending)
@@ -171,7 +171,7 @@ class ReplicatedStore:
                 return True
         finally:
             self._write_counts[peer] -= 1
-        self._suspect_peers(peer)
+        self._demote_peers(peer)
         return False
 
     async def _fetch_blob(self, digest: Digest) -> bytes:
@@ -187,7 +187,7 @@ class ReplicatedStore:
                     "GET", path, inactivity_timeout=_PEER_TIMEOUT
                 )
             except OSError:
-                self._suspect_peers(peer)
+                self._demote_peers(peer)
                 return None
             if response.status == 200 and await asyncio.to_thread(is_intact, response.body):
                 return response.body
@@ -211,7 +211,7 @@ class ReplicatedStore:
             raise UnavailableError(f"{path}: no answer from {', '.join(sorted(unanswered_peers))}")
         raise BlobNotFoundError(f"{path.removeprefix('/peer/')}: no replica has an intact copy")
 
-    def _start_request(self, request: Coroutine[object, object, ResultT]) -> asyncio.Task[ResultT]:
+    def _start_request(self, request: Coroutine[object, object, Result]) -> asyncio.Task[Result]:
         """Run `request` to its end, even if the caller has enough answers before that."""
         task = asyncio.create_task(request)
         self._requests.add(task)
@@ -226,11 +226,11 @@ class ReplicatedStore:
         )
 
     def _is_responsive(self, peer: str) -> bool:
-        is_suspected = self._suspected_until[peer] > time.monotonic()
-        return not is_suspected and self._write_counts[peer] < _MAX_PENDING_WRITES
+        is_demoted = self._demoted_until[peer] > time.monotonic()
+        return not is_demoted and self._write_counts[peer] < _MAX_PENDING_WRITES
 
-    def _suspect_peers(self, *peers: str) -> None:
-        self._suspected_until |= dict.fromkeys(peers, time.monotonic() + _SUSPICION_PERIOD)
+    def _demote_peers(self, *peers: str) -> None:
+        self._demoted_until |= dict.fromkeys(peers, time.monotonic() + _DEMOTION_PERIOD)
 
 
 def _is_header_chain(digest: Digest | None, lines: bytes) -> bool:

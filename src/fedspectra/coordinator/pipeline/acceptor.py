@@ -6,14 +6,14 @@ import itertools
 from collections import deque
 from typing import NamedTuple
 
+from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
 from fedspectra.coordinator.rounds.records import Batch, StaleRejection, StoredUpdate
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import create_segment_name
-from fedspectra.coordinator.storage.metadata import MetadataStore, Snapshot
+from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import ReplicatedStore
-from fedspectra.coordinator.validation import ValidatedUpdate
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import Receipt, RejectedError
 
@@ -46,10 +46,10 @@ class Acceptor:
         The answer always comes from the replicated state, never from the outcome of a write, so
         a write that timed out or lost a race needs no handling of its own.
         """
-        if update.key.base_version > self._metadata.snapshot.state.version:
+        if update.key.base_version > self._metadata.view.state.version:
             await self._metadata.write_barrier()
         while True:
-            match self._decide(await self._get_consistent_snapshot(), update.key):
+            match self._decide_admission(await self._get_consistent_view(), update.key):
                 case Receipt() as receipt:
                     return receipt
                 case RejectedError() as error:
@@ -69,7 +69,9 @@ class Acceptor:
             for _ in range(_WORKER_COUNT):
                 tasks.create_task(self._record_batches())
 
-    def _decide(self, basis: Snapshot, key: UpdateKey) -> Receipt | RejectedError | Admission:
+    def _decide_admission(
+        self, basis: StateView, key: UpdateKey
+    ) -> Receipt | RejectedError | Admission:
         entry = self._chain.entries.get(key.client_id)
         decision = admission.decide_admission(
             basis.state,
@@ -82,22 +84,22 @@ class Acceptor:
             return Admission.REJECT_STALE
         return decision
 
-    async def _get_consistent_snapshot(self) -> Snapshot:
-        """Return the snapshot once the chain, which has the high-water marks, is at its head."""
+    async def _get_consistent_view(self) -> StateView:
+        """Return the view once the chain, which has the high-water marks, is at its head."""
         await self._chain.advanced.wait_until(
-            lambda: self._chain.versions[-1] == self._metadata.snapshot.state.version
+            lambda: self._chain.versions[-1] == self._metadata.view.state.version
         )
-        return self._metadata.snapshot
+        return self._metadata.view
 
-    async def _get_open_snapshot(self) -> Snapshot:
-        while (basis := await self._get_consistent_snapshot()).state.head.seal:
+    async def _get_open_view(self) -> StateView:
+        while (basis := await self._get_consistent_view()).state.head.seal:
             await self._metadata.changed.wait()
         return basis
 
     async def _record_batches(self) -> None:
         while True:
             await self._queued.wait()
-            basis = await self._get_open_snapshot()
+            basis = await self._get_open_view()
             if not (submissions := self._take_submissions(basis)):
                 continue
             failure = None
@@ -113,7 +115,7 @@ class Acceptor:
                 else:
                     attempted.set_result(None)
 
-    def _take_submissions(self, basis: Snapshot) -> list[_Submission]:
+    def _take_submissions(self, basis: StateView) -> list[_Submission]:
         """Remove the next batch from the queue: updates that `basis` allows to be recorded."""
         submissions: list[_Submission] = []
         byte_count = 0
@@ -123,7 +125,7 @@ class Acceptor:
             submission = self._queue.popleft()
             if submission.attempted.cancelled():
                 continue
-            if self._decide(basis, submission.update.key) is Admission.RECORD:
+            if self._decide_admission(basis, submission.update.key) is Admission.RECORD:
                 submissions.append(submission)
                 byte_count += len(submission.update.body)
             else:
@@ -132,7 +134,7 @@ class Acceptor:
             self._queued.clear()
         return submissions
 
-    async def _record_batch(self, basis: Snapshot, updates: list[ValidatedUpdate]) -> None:
+    async def _record_batch(self, basis: StateView, updates: list[ValidatedUpdate]) -> None:
         offsets = itertools.accumulate((len(update.body) for update in updates), initial=0)
         batch = Batch(
             create_segment_name(basis.state.round),
@@ -156,7 +158,7 @@ class Acceptor:
         rejection = StaleRejection(key.client_id, key.base_version)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REJECTION_RECORD_TIMEOUT):
-                basis = await self._get_open_snapshot()
+                basis = await self._get_open_view()
                 if all(noted.client_id != key.client_id for noted in basis.state.rejections):
                     await self._metadata.append_record(basis, rejection)
         return RejectedError(

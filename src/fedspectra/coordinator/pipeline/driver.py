@@ -9,9 +9,9 @@ import asyncio
 import logging
 import time
 
-from fedspectra.coordinator.aggregator import Aggregator
-from fedspectra.coordinator.clock import RoundClock
 from fedspectra.coordinator.health import HealthMonitor
+from fedspectra.coordinator.pipeline.aggregator import Aggregator
+from fedspectra.coordinator.pipeline.clock import RoundClock
 from fedspectra.coordinator.rounds import sealing
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.sealing import SealDecision
@@ -21,7 +21,7 @@ from fedspectra.coordinator.rounds.state import (
     create_sealed_head,
 )
 from fedspectra.coordinator.storage.chain import VersionChain
-from fedspectra.coordinator.storage.metadata import MetadataStore, Snapshot
+from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.errors import StorageError, UnavailableError
 
@@ -76,7 +76,7 @@ class RoundDriver:
                     await asyncio.sleep(_RETRY_DELAY)
 
     async def _take_step(self) -> None:
-        basis = self._metadata.snapshot
+        basis = self._metadata.view
         state = basis.state
         if self._chain.versions[-1] != state.version:
             await self._chain.advanced.wait()
@@ -90,21 +90,21 @@ class RoundDriver:
             await self._metadata.changed.wait(min(remaining, _POLL_INTERVAL))
         elif state.head.seal is None:
             await self._metadata.seal_round(basis, create_sealed_head(state))
-            if (basis := self._metadata.snapshot).state.round == state.round and (
+            if (basis := self._metadata.view).state.round == state.round and (
                 seal := basis.state.head.seal
             ):
                 await self._commit_round(basis, seal)
         else:
             await self._commit_round(basis, state.head.seal)
 
-    async def _commit_round(self, basis: Snapshot, seal: Seal) -> None:
+    async def _commit_round(self, basis: StateView, seal: Seal) -> None:
         state, parent, started_at = basis.state, self._chain.latest, time.monotonic()
         if parent.header.version != state.version:
             return
         self.clock.observe_state(state)
         round_started_at = started_at - self.clock.get_elapsed()
         publication = await self._aggregator.aggregate_round(state, seal, parent)
-        if self._metadata.snapshot.state.version != state.version:
+        if self._metadata.view.state.version != state.version:
             return
         await self._store.store_blobs(publication.blobs)
         next_start = round_started_at + parent.policy.rounds.round_interval
@@ -115,7 +115,7 @@ class RoundDriver:
             start_delay=max(next_start - time.monotonic(), 0.0),
         )
         await self._metadata.commit_version(basis, head)
-        if self._metadata.snapshot.state.head.header_digest == head.header_digest:
+        if self._metadata.view.state.head.header_digest == head.header_digest:
             logger.info(
                 "committed version %d with %d contributors, %d flagged, %.0f ms after the seal",
                 head.header.version,
@@ -126,7 +126,7 @@ class RoundDriver:
 
     async def _preload_batches(self) -> None:
         while True:
-            state = self._metadata.snapshot.state
+            state = self._metadata.view.state
             is_aggregator = self._health.rank_replicas()[0] == self._name
             self._metadata.follows_records = is_aggregator
             if is_aggregator and state.head.seal is None:
@@ -136,5 +136,5 @@ class RoundDriver:
                     await self._aggregator.load_batches(state, self._chain.latest.layout)
                 except (StorageError, UnavailableError) as error:
                     logger.debug("preloading failed; the aggregation repeats it: %s", error)
-            if self._metadata.snapshot.state is state:
+            if self._metadata.view.state is state:
                 await self._metadata.changed.wait()

@@ -7,13 +7,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra import weighting
-from fedspectra.coordinator import aggregation
-from fedspectra.coordinator.publication import Publication, VersionContent, create_publication
+from fedspectra.coordinator.pipeline import aggregation
+from fedspectra.coordinator.pipeline.publication import (
+    Publication,
+    VersionContent,
+    create_publication,
+)
+from fedspectra.coordinator.pipeline.validation import decode_metadata
 from fedspectra.coordinator.rounds.records import Batch, Seal, StoredUpdate
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
 from fedspectra.coordinator.storage.replication import ReplicatedStore
-from fedspectra.coordinator.validation import decode_metadata
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.manifest import Contribution

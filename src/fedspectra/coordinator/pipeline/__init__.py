@@ -1,0 +1,1 @@
+"""From a bank's request to a committed version: validation, acceptance and aggregation."""
