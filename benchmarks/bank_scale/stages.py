@@ -14,7 +14,7 @@ from benchmarks.bank_scale.rooflines import time_call
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
-from fedspectra.graph.row_index import build_row_index
+from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts

@@ -7,10 +7,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedspectra.graph.checksums import compute_checksum
 from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.gather import gather_columns, gather_values
-from fedspectra.graph.node_table import MISSING, NodeTable
+from fedspectra.graph.index.node_table import MISSING, NodeTable
+from fedspectra.graph.storage.checksums import compute_checksum
 
 # Small keys share a home slot, and the largest ones wrap around the end of the table.
 KEYS = st.integers(0, 20) | st.integers(2**64 - 20, 2**64 - 1) | st.integers(0, 2**64 - 1)

@@ -2,10 +2,10 @@
 
 import polars as pl
 
-from fedspectra.graph.batches import convert_account_batch, convert_transfer_batch
-from fedspectra.graph.builder import SnapshotBuilder
-from fedspectra.graph.snapshot import Snapshot
-from fedspectra.graph.storage import MemoryStorage
+from fedspectra.graph.ingest.batches import convert_account_batch, convert_transfer_batch
+from fedspectra.graph.ingest.builder import SnapshotBuilder
+from fedspectra.graph.storage.arrays import MemoryStorage
+from fedspectra.graph.storage.snapshot import LoadedSnapshot
 from fedspectra.graph.version import Graph
 
 
@@ -31,4 +31,4 @@ def build_graph(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,
     )
-    return Graph(Snapshot(layout, storage, builder.node_table))
+    return Graph(LoadedSnapshot(layout, storage, builder.node_table))

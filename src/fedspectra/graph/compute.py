@@ -95,16 +95,16 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
         while (index := next(counter)) < len(functions):
             results[index] = functions[index]()
 
-    helper_count = 0 if _is_parallel() else min(_thread_count, len(functions)) - 1
-    helpers = [_pool.submit(run_functions) for _ in range(helper_count)]
+    worker_count = 0 if _is_parallel() else min(_thread_count, len(functions)) - 1
+    workers = [_pool.submit(run_functions) for _ in range(worker_count)]
     try:
         run_functions()
     finally:
-        # Waiting only for helpers that have started rules out a deadlock of nested calls.
-        started = [helper for helper in helpers if not helper.cancel()]
+        # Waiting only for workers that have started rules out a deadlock of nested calls.
+        started = [worker for worker in workers if not worker.cancel()]
         wait(started)
-    for helper in started:
-        helper.result()
+    for worker in started:
+        worker.result()
     return [results[index] for index in range(len(functions))]
 
 
@@ -113,7 +113,7 @@ def _is_parallel() -> bool:
 
 
 def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         view = context.make_array(array)(context, builder, arguments[0])
         position = context.cast(builder, arguments[1], index, types.intp)
         stride = builder.extract_value(view.strides, 0)
@@ -125,7 +125,7 @@ def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
         builder.call(function, [address, *map(cgutils.int32_t, (0, 3, 1))])
         return context.get_dummy_value()
 
-    return types.void(array, index), generate
+    return types.void(array, index), generate_code
 
 
 prefetch = cast(Callable[[Any, Any], None], intrinsic(_define_prefetch))
@@ -133,10 +133,10 @@ prefetch = cast(Callable[[Any, Any], None], intrinsic(_define_prefetch))
 
 
 def _define_pointer_cast(typing_context: Any, address: Any) -> Any:
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
 
-    return types.CPointer(types.uint32)(address), generate  # type: ignore[no-untyped-call]
+    return types.CPointer(types.uint32)(address), generate_code  # type: ignore[no-untyped-call]
 
 
 _cast_to_pointer = cast(Callable[[Any], Any], intrinsic(_define_pointer_cast))

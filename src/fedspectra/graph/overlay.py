@@ -5,11 +5,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.adjacency import Adjacency, Segment
 from fedspectra.graph.gather import gather_values
-from fedspectra.graph.node_table import NodeTable
-from fedspectra.graph.row_index import build_row_index
-from fedspectra.graph.snapshot import ENDPOINT_COLUMNS, Snapshot
+from fedspectra.graph.index.adjacency import Adjacency, Segment
+from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.index.row_index import build_row_index
+from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import Direction, Overlay
 from fedspectra.protocol.errors import InputError
 
@@ -20,7 +20,7 @@ class AppliedOverlay:
     It may share the arrays of the `Overlay`, which must not be modified afterwards.
     """
 
-    def __init__(self, snapshot: Snapshot, overlay: Overlay) -> None:
+    def __init__(self, snapshot: LoadedSnapshot, overlay: Overlay) -> None:
         self._snapshot = snapshot
         row_count = snapshot.layout.transfers.row_count
         _check_range("removed_rows", overlay.removed_rows, row_count)

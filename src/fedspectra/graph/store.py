@@ -16,22 +16,22 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedspectra.graph.builder import SnapshotBuilder
-from fedspectra.graph.capacity import check_free_space
-from fedspectra.graph.changes import IngestedSource, SourceChange, compare_source
-from fedspectra.graph.ingest import apply_change
-from fedspectra.graph.layout import iter_references
-from fedspectra.graph.node_table import NodeTable
-from fedspectra.graph.records import (
+from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.ingest.builder import SnapshotBuilder
+from fedspectra.graph.ingest.capacity import check_free_space
+from fedspectra.graph.ingest.changes import IngestedSource, SourceChange, compare_source
+from fedspectra.graph.ingest.reading import apply_change
+from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
+from fedspectra.graph.storage.layout import iter_references
+from fedspectra.graph.storage.records import (
     SnapshotRecord,
     read_overlay,
     read_record,
     write_overlay,
     write_record,
 )
-from fedspectra.graph.segments import compact_transfers, estimate_compaction_bytes
-from fedspectra.graph.snapshot import Snapshot
-from fedspectra.graph.storage import ArrayVerifier, FileStorage, create_damage_error
+from fedspectra.graph.storage.segments import compact_transfers, estimate_compaction_bytes
+from fedspectra.graph.storage.snapshot import LoadedSnapshot
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import Overlay
 from fedspectra.graph.version import Graph
@@ -198,7 +198,7 @@ class GraphStore:
         return graph
 
     def _open_record(self, record: SnapshotRecord, node_table: NodeTable | None = None) -> Graph:
-        snapshot = Snapshot(record.layout, FileStorage(self._arrays), node_table)
+        snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays), node_table)
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)
         return self._track_graph(Graph(snapshot))
 

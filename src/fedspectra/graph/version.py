@@ -9,11 +9,11 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.adjacency import Adjacency
 from fedspectra.graph.gather import gather_columns
+from fedspectra.graph.index.adjacency import Adjacency
+from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
-from fedspectra.graph.selection import NO_FANOUT
-from fedspectra.graph.snapshot import ENDPOINT_COLUMNS, Snapshot
+from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
     ALL_COLUMNS,
     Column,
@@ -34,7 +34,7 @@ class Graph:
     append, an external node can remain without any transfer, which a statistic must ignore.
     """
 
-    def __init__(self, storage: Snapshot, overlay: AppliedOverlay | None = None) -> None:
+    def __init__(self, storage: LoadedSnapshot, overlay: AppliedOverlay | None = None) -> None:
         layout = storage.layout
         self.storage = storage
         """The physical layout, for use inside the `graph` package only."""

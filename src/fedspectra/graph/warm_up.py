@@ -4,8 +4,8 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.checksums import compute_checksum
 from fedspectra.graph.gather import gather_values
+from fedspectra.graph.storage.checksums import compute_checksum
 from fedspectra.graph.transfers import Overlay
 
 

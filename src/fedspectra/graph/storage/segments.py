@@ -3,10 +3,10 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.graph.layout import IndexLayout, SegmentLayout, TransfersLayout
-from fedspectra.graph.row_index import build_row_index
-from fedspectra.graph.snapshot import ENDPOINT_COLUMNS
-from fedspectra.graph.storage import ArrayStorage
+from fedspectra.graph.index.row_index import build_row_index
+from fedspectra.graph.storage.arrays import ArrayStorage
+from fedspectra.graph.storage.layout import IndexLayout, SegmentLayout, TransfersLayout
+from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS
 
 _MERGE_RATIO = 4
 """A segment is merged with its successors once they have 1 / `_MERGE_RATIO` of its rows."""

@@ -8,11 +8,11 @@ from pathlib import Path
 import polars as pl
 
 from fedspectra.graph.tables import Part
+from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC
 from fedspectra.protocol.errors import StorageError
 
 _SAMPLE_BYTES = 1 << 16
 _GZIP_MAGIC = b"\x1f\x8b"
-_PARQUET_MAGIC = b"PAR1"
 
 
 def estimate_row_count(parts: Iterable[Part]) -> int:
@@ -33,7 +33,7 @@ def _estimate_part_rows(part: Part) -> int:
     try:
         with part.path.open("rb") as file:
             sample = file.read(_SAMPLE_BYTES)
-        if sample.startswith(_PARQUET_MAGIC):
+        if sample.startswith(PARQUET_MAGIC):
             return int(pl.scan_parquet(part.path, glob=False).select(pl.len()).collect().item())
         text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
     except (OSError, zlib.error, pl.exceptions.PolarsError):

@@ -15,8 +15,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from fedspectra.graph.checksums import CHECKSUM_MODULUS, compute_checksum
-from fedspectra.graph.layout import ArrayReference
+from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, compute_checksum
+from fedspectra.graph.storage.layout import ArrayReference
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
 

@@ -8,16 +8,16 @@ import polars as pl
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedspectra.graph.batches import AccountBatch, LabelBatch, TransferBatch
-from fedspectra.graph.layout import (
+from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBatch
+from fedspectra.graph.storage.arrays import ArrayStorage
+from fedspectra.graph.storage.layout import (
     AccountsLayout,
     LabelsLayout,
     SnapshotLayout,
     TransfersLayout,
 )
-from fedspectra.graph.node_table import NodeTable
-from fedspectra.graph.segments import index_new_rows
-from fedspectra.graph.storage import ArrayStorage
+from fedspectra.graph.storage.segments import index_new_rows
 from fedspectra.protocol.errors import InputError
 
 MAX_NODE_COUNT = 2**31 - 1

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.row_index import RowIndex
-from fedspectra.graph.selection import (
+from fedspectra.graph.index.row_index import RowIndex
+from fedspectra.graph.index.selection import (
     SegmentTable,
     Words,
     count_earlier_rows,

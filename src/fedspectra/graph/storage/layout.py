@@ -22,7 +22,7 @@ class ArrayReference(msgspec.Struct, frozen=True):
 
 
 class IndexLayout(msgspec.Struct, frozen=True):
-    """The arrays of an `adjacency.RowIndex`."""
+    """The arrays of an `RowIndex`."""
 
     nodes: ArrayReference | None
     offsets: ArrayReference

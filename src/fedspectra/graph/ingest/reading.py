@@ -10,28 +10,28 @@ from typing import TypeVar
 import polars as pl
 from msgspec.structs import replace
 
-from fedspectra.graph.batches import (
+from fedspectra.graph.compute import get_thread_count
+from fedspectra.graph.ingest.batches import (
     Batch,
     convert_account_batch,
     convert_label_batch,
     convert_transfer_batch,
 )
-from fedspectra.graph.builder import (
+from fedspectra.graph.ingest.builder import (
     MAX_NODE_COUNT,
     MAX_TRANSFER_COUNT,
     SnapshotBuilder,
     check_limit,
 )
-from fedspectra.graph.capacity import check_free_space, estimate_row_count
-from fedspectra.graph.changes import (
+from fedspectra.graph.ingest.capacity import check_free_space, estimate_row_count
+from fedspectra.graph.ingest.changes import (
     IngestedPart,
     IngestedSource,
     SourceChange,
     TableChange,
     record_part,
 )
-from fedspectra.graph.compute import get_thread_count
-from fedspectra.graph.progress import ProgressLog
+from fedspectra.graph.ingest.progress import ProgressLog
 from fedspectra.graph.tables import (
     BankSource,
     Part,
@@ -41,7 +41,7 @@ from fedspectra.graph.tables import (
 )
 from fedspectra.graph.tables.parts import check_unchanged
 
-B = TypeVar("B", bound=Batch)
+BatchType = TypeVar("BatchType", bound=Batch)
 
 _MAX_READER_COUNT = 4
 _READ_AHEAD_VALUE_COUNT = 1 << 22
@@ -107,14 +107,14 @@ def apply_change(
 def _read_table(
     change: TableChange,
     read_frames: Callable[[Path], Iterator[pl.DataFrame]],
-    convert_frame: Callable[[pl.DataFrame, str], B],
-    add_batch: Callable[[B], None],
+    convert_frame: Callable[[pl.DataFrame, str], BatchType],
+    add_batch: Callable[[BatchType], None],
     progress: ProgressLog,
 ) -> tuple[IngestedPart, ...]:
     """Add the batches in order, while other threads decode the following ones."""
     parts = list(change.kept)
     waiting = deque(change.added)
-    reading: deque[tuple[Part, Iterator[B], Future[list[B]]]] = deque()
+    reading: deque[tuple[Part, Iterator[BatchType], Future[list[BatchType]]]] = deque()
     reader_count = min(_MAX_READER_COUNT, get_thread_count())
     with ThreadPoolExecutor(reader_count + 1, "reader") as pool:
 
@@ -140,9 +140,9 @@ def _read_table(
     return tuple(parts)
 
 
-def _read_ahead(batches: Iterator[B]) -> list[B]:
+def _read_ahead(batches: Iterator[BatchType]) -> list[BatchType]:
     """Return the next batches, up to a size that bounds the memory of each reader."""
-    group: list[B] = []
+    group: list[BatchType] = []
     for batch in batches:
         group.append(batch)
         if sum(member.value_count for member in group) >= _READ_AHEAD_VALUE_COUNT:

@@ -7,17 +7,17 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.adjacency import Adjacency, Segment
-from fedspectra.graph.layout import IndexLayout, SnapshotLayout, iter_references
-from fedspectra.graph.node_table import MISSING, NodeTable
-from fedspectra.graph.row_index import RowIndex
-from fedspectra.graph.storage import ArrayStorage
+from fedspectra.graph.index.adjacency import Adjacency, Segment
+from fedspectra.graph.index.node_table import MISSING, NodeTable
+from fedspectra.graph.index.row_index import RowIndex
+from fedspectra.graph.storage.arrays import ArrayStorage
+from fedspectra.graph.storage.layout import IndexLayout, SnapshotLayout, iter_references
 from fedspectra.graph.transfers import Direction
 
 ENDPOINT_COLUMNS: dict[Direction, str] = {"outgoing": "src", "incoming": "dst"}
 
 
-class Snapshot:
+class LoadedSnapshot:
     """Holds every array open, so it stays valid after its files are compacted or deleted."""
 
     def __init__(

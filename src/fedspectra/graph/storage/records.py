@@ -1,6 +1,5 @@
 """The files that publish a snapshot or an overlay."""
 
-import hashlib
 from pathlib import Path
 
 import msgspec
@@ -8,11 +7,12 @@ import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import load_file, save
 
-from fedspectra.graph.changes import IngestedSource
-from fedspectra.graph.layout import SnapshotLayout
+from fedspectra.graph.ingest.changes import IngestedSource
 from fedspectra.graph.overlay import AppliedOverlay
-from fedspectra.graph.storage import create_damage_error
+from fedspectra.graph.storage.arrays import create_damage_error
+from fedspectra.graph.storage.layout import SnapshotLayout
 from fedspectra.graph.transfers import Overlay, Transfers
+from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.files import write_atomically
 
 FORMAT_VERSION = 1
@@ -34,7 +34,7 @@ class _Envelope(msgspec.Struct):
 
 def write_record(directory: Path, record: SnapshotRecord) -> None:
     content = msgspec.json.encode(record)
-    envelope = _Envelope(FORMAT_VERSION, hashlib.sha256(content).hexdigest(), msgspec.Raw(content))
+    envelope = _Envelope(FORMAT_VERSION, compute_digest(content), msgspec.Raw(content))
     name = f"{record.layout.snapshot:010}-{record.layout.compute_version()}.json"
     write_atomically(directory / name, msgspec.json.encode(envelope))
 
@@ -48,7 +48,7 @@ def read_record(path: Path) -> SnapshotRecord:
         raise create_damage_error(
             path, f"has format version {envelope.format_version}, not {FORMAT_VERSION}"
         )
-    if hashlib.sha256(envelope.record).hexdigest() != envelope.checksum:
+    if compute_digest(memoryview(envelope.record)) != envelope.checksum:
         raise create_damage_error(path, "does not match its checksum")
     return msgspec.json.decode(envelope.record, type=SnapshotRecord)
 

@@ -1,0 +1,1 @@
+"""A snapshot's append-only arrays, and the records that publish them."""

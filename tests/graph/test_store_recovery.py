@@ -1,0 +1,179 @@
+"""The graph store: clean-up, full disks, damage and kills."""
+
+import errno
+import json
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedspectra.graph.ingest import reading
+from fedspectra.graph.storage import arrays
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.transfers import Overlay, Transfers
+from fedspectra.protocol.errors import InputError, StorageError
+from tests.graph.banks import describe_graph
+
+
+def test_full_disk_is_reported_and_recovers(bank, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    bank.ingest()
+    files = bank.list_store_files()
+    bank.add_transfers(10)
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="No space left"):
+        patch.setattr(os, "fsync", fail_sync)
+        bank.ingest()
+    assert bank.list_store_files() == files
+    assert bank.ingest().transfer_count == 310
+
+
+def test_ingest_past_the_disk_or_the_row_limit_is_refused_before_writing(bank, monkeypatch):
+    bank.add_transfers(1_100_000)
+    monkeypatch.setattr(arrays.FileStorage, "_write_values", None)
+    usage = shutil.disk_usage(bank.directory)._replace(free=10**7)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with pytest.raises(StorageError, match=r"needs about 0\.02 GB, but the disk has 0\.01 GB"):
+        bank.ingest()
+    monkeypatch.setattr(reading, "MAX_TRANSFER_COUNT", 10**6)
+    with pytest.raises(InputError, match="1,100,300 transfers exceed the limit of 1,000,000"):
+        bank.ingest()
+
+
+def test_kept_overlay_keeps_its_snapshot_and_other_versions_are_deleted(bank):
+    node = np.array([1], np.uint32)
+    added = Transfers(node, node, node, np.ones(1))
+    overlay = Overlay(np.array([5, 2], np.uint32), added, np.array([9], np.uint64))
+    repaired = bank.store.publish_overlay(bank.ingest(), overlay)
+    assert (repaired.snapshot, repaired.transfer_count) == (1, 299)
+    assert repaired.version != repaired.snapshot_id
+    versions = []
+    for _ in range(2):
+        bank.add_transfers(10)
+        versions.append(bank.ingest().version)
+    store = GraphStore(bank.store.directory)
+    store.collect_garbage([repaired.version])
+    assert describe_graph(store.open_version(repaired.version)) == describe_graph(repaired)
+    assert store.open_version(versions[1]).snapshot == 3
+    with pytest.raises(StorageError, match=f"{versions[0]} is not stored"):
+        store.open_version(versions[0])
+
+
+def test_equal_files_get_unrelated_version_ids(bank):
+    other = GraphStore(bank.directory / "other").ingest(bank.source)
+    assert bank.ingest().version != other.version
+
+
+def test_damaged_or_newer_store_is_refused(bank):
+    bank.ingest()
+    (path,) = (bank.store.directory / "snapshots").iterdir()
+    content = path.read_text()
+    for damaged, message in [
+        (json.dumps({"format_version": 99}), "format version 99, not 1"),
+        (content.replace('"length":300', '"length":299'), "checksum"),
+    ]:
+        path.write_text(damaged)
+        with pytest.raises(StorageError, match=message):
+            GraphStore(bank.store.directory).get_latest()
+    path.write_text(content)
+    next((bank.store.directory / "arrays").glob("amount-*")).write_bytes(b"")
+    with pytest.raises(StorageError, match="shorter than 1200 bytes"):
+        GraphStore(bank.store.directory).get_latest()
+
+
+def test_flipped_bit_in_any_array_is_detected_on_opening(bank):
+    bank.ingest()
+    bank.add_accounts(3)
+    bank.add_transfers(10)
+    bank.ingest()
+    paths = list((bank.store.directory / "arrays").iterdir())
+    assert len(paths) >= 18
+    for path in paths:
+        content = path.read_bytes()
+        for position in (0, len(content) - 1):
+            damaged = bytearray(content)
+            damaged[position] ^= 0x80
+            path.write_bytes(damaged)
+            with pytest.raises(StorageError, match=f"{path.name} does not match its checksum"):
+                GraphStore(bank.store.directory).get_latest()
+        path.write_bytes(content)
+
+
+def test_compaction_does_not_copy_damaged_rows(bank, monkeypatch):
+    monkeypatch.setattr(arrays, "_MIN_MAPPED_BYTES", 0)
+    bank.add_transfers(100)
+    bank.ingest()
+    bank.expire_oldest_part()
+    bank.ingest()
+    with next((bank.store.directory / "arrays").glob("amount-*")).open("r+b") as file:
+        file.seek(-4, os.SEEK_END)
+        file.write(bytes(4))
+    with pytest.raises(StorageError, match="checksum"):
+        bank.store.compact()
+
+
+def test_readers_see_whole_versions_during_ingest_and_clean_up(bank):
+    def write_snapshots():
+        for _ in range(25):
+            bank.add_transfers(300)
+            bank.expire_oldest_part()
+            bank.ingest()
+            bank.store.compact()
+            bank.store.collect_garbage()
+
+    bank.ingest()
+    descriptions = {}
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(write_snapshots)
+        while not writer.done():
+            for store in (bank.store, GraphStore(bank.store.directory)):
+                graph = store.get_latest()
+                description = describe_graph(graph)
+                assert descriptions.setdefault(graph.version, description) == description
+        writer.result()
+
+
+def test_kill_before_any_file_operation_leaves_a_usable_store(bank, monkeypatch):
+    bank.add_transfers(100)
+    pinned = bank.store.publish_overlay(bank.ingest(), Overlay(np.array([3], np.uint32)))
+    bank.add_transfers(40)
+    old_description = describe_graph(bank.ingest())
+    bank.add_accounts(2)
+    bank.add_transfers(50)
+    bank.expire_oldest_part()
+
+    # The writes are unbuffered between these calls, so a copy is what a kill there would leave.
+    copies = []
+
+    def copy_store_before(function):
+        def call_function(*arguments, **keywords):
+            copies.append(bank.directory / f"copy{len(copies)}")
+            shutil.copytree(bank.store.directory, copies[-1])
+            return function(*arguments, **keywords)
+
+        return call_function
+
+    with monkeypatch.context() as patch:
+        for owner, name in [(Path, "open"), (Path, "unlink"), (Path, "replace"), (os, "fsync")]:
+            patch.setattr(owner, name, copy_store_before(getattr(owner, name)))
+        store = GraphStore(bank.store.directory)
+        store.ingest(bank.source)
+        store.compact()
+        store.collect_garbage([pinned.version])
+
+    assert len(copies) > 50
+    new_description, pinned_description = bank.describe_rebuild(), describe_graph(pinned)
+    for directory in copies:
+        store = GraphStore(directory)
+        assert describe_graph(store.get_latest()) in (old_description, new_description)
+        store.ingest(bank.source)
+        store.compact()
+        store.collect_garbage([pinned.version])
+        assert store.get_latest().snapshot == 3
+        assert describe_graph(store.get_latest()) == new_description
+        assert describe_graph(store.open_version(pinned.version)) == pinned_description
+        assert len(list(directory.glob("*/*"))) == len(bank.list_store_files())
