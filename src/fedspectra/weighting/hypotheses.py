@@ -35,7 +35,7 @@ class Hypothesis:
 
     kind: FaultKind
     loadings: dict[str, float]
-    history: float | None = 0.005
+    history: float | None
     """The floor of the test against the bank's history; None for no such test."""
     consortium: float | None = None
     peers: float | None = None
@@ -80,19 +80,16 @@ _UNIFORM_PARTNERS = _WRONG_PARTNERS | {
 
 HYPOTHESES = (
     Hypothesis("duplicate", {"repeated_ids": 1}, 0.004, 0.004),
-    Hypothesis("duplicate", {"identical_rows": 1}, consortium=0.009, volume_effect=0.05),
+    Hypothesis("duplicate", {"identical_rows": 1}, 0.005, 0.012, volume_effect=0.05),
     Hypothesis(
-        "duplicate",
-        {"near_copies": 1},
-        consortium=0.009,
-        volume_effect=0.05,
-        fix_response="reversible",
+        "duplicate", {"near_copies": 1}, 0.005, 0.012, volume_effect=0.05, fix_response="reversible"
     ),
-    Hypothesis("duplicate", {"far_copies": 1}, 0.007, 0.012, volume_effect=0.1),
+    Hypothesis("duplicate", {"far_copies": 1}, 0.007, 0.015, volume_effect=0.1),
     Hypothesis(
         "duplicate",
         {"equal_amounts": 1},
-        peers=0.01,
+        0.005,
+        peers=0.015,
         volume_effect=0.1,
         unreported_shift=0.015,
         relative_shift=0.15,
@@ -100,7 +97,8 @@ HYPOTHESES = (
     Hypothesis(
         "duplicate",
         {"double_pairs": 0.7},
-        peers=0.01,
+        0.006,
+        peers=0.014,
         volume_effect=0.1,
         unreported_shift=0.08,
         relative_shift=0.2,
@@ -108,60 +106,68 @@ HYPOTHESES = (
     ),
     Hypothesis("duplicate", {"repeat_depth": 4}, 0.01, relative_shift=1.5),
     Hypothesis(
-        "phantom", _WRONG_PARTNERS, peers=0.01, volume_effect=0.12, fix_response="reversible"
+        "phantom",
+        _WRONG_PARTNERS,
+        0.007,
+        peers=0.013,
+        volume_effect=0.12,
+        fix_response="reversible",
     ),
     Hypothesis(
-        "phantom", _UNIFORM_PARTNERS, peers=0.01, volume_effect=0.12, fix_response="reversible"
+        "phantom",
+        _UNIFORM_PARTNERS,
+        0.007,
+        peers=0.013,
+        volume_effect=0.12,
+        fix_response="reversible",
     ),
-    Hypothesis("phantom", {"foreign_rows": 0.2}, consortium=0.01, relative_shift=1.5),
+    Hypothesis("phantom", {"foreign_rows": 0.2}, 0.006, 0.012, relative_shift=1.5),
     Hypothesis(
-        "phantom", {"late_rows": 1}, 0.008, 0.008, relative_shift=0.3, fix_response="difference"
+        "phantom", {"late_rows": 1}, 0.009, 0.01, relative_shift=0.3, fix_response="difference"
     ),
     Hypothesis(
         "phantom",
         {"pair_persistence": -1},
-        consortium=0.008,
+        0.006,
+        0.01,
         volume_effect=0.1,
         relative_shift=0.5,
         fix_response="difference",
     ),
     Hypothesis(
-        "drop", {"lost_rows": 1}, 0.008, 0.008, relative_shift=0.3, fix_response="difference"
+        "drop", {"lost_rows": 1}, 0.008, 0.009, relative_shift=0.3, fix_response="difference"
     ),
     Hypothesis(
-        "drop",
-        {"pair_retention": -1},
-        consortium=0.008,
-        relative_shift=0.5,
-        fix_response="difference",
+        "drop", {"pair_retention": -1}, 0.006, 0.01, relative_shift=0.5, fix_response="difference"
     ),
     Hypothesis(
         "drop",
         {"silenced_senders": 1},
         0.008,
-        peers=0.015,
+        peers=0.02,
         volume_effect=0.05,
         relative_shift=0.5,
         fix_response="difference",
     ),
     Hypothesis("drop", {"volume": -1}, 0.01, unreported_shift=1, fix_response="count"),
-    Hypothesis("drop", {"new.growth": -1}, None, 0.015, unreported_shift=1, fix_response="count"),
+    Hypothesis("drop", {"new.growth": -1}, None, 0.02, unreported_shift=1, fix_response="count"),
     Hypothesis(
         "drop",
         {"silent_senders": 1.2, "silent_excess": 1.2},
+        0.008,
         volume_effect=0.05,
         relative_shift=0.15,
         fix_response="count",
     ),
     Hypothesis("drop", {"silent_excess": 1.2}, None, peers=0.025, relative_shift=0.3),
-    Hypothesis("drop", {"isolated_accounts": 1}, None, 0.015, relative_shift=5),
-    Hypothesis("drop", {"sending_hubs": -1}, 0.008, relative_shift=0.15, fix_response="count"),
-    Hypothesis("drop", {"receiving_hubs": -1}, 0.008, relative_shift=0.15, fix_response="count"),
-    Hypothesis("drop", {"degree_cap": 0.6}, 0.012, 0.012),
-    Hypothesis("drop", {"time_gaps": 1}, 0.008, 0.012, unreported_shift=0.012),
-    Hypothesis("drop", {"time_coverage": -1}, 0.008, unreported_shift=0.02),
+    Hypothesis("drop", {"isolated_accounts": 1}, None, 0.02, relative_shift=5),
+    Hypothesis("drop", {"sending_hubs": -1}, 0.012, relative_shift=0.15, fix_response="count"),
+    Hypothesis("drop", {"receiving_hubs": -1}, 0.012, relative_shift=0.15, fix_response="count"),
+    Hypothesis("drop", {"degree_cap": 0.6}, 0.012, 0.014),
+    Hypothesis("drop", {"time_gaps": 1}, 0.008, 0.014, unreported_shift=0.012),
+    Hypothesis("drop", {"time_coverage": -1}, 0.012, unreported_shift=0.02),
     Hypothesis("drop", {"time_span": -1}, None, 0.022, unreported_shift=0.018),
-    Hypothesis("drop", {"id_gaps": 1}, consortium=0.008),
+    Hypothesis("drop", {"id_gaps": 1}, 0.005, 0.012),
 )
 
 

@@ -86,7 +86,8 @@ class Reference:
         estimates = [self.estimate_fault(test, residuals) for test in TESTS]
         scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
         self._spreads = np.maximum(compute_upper_spread(scores), 1)[:, None]
-        self._bank_counts = np.maximum(count_present(scores), SMALL_SAMPLE_BANKS)[:, None]
+        self.bank_counts = np.maximum(count_present(scores), SMALL_SAMPLE_BANKS)[:, None]
+        """Per test, the banks that it applies to; at least `SMALL_SAMPLE_BANKS`."""
         has_center = count_present(scores) >= MIN_BANK_COUNT
         self._absolute_scores = np.where(has_center[:, None], np.abs(scores), np.nan)
 
@@ -115,7 +116,7 @@ class Reference:
         """Return, per test and bank, how much more other banks' scores vary than modelled."""
         local = compute_peer_medians(self._absolute_scores, residuals.peers) / PEER_MEDIAN
         spread = np.fmax(local, self._spreads)
-        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / self._bank_counts))
+        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / self.bank_counts))
 
     def _subtract_expected(
         self, signatures: Floats, banks: DetectorState, peers: NDArray[np.int64]

@@ -16,6 +16,8 @@ GAINS: dict[Comparison, float] = {"consortium": 1.0, "peers": 1.0, "history": 1.
 """Differences between banks have heavier tails than a bank's changes, so they count less."""
 ACCOUNT_SENSITIVITY = 0.5
 """Standard deviation of a size that a unit change of `accounts` (a merger) causes."""
+FLOOR_BANKS = 20
+"""Few banks cannot show what is usual, so floors against them widen by this over their count."""
 FIX_SCORE = -3.0
 """A reversible test at or below this score shows that wrong rows have been removed."""
 FIX_MULTIPLE = 2.0
@@ -74,7 +76,9 @@ def score_signatures(reference: Reference, signatures: Floats, banks: DetectorSt
         )
         extra = is_early * unseen + np.square(NOISE_SHARES[test.comparison]) * relative
         estimate = reference.estimate_fault(test, residuals, extra / calibrations[index])
-        variance = calibrations[index] * estimate.variance + _compute_allowance(test, residuals)
+        variance = calibrations[index] * estimate.variance + _compute_allowance(
+            test, residuals, reference.bank_counts[index, 0]
+        )
         is_valid = ~is_first | (banks.flag_count > 0) | (test.comparison != "peers")
         sizes[index] = replace_absent(estimate.size)
         scores[index] = replace_absent(
@@ -104,12 +108,13 @@ def _discount_fixes(scores: Floats, sizes: Floats, banks: DetectorState) -> None
     scores[_FOLLOWS_FIX & (sizes < FIX_MULTIPLE * fixed_size)] = 0
 
 
-def _compute_allowance(test: FaultTest, residuals: Residuals) -> Floats:
+def _compute_allowance(test: FaultTest, residuals: Residuals, bank_count: int) -> Floats:
     """Return the variance of the floor, and of what a change of the bank's size explains."""
     volume, accounts = replace_absent(
         residuals.values["history"][[NAME_INDEX[test.prefix + "volume"], NAME_INDEX["accounts"]]]
     )
-    allowance = np.square(test.floor) + np.square(test.hypothesis.volume_effect * volume)
+    widening = 1 if test.comparison == "history" else 1 + FLOOR_BANKS / bank_count
+    allowance = widening * np.square(test.floor) + np.square(test.hypothesis.volume_effect * volume)
     if test.comparison == "history" or test.hypothesis.fix_response == "difference" or test.prefix:
         allowance += np.square(ACCOUNT_SENSITIVITY * accounts)
     return np.asarray(allowance)

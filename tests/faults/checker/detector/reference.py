@@ -103,7 +103,7 @@ class Reference:
         residuals = Residuals(r.swapaxes(0, 1), self._compute_variances(parent), peers)
         size, variance = self.estimate_tests(residuals)
         self._z = size / np.sqrt(variance)
-        n = self._z_count = count_present(self._z)
+        n = self.z_count = count_present(self._z)
         self._tail = np.where(n >= 5, select_rank(self._z, n - 3 - n // 10) / 1.2, 0)
 
     def compute_residuals(self, banks: Banks) -> Residuals:
@@ -115,8 +115,8 @@ class Reference:
     def compute_calibration(self, residuals: Residuals) -> np.ndarray:
         """Return K by bank and test."""
         local = replace_absent(compute_median(np.abs(self._z)[residuals.peers.T])) / 0.7
-        scale = np.maximum(np.maximum(self._tail, 1), local * (self._z_count >= 5))
-        return scale**2 * (1 + 10 / np.maximum(self._z_count, 10))
+        scale = np.maximum(np.maximum(self._tail, 1), local * (self.z_count >= 5))
+        return scale**2 * (1 + 10 / np.maximum(self.z_count, 10))
 
     def estimate_tests(
         self, residuals: Residuals, compute_extra=None

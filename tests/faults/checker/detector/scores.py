@@ -39,7 +39,8 @@ def assess_banks(reference: Reference, banks: Banks) -> Assessment:
     changes = replace_absent(residuals.values[HISTORY])
     dv = changes[:, np.where(COLUMNS.is_new, INDEX["new.volume"], INDEX["volume"])]
     da = changes[:, [INDEX["accounts"]]] * (_IS_HISTORY | COLUMNS.is_new | _IS_DIFFERENCE)
-    total = calibration * variance + COLUMNS.floor**2 + (COLUMNS.volume_effect * dv) ** 2
+    w = np.where(_IS_HISTORY, 1, 1 + 20 / np.maximum(reference.z_count, 10))
+    total = calibration * variance + w * COLUMNS.floor**2 + (COLUMNS.volume_effect * dv) ** 2
     scores = replace_absent(np.where(_IS_HISTORY, 1.2, 1) * size / np.sqrt(total + (0.5 * da) ** 2))
     size = replace_absent(size)
 
