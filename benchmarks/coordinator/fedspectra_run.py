@@ -13,6 +13,7 @@ import numpy as np
 
 from benchmarks.coordinator import processes
 from benchmarks.coordinator.client_process import format_client_id
+from benchmarks.coordinator.flood_process import FLOODING_CLIENT
 from benchmarks.coordinator.workload import (
     WARM_UP_ROUND_COUNT,
     Workload,
@@ -20,9 +21,8 @@ from benchmarks.coordinator.workload import (
     get_account_count,
     get_update_scale,
 )
-from fedspectra.client.transport import Transport
+from fedspectra.client.operator import OperatorClient
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy
@@ -31,6 +31,8 @@ from fedspectra.protocol.wire import decode_message
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 """Holds the banks' outboxes. Each real bank has its own disk, and must not load the replicas'."""
+_FLOOD_DEADLINE = 10.0
+"""Ends the first round, which waits for the flooding bank too."""
 
 
 def run_fedspectra(workload: Workload, data_directory: Path) -> processes.Measurement:
@@ -46,10 +48,16 @@ def run_fedspectra(workload: Workload, data_directory: Path) -> processes.Measur
             model=ModelSpec(feature_names=("amount",)),
             training=TrainingSpec(server_learning_rate=1.0, server_momentum=0.0),
             rounds=RoundPolicy(
-                round_interval=0.0, wait_for_all_clients=not workload.straggler_count
+                round_interval=0.0,
+                round_deadline=_FLOOD_DEADLINE
+                if workload.has_flooding_client
+                else processes.RUN_TIMEOUT,
+                wait_for_all_clients=workload.waits_for_all,
             ),
         )
         banks = {format_client_id(n): get_account_count(n) for n in range(workload.client_count)}
+        if workload.has_flooding_client:
+            banks[FLOODING_CLIENT] = 1
         parameters = {"values": np.zeros(workload.model_bytes // 4, np.float32)}
         create_consortium(directory, policy, parameters, addresses, banks)
         with contextlib.ExitStack() as stack:
@@ -64,6 +72,8 @@ def run_fedspectra(workload: Workload, data_directory: Path) -> processes.Measur
                     "replica_process", processes.SERVER_CORES, directory, address.name, data_name
                 )
             asyncio.run(_wait_for_version(directory, 0, started))
+            if workload.has_flooding_client:
+                start_module("flood_process", processes.SERVER_CORES[-1:], directory)
             for indices in processes.split_clients(workload):
                 start_module("client_process", processes.CLIENT_CORES, directory, *indices)
             asyncio.run(_wait_for_version(directory, workload.last_version + 1, started))
@@ -74,16 +84,15 @@ def run_fedspectra(workload: Workload, data_directory: Path) -> processes.Measur
 async def _wait_for_version(
     directory: Path, version: int, started: Sequence[subprocess.Popen]
 ) -> None:
-    path = f"/v1/versions/next/header?after={version - 1}"
     async with (
-        Transport(directory / "operator") as transport,
+        OperatorClient(directory / "operator") as operator,
         asyncio.timeout(processes.RUN_TIMEOUT),
     ):
         while True:
             processes.check_processes(started, directory / "log.txt")
-            with contextlib.suppress(UnavailableError):
-                if (await transport.request("GET", path, timeout=2)).status == 200:
-                    return
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(operator.wait_for_version(version), timeout=2)
+                return
 
 
 async def _check_versions(workload: Workload, directory: Path) -> None:
@@ -91,12 +100,13 @@ async def _check_versions(workload: Workload, directory: Path) -> None:
     pattern = workload.create_pattern()
     indices = {format_client_id(index): index for index in range(workload.client_count)}
     previous_model, later_contributors = np.zeros_like(pattern), set()
-    async with Transport(directory / "operator") as transport:
+    async with OperatorClient(directory / "operator") as operator:
         for version in range(1, workload.last_version + 1):
-            response = await transport.request("GET", f"/v1/versions/{version}/manifest")
-            contributors = decode_message(response.body, Manifest).contributors
+            contributors = decode_message(
+                await operator.get_manifest(version), Manifest
+            ).contributors
             punctual_count = workload.client_count - workload.straggler_count
-            assert len(contributors) >= punctual_count * (0.99 if workload.straggler_count else 1)
+            assert len(contributors) >= punctual_count * (1 if workload.waits_for_all else 0.99)
             assert math.isclose(sum(entry.weight for entry in contributors), 1)
             scale = sum(
                 entry.weight
@@ -104,8 +114,7 @@ async def _check_versions(workload: Workload, directory: Path) -> None:
                 * get_update_scale(indices[entry.client_id], entry.base_version)
                 for entry in contributors
             )
-            response = await transport.request("GET", f"/v1/versions/{version}/model")
-            model = decode_tensors(response.body)["values"]
+            model = decode_tensors(await operator.get_model(version))["values"]
             check_step(model - previous_model, pattern, scale, version)
             previous_model = model
             if version > WARM_UP_ROUND_COUNT:

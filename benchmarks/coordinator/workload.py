@@ -19,11 +19,18 @@ class Workload:
     round_count: int
     work_seconds: float = 0.0
     straggler_count: int = 0
+    has_flooding_client: bool = False
+    """One more bank floods the replicas with requests. Flower is not run."""
 
     @property
     def last_version(self) -> int:
         """The last measured version. One more round shows that every client has fetched it."""
         return WARM_UP_ROUND_COUNT + self.round_count
+
+    @property
+    def waits_for_all(self) -> bool:
+        """Whether every round must aggregate every enrolled client."""
+        return not (self.straggler_count or self.has_flooding_client)
 
     def create_pattern(self) -> np.ndarray:
         """Return the vector of which every update is a multiple."""

@@ -17,6 +17,7 @@ from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 
 STRAGGLER_STRIDE = 50
 STRAGGLER_SLOWDOWN = 10.0
+_STOP_FILE = "stop"
 
 
 def run_shard(directory: Path, dataset: Path, shard: int, shard_count: int, rounds: int) -> None:
@@ -33,9 +34,21 @@ def run_shard(directory: Path, dataset: Path, shard: int, shard_count: int, roun
     ][shard::shard_count]
     count = min(len(os.sched_getaffinity(0)), len(plans))
     os.environ["POLARS_MAX_THREADS"] = "1"
+    (directory / _STOP_FILE).unlink(missing_ok=True)
     with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as executor:
         groups = [plans[start::count] for start in range(count)]
-        list(executor.map(_run_process, [directory] * count, groups))
+        results = executor.map(_run_process, [directory] * count, groups)
+        try:
+            # A straggler never sees the last version itself: its update is in the round after it.
+            asyncio.run(_wait_for_version(directory, rounds))
+        finally:
+            (directory / _STOP_FILE).touch()
+        list(results)
+
+
+async def _wait_for_version(directory: Path, version: int) -> None:
+    async with OperatorClient(directory / "kits" / "operator") as operator:
+        await operator.wait_for_version(version)
 
 
 def _run_process(directory: Path, plans: list[BankPlan]) -> None:
@@ -51,9 +64,7 @@ async def _run_clients(directory: Path, plans: list[BankPlan]) -> None:
 
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(run_client(SimulatedClient(plan))) for plan in plans]
-        # A straggler never sees the last version itself: its update is in the round after it.
-        async with OperatorClient(directory / "kits" / "operator") as operator:
-            CURRENT_CLIENT.set("operator")
-            await operator.wait_for_version(plans[0].round_count)
+        while not (directory / _STOP_FILE).exists():
+            await asyncio.sleep(0.2)
         for task in tasks:
             task.cancel()
