@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 # Each pytest worker starts clusters of its own, so half of the cores run workers.
-TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 2)))')
+TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, len(os.sched_getaffinity(0)) // 2)))')
 
 .PHONY: demo test lint
 
