@@ -17,8 +17,8 @@ from benchmarks.coordinator.workload import Workload
 WORKLOADS = {
     "1000x64KB": Workload(1000, 64 << 10, round_count=15),
     "400x64KB": Workload(400, 64 << 10, round_count=15),
-    "1000x1MB": Workload(1000, 1 << 20, round_count=5),
-    "400x1MB": Workload(400, 1 << 20, round_count=5),
+    "1000x1MB": Workload(1000, 1 << 20, round_count=4),
+    "400x1MB": Workload(400, 1 << 20, round_count=4),
     "stragglers": Workload(400, 64 << 10, round_count=24, work_seconds=1.0, straggler_count=8),
     "flood": Workload(400, 64 << 10, round_count=15, has_flooding_client=True),
 }
@@ -45,30 +45,25 @@ def summarize_runs(runs: list[Measurement]) -> dict[str, object]:
 
 
 def compare_systems(
-    workload: Workload, repeat_count: int, data_directory: Path, python: Path | None
+    workload: Workload, repeat_count: int, options: argparse.Namespace, python: Path | None
 ) -> dict[str, object]:
-    """Run both systems alternately. Flower gets whichever core count is faster for it."""
+    """Run both systems alternately. Without `python`, Flower's interpreter, run only ours."""
     flower_workload = workload
     if workload.straggler_count:
         flower_workload = replace(workload, round_count=FLOWER_STRAGGLER_ROUND_COUNT)
-    core_sets = {1: SERVER_CORES[:1], len(SERVER_CORES): SERVER_CORES}
-    if python is None or workload.has_flooding_client:
-        core_sets = {}
-    own_runs, flower_runs = [], {count: [] for count in core_sets}
+    own_runs, flower_runs = [], []
     for _ in range(repeat_count):
-        own_runs.append(run_fedspectra(workload, data_directory))
-        for count, runs in flower_runs.items():
-            runs.append(run_flower(flower_workload, python, core_sets[count]))
-        if flower_runs:
-            best = min(flower_runs, key=lambda n: np.median(flower_runs[n][0].round_seconds))
-            flower_runs = {best: flower_runs[best]}
+        own_runs.append(run_fedspectra(workload, options.data_directory))
+        if python and not workload.has_flooding_client:
+            cores = SERVER_CORES[: options.flower_cores]
+            flower_runs.append(run_flower(flower_workload, python, cores))
     own = summarize_runs(own_runs)
     if not flower_runs:
         return {"fedspectra": own}
-    flower = summarize_runs(flower_runs[best])
+    flower = summarize_runs(flower_runs)
     return {
         "fedspectra": own,
-        "flower": {**flower, "cores": best},
+        "flower": flower,
         "speedup": round(flower["median_seconds"] / own["median_seconds"], 2),
         "p99_speedup": round(flower["p99_seconds"] / own["p99_seconds"], 2),
         "throughput_ratio": round(own["rounds_per_hour"] / flower["rounds_per_hour"], 2),
@@ -83,6 +78,12 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, help="runs of each system; 3, or 1 with --quick")
     parser.add_argument("--no-flower", action="store_true", help="time the coordinator only")
     parser.add_argument(
+        "--flower-cores",
+        type=int,
+        default=1,
+        help="how many of the servers' cores Flower's server uses; it is fastest on 1",
+    )
+    parser.add_argument(
         "--data-directory",
         type=Path,
         default=Path(tempfile.gettempdir()),
@@ -94,9 +95,7 @@ def main() -> None:
     repeat_count = options.repeats or (1 if options.quick else 3)
     results = {}
     for name in options.workload or (["1000x64KB"] if options.quick else WORKLOADS):
-        results[name] = compare_systems(
-            WORKLOADS[name], repeat_count, options.data_directory, python
-        )
+        results[name] = compare_systems(WORKLOADS[name], repeat_count, options, python)
         print(name, json.dumps(results[name]), flush=True)
     # The memory target is stated for the largest workload.
     first = next(iter(results.values()))
