@@ -1,4 +1,4 @@
-"""When to close the open round. journal/sealing.md has the measurements behind the constants."""
+"""When to close the open round. journal/sealing.md has the reasons for the constants."""
 
 import math
 from collections.abc import Set
