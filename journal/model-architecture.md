@@ -97,3 +97,10 @@ At 1M accounts and 15M transfers, one core took 8.8 s with float16 states and fu
 a loaded machine). Chunks of 512 nodes fit the cache better and took almost three times the wall time
 of 4,096 on six threads, because every call hands over the GIL. What remains is spread out:
 reading sampled transfers 25%, matrix products 18%, node and edge statistics 14%, feature means 9%.
+
+At 40M accounts, inference first took 106 s on 8 cores, against a goal of 60 s and about 40 s
+extrapolated from 4M. About 30 s of that is reading sampled transfers from the mapped columns, twice.
+The partners' features were another random read of a mapped file per edge. Encoding them once into an
+int8 table in anonymous memory cut that step from 53-65 ns to 13 ns per edge at 4M accounts, for 1 s
+of one core to build the table. Keeping the first pass's samples would avoid the second read, but
+costs about 10 GB at that size, and was not built.

@@ -54,7 +54,7 @@ def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArr
     """
     if graph.account_count == 0:
         return np.empty((0, model.class_count), np.float32)
-    builder = InputBuilder(graph, model)
+    builder = InputBuilder(graph, model).with_cached_sketches()
     scores = _compute_all_logits(instantiate_model(model, parameters), builder)
     intercept = fit_intercept(scores, builder.labels)
 

@@ -1,4 +1,4 @@
-"""The states of all nodes between two hops of inference, at one byte per value."""
+"""Vectors of all nodes during inference, at one byte per value."""
 
 import numpy as np
 import torch
@@ -10,6 +10,8 @@ from fedspectra.graph.compute import compile_kernel, prefetch
 _SCALE_SIZE = 4
 _CACHE_LINE_SIZE = 64
 _PREFETCH_DISTANCE = 24
+
+Floats = NDArray[np.float32]
 
 
 class StateTable:
@@ -32,11 +34,13 @@ class StateTable:
             _gather_rows(words.view(np.int8), words, nodes, width or self._width)
         )
 
+    def average_states(self, rows: NDArray[np.int32], offsets: NDArray[np.int64]) -> Floats:
+        """Return the mean state of each segment of `rows`, ignoring row -1."""
+        return _average_rows(self._words.view(np.int8), self._words, rows, offsets, self._width)
+
 
 @compile_kernel
-def _quantize_rows(
-    states: NDArray[np.float32], codes: NDArray[np.int8], words: NDArray[np.float32]
-) -> None:
+def _quantize_rows(states: Floats, codes: NDArray[np.int8], words: Floats) -> None:
     # Non-negative floats order like their bits, and an integer maximum vectorizes.
     bits = states.view(np.int32)
     for index in range(len(states)):
@@ -52,8 +56,8 @@ def _quantize_rows(
 
 @compile_kernel
 def _gather_rows(
-    codes: NDArray[np.int8], words: NDArray[np.float32], nodes: NDArray[np.uint32], width: int
-) -> NDArray[np.float32]:
+    codes: NDArray[np.int8], words: Floats, nodes: NDArray[np.uint32], width: int
+) -> Floats:
     states = np.empty((len(nodes), width), np.float32)
     cells, row_size = codes.reshape(-1), codes.shape[1]
     last_offset = _SCALE_SIZE + width - 1
@@ -65,3 +69,30 @@ def _gather_rows(
         for column in range(width):
             states[index, column] = np.float32(codes[node, _SCALE_SIZE + column]) * scale
     return states
+
+
+@compile_kernel
+def _average_rows(
+    codes: NDArray[np.int8],
+    words: Floats,
+    rows: NDArray[np.int32],
+    offsets: NDArray[np.int64],
+    width: int,
+) -> Floats:
+    means = np.zeros((len(offsets) - 1, width), np.float32)
+    cells, row_size = codes.reshape(-1), codes.shape[1]
+    for segment in range(len(means)):
+        row_count = 0
+        for index in range(offsets[segment], offsets[segment + 1]):
+            upcoming = max(rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)], 0) * row_size
+            prefetch(cells, upcoming)
+            prefetch(cells, upcoming + row_size - 1)
+            row = rows[index]
+            if row >= 0:
+                row_count += 1
+                scale = words[row, 0]
+                for column in range(width):
+                    means[segment, column] += np.float32(codes[row, _SCALE_SIZE + column]) * scale
+        for column in range(width):
+            means[segment, column] /= np.float32(max(row_count, 1))
+    return means

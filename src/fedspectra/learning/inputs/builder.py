@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
+from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.features import FeatureEncoder, get_encoded_size, get_sketch_size
 from fedspectra.learning.inputs.label_evidence import (
@@ -24,6 +24,7 @@ from fedspectra.learning.inputs.transfer_statistics import (
 )
 from fedspectra.learning.labels import resolve_labels
 from fedspectra.learning.network import Block, NetworkShape
+from fedspectra.learning.states import StateTable
 from fedspectra.protocol.model import ModelSpec
 
 Nodes = NDArray[np.uint32]
@@ -58,6 +59,8 @@ class InputBuilder:
         self._phantom_rate = 0.0
         self.shape = get_network_shape(model)
         self._encoder = FeatureEncoder(graph, model.feature_names)
+        self._average_sketches = self._encoder.average_sketches
+        self._sketch_size = get_sketch_size(len(model.feature_names))
         self._encoded_size = get_encoded_size(len(model.feature_names))
         self._tables = (graph.account_rows, self.labels, graph.out_degree, graph.in_degree)
         self._class_counts = np.array(
@@ -68,6 +71,23 @@ class InputBuilder:
         """Return a builder that sees `rate` invented transfers per real one, for training."""
         builder = copy.copy(self)
         builder._phantom_rate = rate
+        return builder
+
+    def with_cached_sketches(self) -> "InputBuilder":
+        """Return a builder for a pass over all nodes, which reads each account's features often.
+
+        It encodes them once into a table that is a quarter of their size and not file-backed.
+        """
+        table = StateTable(self.graph.account_count, self._sketch_size)
+
+        def write_sketches(start: int, stop: int) -> None:
+            rows = np.arange(start, stop, dtype=np.int32)
+            sketches = self._encoder.average_sketches(rows, np.arange(len(rows) + 1))
+            table.write_states(start, torch.from_numpy(sketches))
+
+        run_in_parallel(write_sketches, self.graph.account_count)
+        builder = copy.copy(self)
+        builder._average_sketches = table.average_states
         return builder
 
     def sample_transfers(self, nodes: Nodes) -> TransferSample:
@@ -89,7 +109,7 @@ class InputBuilder:
         sample = self.sample_transfers(nodes)
         own = _gather_attributes(nodes, self._phantom_rate, *self._tables)
         partners = _gather_attributes(sample.partners, self._phantom_rate, *self._tables)
-        sketches = self._encoder.average_sketches(partners.rows, sample.edge_offsets)
+        sketches = self._average_sketches(partners.rows, sample.edge_offsets)
         start, width = self._encoded_size, 2 * sketches.shape[1]
         self._encoder.encode_accounts(own.rows, inputs)
         inputs[:, start : start + width] = sketches.reshape(len(nodes), width)
