@@ -14,7 +14,7 @@ The first two were rejected on these counts and never built.
 |---|---|---|
 | A transaction per update, comparing a per-client high-water mark | 1,000 transactions | Too many round trips; each is 30 ms between sites |
 | A transaction per batch, with one key and one comparison per client | 2,000 keys | One duplicate fails the whole batch, and every replica decodes every key |
-| One key per batch; the first record of a client wins | 15 to 30 keys at 64 KB, about 80 at 1 MB | Chosen |
+| One key per batch; the first record of a client wins | About 20 keys at 64 KB, and 130 at 1 MB | Chosen |
 
 ## The chosen design
 

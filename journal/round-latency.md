@@ -21,7 +21,7 @@ that was about half as fast as the one above; medians of 10 rounds, in ms.
 
 The threads were the surprise. Each update released the GIL six times for a few microseconds of
 work, and eight threads spent 270 ms handing it over for a sum that one thread does in 40 ms. The
-third and fourth rows are within the noise in time; each saved about 0.1 s of CPU per round.
+third and fourth rows are within the noise, and were kept because they remove work.
 
 No gain: the collector's threshold in the clients (838-940), a 0.5 ms GIL switch interval
 (851-978), one batch in flight (900-939), aiofastnet (871-1,036).

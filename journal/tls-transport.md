@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 1,000 clients and 1 MB, one replica peaked at 1.9 to 3.3 GiB although it reads only 128 MiB of
+At 1,000 clients and 1 MB, one replica peaked at 1.9 to 3.2 GiB although it reads only 128 MiB of
 updates at a time. `perf` showed 22% of the event loop in libc, mostly `memmove` and `malloc`.
 uvloop's TLS transport keeps a 256 KB buffer and two memory BIOs per connection, which never
 shrink, and it encrypts a whole reply before sending any of it. aiohttp and our own handler each
@@ -27,8 +27,8 @@ last two are single runs on another, busy one, so compare rows only within a gro
 
 | Transport | Round | Peak memory |
 |---|---|---|
-| uvloop | 5.0-9.2 s | 2.2-3.3 GiB |
-| uvloop, with glibc's trim and mmap thresholds raised | 5.2-8.7 s | 2.4-2.9 GiB |
+| uvloop | 5.0-9.2 s | 2.1-3.2 GiB |
+| uvloop, with glibc's trim and mmap thresholds raised | 5.2-8.7 s | 2.3-2.8 GiB |
 | aiofastnet 1.2, with those thresholds | 4.0-4.7 s | 1.4-1.6 GiB |
 | uvloop | 3.5 s | 1.9 GiB |
 | A transport on a non-blocking `SSLSocket`, and replies that share the model | 3.2 s | 0.7 GiB |
