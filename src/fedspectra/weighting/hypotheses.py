@@ -118,7 +118,7 @@ HYPOTHESES = (
         _UNIFORM_PARTNERS,
         0.007,
         peers=0.013,
-        volume_effect=0.12,
+        volume_effect=0.18,
         fix_response="reversible",
     ),
     Hypothesis("phantom", {"foreign_rows": 0.2}, 0.006, 0.012, relative_shift=1.5),
