@@ -14,7 +14,7 @@ from tests.weighting.rounds import Consortium, list_flagged
 SNAPSHOT_COUNT = 3
 
 
-def sign_snapshots(snapshots, last_transfers):
+def compute_signatures(snapshots, last_transfers):
     signatures, previous = [], None
     for snapshot in snapshots:
         transfers = last_transfers if snapshot is snapshots[-1] else snapshot.transfers
@@ -37,13 +37,13 @@ def banks(request):
     )
     snapshots = [bank.snapshots for bank in generate_consortium(settings)]
     snapshots.sort(key=lambda each: -each[-1].transfers.height)
-    return snapshots[0], [sign_snapshots(each, each[-1].transfers) for each in snapshots]
+    return snapshots[0], [compute_signatures(each, each[-1].transfers) for each in snapshots]
 
 
 def decide_last_snapshot(banks, corrupt):
     """Return the contributors after `corrupt` has changed the first bank's last snapshot."""
     snapshots, healthy = banks
-    histories = [sign_snapshots(snapshots, corrupt(snapshots[-1])), *healthy[1:]]
+    histories = [compute_signatures(snapshots, corrupt(snapshots[-1])), *healthy[1:]]
     consortium = Consortium(len(histories))
     for signatures in zip(*histories, strict=True):
         consortium.snapshot += 1

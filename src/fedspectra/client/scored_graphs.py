@@ -19,7 +19,7 @@ from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.signature import (
-    MINIMUM_ACCOUNT_COUNT,
+    MIN_ACCOUNT_COUNT,
     Diagnosis,
     ScoreReport,
     check_reportable,
@@ -93,7 +93,7 @@ class ScoredGraphs:
         if (
             snapshot is None
             or snapshot.snapshot_id == current_id
-            or snapshot.account_count < MINIMUM_ACCOUNT_COUNT
+            or snapshot.account_count < MIN_ACCOUNT_COUNT
         ):
             snapshot = self.store.ingest(source) or snapshot
         if snapshot is None:

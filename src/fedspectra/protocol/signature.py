@@ -12,7 +12,7 @@ Signature = dict[str, float]
 FaultKind = Literal["duplicate", "phantom", "drop"]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 
-MINIMUM_ACCOUNT_COUNT = 20
+MIN_ACCOUNT_COUNT = 20
 """Statistics over fewer accounts describe individuals, so such a graph is not reported."""
 MAX_SCORE = 1e12
 
@@ -114,10 +114,10 @@ def validate_signature(scores: Signature) -> None:
 
 def check_reportable(account_count: int) -> None:
     """Raise InputError if a graph of `account_count` accounts is too small to be reported."""
-    if account_count < MINIMUM_ACCOUNT_COUNT:
+    if account_count < MIN_ACCOUNT_COUNT:
         raise InputError(
             f"the accounts table has {account_count} accounts, and statistics over fewer than "
-            f"{MINIMUM_ACCOUNT_COUNT} are not anonymous. Nothing is reported until it has more."
+            f"{MIN_ACCOUNT_COUNT} are not anonymous. Nothing is reported until it has more."
         )
 
 

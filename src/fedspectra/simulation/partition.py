@@ -8,7 +8,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.signature import MINIMUM_ACCOUNT_COUNT
+from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT
 from fedspectra.simulation.communities import SIZE_TOLERANCE, split_by_community
 from fedspectra.simulation.dataset import Bank, check_setting_ranges, format_bank_id
 from fedspectra.simulation.export import IngestJob
@@ -45,10 +45,10 @@ class Partition:
     ) -> None:
         shares = np.geomspace(1, settings.size_ratio, settings.bank_count)
         shares /= shares.sum()
-        if int(accounts.height * shares[0]) * (1 - SIZE_TOLERANCE) < MINIMUM_ACCOUNT_COUNT:
+        if int(accounts.height * shares[0]) * (1 - SIZE_TOLERANCE) < MIN_ACCOUNT_COUNT:
             raise InputError(
                 f"{accounts.height} accounts are too few for bank_count {settings.bank_count} and "
-                f"size_ratio {settings.size_ratio:g}: every bank needs {MINIMUM_ACCOUNT_COUNT}. "
+                f"size_ratio {settings.size_ratio:g}: every bank needs {MIN_ACCOUNT_COUNT}. "
                 "Lower --banks or --size-ratio."
             )
         self._settings = settings

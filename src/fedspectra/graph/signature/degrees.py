@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import MINIMUM_ACCOUNT_COUNT, Signature
+from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, Signature
 
 EXACT_ROW_COUNT = 1 << 24
 SPACED_ROW_COUNT = 1 << 19
@@ -58,14 +58,14 @@ def measure_degrees(graph: Graph) -> Signature:
         "silent_senders": -math.log1p(-silent_share),
     }
     isolated_count, leaf_count = _count_degrees(own_out + own_in, 2)
-    if leaf_count >= MINIMUM_ACCOUNT_COUNT:
+    if leaf_count >= MIN_ACCOUNT_COUNT:
         scores["isolated_accounts"] = math.log1p(isolated_count / leaf_count)
     return scores | _measure_silent_receivers(own_out[own_in > 0])
 
 
 def _measure_silent_receivers(out_degrees: NDArray[np.uint32]) -> Signature:
     """Return the excess of receivers that send nothing. Dormant accounts are not among them."""
-    if len(out_degrees) < MINIMUM_ACCOUNT_COUNT:
+    if len(out_degrees) < MIN_ACCOUNT_COUNT:
         return {}
     zeros, ones, twos = _count_degrees(out_degrees, 3)
     # Poisson counts at any mixture of rates have at least this many zeros.
