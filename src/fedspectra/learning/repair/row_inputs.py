@@ -3,7 +3,13 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
+from fedspectra.graph.compute import (
+    PREFETCH_DISTANCE,
+    compile_kernel,
+    get_thread_count,
+    prefetch,
+    run_in_parallel,
+)
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.inputs.sampling import DIRECTIONS
@@ -11,7 +17,7 @@ from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
 from fedspectra.learning.repair.keys import Nodes
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import Rows, RowStatus, RowStatuses
+from fedspectra.learning.repair.rows import RowStatus, RowStatuses
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
@@ -20,6 +26,7 @@ Floats = NDArray[np.float32]
 _ENDPOINT_INPUT_COUNT = 8
 INPUT_COUNT = 2 + 2 * _ENDPOINT_INPUT_COUNT
 _CHUNK_NODE_COUNT = 1 << 14
+_BLOCK_SIZE = 1 << 13
 _CALIBRATION_COUNT = 4096
 _MAX_CODE = 127
 
@@ -29,7 +36,6 @@ class RowInputBuilder:
 
     def __init__(self, analysis: RowAnalysis, parameters: Tensors, model: ModelSpec) -> None:
         snapshot = self._snapshot = analysis.snapshot
-        self._statuses = analysis.statuses
         amounts = np.abs(_get_amounts(analysis.sample))
         self._median_amount = float(np.median(amounts[amounts > 0])) if (amounts > 0).any() else 1.0
         self._scorer = LinkScorer(snapshot, parameters, model)
@@ -42,14 +48,17 @@ class RowInputBuilder:
         """Rows, one-off rows, and the sum of the encoded amounts of each."""
         self._embeddings = np.zeros((snapshot.node_count, 2, LINK_EMBEDDING_SIZE), np.int8)
         """Zero for an external node, which the link head cannot judge."""
-        run_in_parallel(self._describe_nodes, snapshot.node_count, chunk_size=_CHUNK_NODE_COUNT)
+        for chunk in snapshot.iter_transfers(columns=("amount",)):
+            self._sum_rows(chunk, analysis.statuses[chunk.row[0] :])
+        run_in_parallel(self._embed_nodes, snapshot.node_count, chunk_size=_CHUNK_NODE_COUNT)
 
     def build_inputs(self, transfers: Transfers, *, is_in_graph: bool) -> Floats:
         """Return [row, input]. A one-off row of the graph is left out of its own inputs."""
         inputs = np.empty((len(transfers), INPUT_COUNT), np.float32)
         _write_inputs(
             (transfers.src, transfers.dst),
-            _encode_amounts(_get_amounts(transfers), self._median_amount),
+            _get_amounts(transfers),
+            self._median_amount,
             np.float32(is_in_graph),
             self._snapshot.account_rows,
             self._totals,
@@ -59,15 +68,22 @@ class RowInputBuilder:
         )
         return inputs
 
-    def _describe_nodes(self, start: int, stop: int) -> None:
+    def _sum_rows(self, transfers: Transfers, statuses: RowStatuses) -> None:
+        """Add consecutive rows to the totals. Each task has one direction and a range of nodes."""
+        range_count = max(get_thread_count() // len(DIRECTIONS), 1)
+        amounts = _get_amounts(transfers)
+
+        def run_task(task: int, _: int) -> None:
+            range_index, side = divmod(task, len(DIRECTIONS))
+            nodes = transfers.dst if side else transfers.src
+            start, stop = (len(self._totals) * (range_index + end) // range_count for end in (0, 1))
+            totals = self._totals[:, side]
+            _add_totals(start, stop, nodes, amounts, self._median_amount, statuses, totals)
+
+        run_in_parallel(run_task, range_count * len(DIRECTIONS), chunk_size=1)
+
+    def _embed_nodes(self, start: int, stop: int) -> None:
         nodes = np.arange(start, stop, dtype=np.uint32)
-        for side, direction in enumerate(DIRECTIONS):
-            groups = self._snapshot.gather_transfers(nodes, direction, ("amount",))
-            amounts = _encode_amounts(_get_amounts(groups.transfers), self._median_amount)
-            rows = groups.transfers.row
-            _add_totals(
-                groups.offsets, rows, amounts, self._statuses, self._totals[start:stop, side]
-            )
         accounts = nodes[self._snapshot.account_rows[start:stop] >= 0]
         codes = np.rint(self._scorer.embed_nodes(accounts) / self._embedding_unit)
         self._embeddings[accounts] = codes.clip(-_MAX_CODE, _MAX_CODE)
@@ -78,40 +94,50 @@ def _get_amounts(transfers: Transfers) -> Floats:
 
 
 @compile_kernel
-def _encode_amounts(amounts: Floats, median_amount: float) -> Floats:
-    encoded = np.empty_like(amounts)
-    for index, amount in enumerate(amounts):
-        ratio = min(max(abs(amount) / median_amount, 2.0**-12), 2.0**20)
-        encoded[index] = 0 if np.isnan(amount) else approximate_log2(ratio)
-    return encoded
+def _encode_amount(amount: np.float32, median_amount: float) -> np.float32:
+    ratio = min(max(float(abs(amount)) / median_amount, 2.0**-12), 2.0**20)
+    return np.float32(0) if np.isnan(amount) else approximate_log2(ratio)
 
 
 @compile_kernel
 def _add_totals(
-    offsets: NDArray[np.int64], rows: Rows, amounts: Floats, statuses: RowStatuses, totals: Floats
+    first_node: int,
+    stop_node: int,
+    nodes: Nodes,
+    amounts: Floats,
+    median_amount: float,
+    statuses: RowStatuses,
+    totals: Floats,
 ) -> None:
-    """Conflicting rows and copies are left out: the repair has other evidence against them."""
-    for node in range(len(totals)):
-        count = one_off_count = amount_sum = one_off_sum = 0.0
-        for index in range(offsets[node], offsets[node + 1]):
-            prefetch(statuses, rows[min(index + PREFETCH_DISTANCE, len(rows) - 1)])
-            status = statuses[rows[index]]
-            is_kept = (status != RowStatus.CONFLICTING.value) & (
-                status != RowStatus.REPEATED_ID.value
+    """Conflicting rows and repeated ids are left out: there is other evidence against them."""
+    indices = np.zeros(_BLOCK_SIZE + PREFETCH_DISTANCE, np.uint32)
+    for block_start in range(0, len(nodes), _BLOCK_SIZE):
+        # Selecting without a branch first lets the second loop prefetch only what it will use.
+        count = 0
+        for index in range(block_start, min(block_start + _BLOCK_SIZE, len(nodes))):
+            indices[count] = index
+            count += (
+                (nodes[index] >= first_node)
+                & (nodes[index] < stop_node)
+                & (statuses[index] != RowStatus.CONFLICTING.value)
+                & (statuses[index] != RowStatus.REPEATED_ID.value)
             )
-            is_one_off = status == RowStatus.ONE_OFF.value
-            count += is_kept
-            one_off_count += is_one_off
-            amount_sum += amounts[index] * is_kept
-            one_off_sum += amounts[index] * is_one_off
-        for column, total in enumerate((count, one_off_count, amount_sum, one_off_sum)):
-            totals[node, column] = total
+        for position in range(count):
+            prefetch(totals, nodes[indices[position + PREFETCH_DISTANCE]])
+            row = indices[position]
+            node, amount = nodes[row], _encode_amount(amounts[row], median_amount)
+            is_one_off = np.float32(statuses[row] == RowStatus.ONE_OFF.value)
+            totals[node, 0] += np.float32(1)
+            totals[node, 1] += is_one_off
+            totals[node, 2] += amount
+            totals[node, 3] += amount * is_one_off
 
 
 @compile_kernel
 def _write_inputs(
     endpoints: tuple[Nodes, Nodes],
     amounts: Floats,
+    median_amount: float,
     own_count: np.float32,
     account_rows: NDArray[np.int32],
     totals: Floats,
@@ -121,7 +147,8 @@ def _write_inputs(
 ) -> None:
     payers, payees = endpoints
     one = np.float32(1)
-    for index, amount in enumerate(amounts):
+    for index in range(len(amounts)):
+        amount = _encode_amount(amounts[index], median_amount)
         similarity = 0
         for column in range(LINK_EMBEDDING_SIZE):
             payer_code = np.int32(embeddings[payers[index], 0, column])
