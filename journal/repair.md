@@ -62,8 +62,8 @@ AUPRC after random drops, whose loss is 0.093:
 | Nearest neighbours by the link head | -0.049 ± 0.050 | the same | the same |
 | Roll back to the trusted snapshot | +0.083 ± 0.023 | +0.068 ± 0.054 | **-0.423** ± 0.044 |
 | Restore the overlap | +0.072 ± 0.006 | 0 | 0 |
-| + impute older rows, guarded | +0.090 ± 0.010 | +0.098 ± 0.019 | **-0.023** ± 0.021 |
-| + persistence test (chosen) | about +0.090 | +0.091 ± 0.023 | -0.001 ± 0.001 |
+| + impute older rows, guarded | +0.090 ± 0.010 (an earlier commit) | +0.098 ± 0.019 | **-0.023** ± 0.021 |
+| + persistence test (chosen) | 0.001 less than the row above | +0.091 ± 0.023 | -0.001 ± 0.001 |
 
 **Imputation first looked free.** It even raised a healthy bank's AUPRC by 0.04, which was the
 warning: in the generator a fraud account is active for ever, so any old row is extra evidence.
@@ -106,3 +106,34 @@ labels are usable because a score never depends on the account's own label. They
 optimistic for `phantom`, whose sparing is fitted on them, which is why that step needs z ≥ 1.
 Restoration is guarded too: after the fix of an undetected fault, the trusted snapshot is the wrong
 one.
+
+## What the held-out generator showed
+It was run twice. The first run (commit 737c984, seeds 100-104) recovered 100% of duplicates, 81% of
+drops and **46% of phantoms** with a sliding window. A healthy bank whose trusted snapshot had an
+undetected fault lost 0.012 ± 0.010. Two changes followed, so the reported run (commit 047680f,
+seeds 200-204: 98%, 100%, 59% and 0.000 ± 0.012) is not fully blind, although the generator's source
+and rows were never looked at and both changes were fitted on the product's generator:
+
+- Phantoms are learned from the backdated rows. With a 50% overlap, that changed the AUPRC by
+  +0.017 for phantoms among accounts only, +0.024 for phantoms with larger amounts, and -0.004 and
+  +0.001 for the two kinds that the null models already described.
+- Imputation applies to sliding windows, once the persistence test could judge them.
+
+On that generator the guard matters more: unguarded pruning of uniform phantoms cost 0.080 ± 0.023,
+and guarded pruning 0.000.
+
+## Speed
+| Version | 4M accounts, 60M rows, no history, 8 threads of a busy machine |
+|---|---|
+| NumPy sorts on chunks of 32k rows | 37-44 s, 78 CPU-s; threads waited for the GIL |
+| Hash-table kernels, chunks of 128k rows, row inputs in one kernel | 9.5-10.2 s, 31 CPU-s |
+| Per-node sums from a sequential scan instead of two gathers | 8.1-8.2 s, 29 CPU-s |
+
+The first row has the first, smaller model. The report took 21.7 s for 27M changed rows while it
+formatted every id, and 1.1 s with details for only the first million rows of a step.
+
+At ten times the size I expected about 50 s, and the second version took 121-129 s at about 850
+CPU-seconds: 1.4 µs per row, against about 0.35 µs at 4M. It was not profiled at that size. The
+likely cause is that each of about 14 random accesses per row then misses the TLB as well as the
+cache. The next design to try partitions the rows by sender in one sequential pass, instead of
+gathering them through the adjacency index.
