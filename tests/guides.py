@@ -8,8 +8,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-from fedspectra.coordinator.etcd.binary import find_etcd_binary
-
 DOCS_DIRECTORY = Path(__file__).parents[1] / "docs"
 
 
@@ -20,8 +18,7 @@ def read_code_blocks(page_name, language):
 
 def run_shell_script(script, directory):
     """Return the output of `script`, which must succeed, and end its background processes."""
-    directories = [Path(sys.executable).parent, find_etcd_binary(allow_install=True).parent]
-    path = os.pathsep.join([*map(str, directories), os.environ["PATH"]])
+    path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
     output_path = directory / "output"
     with output_path.open("w") as output_file:
         shell = subprocess.Popen(
