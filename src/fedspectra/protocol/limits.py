@@ -11,8 +11,10 @@ MAX_UPDATE_NORM = 1e9
 REQUEST_RATE = 200.0
 """Tokens per second that one bank may spend at one replica."""
 REQUEST_BURST = 400.0
+LOOKUP_TOKENS = 20.0
+"""Cost of a request that a round does not need, which may read the disk. The others cost 1."""
 BYTES_PER_TOKEN = 256 << 10
-"""A request costs one token, and one more for this many bytes in either direction."""
+"""A request costs one more token for this many bytes in either direction."""
 MAX_CONCURRENT_REQUESTS = 8
 """Requests that one bank may have in progress at one replica."""
 

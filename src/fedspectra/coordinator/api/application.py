@@ -104,12 +104,12 @@ class _RequestGate:
         self, request: web.Request, handler: Handler, identity: Identity
     ) -> web.StreamResponse:
         allowance = self._allowances[identity.key_digest]
-        if not allowance.start_request():
+        if not allowance.start_request(request.path):
             # The delay keeps a client that ignores the reply from spinning on its connection.
             await asyncio.sleep(_RATE_LIMIT_DELAY)
             raise RejectedError(
                 "rate_limited",
-                f"{identity.name} exceeds {REQUEST_RATE:g} requests per second or "
+                f"{identity.name} exceeds {REQUEST_RATE:g} tokens per second or "
                 f"{MAX_CONCURRENT_REQUESTS} concurrent requests",
             )
         sent_bytes = 0

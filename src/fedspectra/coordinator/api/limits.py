@@ -5,10 +5,13 @@ from dataclasses import dataclass, field
 
 from fedspectra.protocol.limits import (
     BYTES_PER_TOKEN,
+    LOOKUP_TOKENS,
     MAX_CONCURRENT_REQUESTS,
     REQUEST_BURST,
     REQUEST_RATE,
 )
+
+_ROUND_PATHS = ("/v1/updates", "/v1/versions/next/")
 
 
 @dataclass(slots=True)
@@ -19,14 +22,14 @@ class RequestAllowance:
     _refilled_at: float = field(default_factory=time.monotonic)
     _active_count: int = 0
 
-    def start_request(self) -> bool:
+    def start_request(self, path: str) -> bool:
         """Return whether a request may start. If so, `finish_request` must follow."""
         now = time.monotonic()
         self._tokens = min(self._tokens + (now - self._refilled_at) * REQUEST_RATE, REQUEST_BURST)
         self._refilled_at = now
         if self._tokens < 1 or self._active_count >= MAX_CONCURRENT_REQUESTS:
             return False
-        self._tokens -= 1
+        self._tokens -= 1 if path.startswith(_ROUND_PATHS) else LOOKUP_TOKENS
         self._active_count += 1
         return True
 
