@@ -68,6 +68,9 @@ the drop a round sooner, and flags every bank on a holiday. The detector waits: 
 allowance for a common shift that has not been reported yet, which is very large for the volume and
 zero for repeated ids. It ends once half of the banks have reported again.
 
+With an allowance of 2% for the volume instead, the first-round recall with history rose from 77.0% to
+79.2%, and 42% of the healthy banks were flagged in a holiday's first round. That was not worth it.
+
 Using the round's own contributors would remove the dilemma, but then a bank's trust would depend on
 who else reported.
 
@@ -90,3 +93,26 @@ Its source was never read for this work. One report from the quality benchmark, 
 to a change: `double_pairs` flagged half of the banks in a payday's first round, so that test now waits
 for the peers.
 
+| Run | Commit | Seeds | Windows: false flags / first | Appends | 10 banks, false flags |
+|---|---|---|---|---|---|
+| 1 | 84eecc2 | 9000, one per mode | 1.7% / 76.0% | 2.1% / 58.3% | 6.2% |
+| 2 | e440598 | 9100, three per mode | 0.8% / 74.6% | 2.6% / 58.1% | 3.8% |
+| 3 | acc55a6 | 9100, three per mode | 0.8% / 74.4% | 2.6% / 57.8% | 3.8% |
+
+One more run was started after the first, and stopped before it printed anything.
+
+The first run missed the false-flag target, so the floors against other banks were raised, most for
+small consortia. Which tests had fired was not looked at, and the amount was chosen on the tuning
+consortia, where it took 0.2 points of false flags and 3.3 of recall (a larger step took 6.1 for no
+further gain). The later runs are therefore not fully independent of the first. They also have other
+seeds, and consortia range from 0.3% to 2.9%, so the fall in false flags is not all due to that change.
+
+The third run follows a change for a public graph: a window of amlsim_fanin that grew by two thirds
+lowered `receiver_activity` at every bank, which flagged 7 of 20 in its first round.
+
+## Not solved
+
+- False flags on the held-out appends and in consortia of 10. Their cause is unknown, because finding it
+  would spend the held-out generator. The next step is to do that, and to write another.
+- Evidence does not accumulate over snapshots, which would help small appends most.
+- A bank has no variance of its own, so one with an erratic volume is flagged in its quiet periods.
