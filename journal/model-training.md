@@ -56,3 +56,10 @@ In a share of its rounds, a bank adds 0.3 copies of random other transfers per s
 
 Every bank pays the loss on clean data and only about 5% of them get the gain, so the share is a
 quarter.
+
+## Looking for a case that poisons FedAvg
+
+I expected a large corrupted bank to hurt the others. With 34% of the accounts of amlsim and every
+row wrong (wrong join, uniform phantoms, duplicates, or 90% dropped), FedAvg was 1 to 2 points
+*above* the oracle in one seed: the bank's labels and features still teach something. Harm appeared
+only with 5 or 6 banks, and the reported poisoning cases were picked from that search. It is 3 to 4%.
