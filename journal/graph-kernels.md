@@ -68,3 +68,18 @@ A hand-written merge of the new edges would narrow that gap; it was not built.
 
 The first run did both at once under a 32 GiB limit. It had not finished after 640 s and left no
 log, so the cause is unknown. One after the other they page little and keep 8 cores busy.
+
+## Side by side with PyG
+
+Medians of three alternating runs, as PyG's time over the client's:
+
+| Commit | Machine | First update | Steady round |
+|---|---|---|---|
+| 9c1f7bd, before the signature and training used threads | Idle | 3.5x | 3.0x |
+| 4b93f66 | Contended host, no bytecode cache | 2.5x | 3.9x |
+| 890335c | Shared | 2.6x | 5.8x |
+
+The first update misses 4x. From files that are not cached, a 4.6 s ingest spends 0.6 s reading
+Parquet footers one by one for the disk check, 0.4 s initializing Numba, 1.9 s in the pipeline, 0.9 s
+on the indexes and 0.7 s in the final fsync. Untried: reading the footers in parallel, and training
+before the fsync, which a store that can be rebuilt would allow.
