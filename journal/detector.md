@@ -110,9 +110,34 @@ seeds, and consortia range from 0.3% to 2.9%, so the fall in false flags is not 
 The third run follows a change for a public graph: a window of amlsim_fanin that grew by two thirds
 lowered `receiver_activity` at every bank, which flagged 7 of 20 in its first round.
 
+## Why the held-out generator has false flags
+
+After the last change to the detector and the runs above, the flags of four held-out consortia (seeds
+500 to 503, 200 healthy banks each) were sorted by their strongest statistic. `double_pairs` and
+`equal_amounts` led more than half of the false flags on appends, and 52 of 56 in sliding windows split
+into consortia of 10, all of those in or just after the payday. The likely cause is that regular
+payments repeat with equal amounts, which these two statistics cannot tell from copies, and that few
+of 10 banks have the same columns to show the common shift. No tuning generator has this failure.
+
+Percent of healthy snapshots flagged / recall in the first affected snapshot, one run each:
+
+| Consortium | Unchanged | Both floors 0.03 | Relative shifts 0.6 and 0.5 | Both tests off |
+|---|---|---|---|---|
+| Held-out appends, seed 500 | 1.8 / 49 | 0.7 / 48 | 1.0 / 49 | 0.6 / 46 |
+| Held-out appends, seed 501 | 3.3 / 54 | 2.2 / 53 | 2.9 / 54 | 1.9 / 52 |
+| The same in consortia of 10 | 4.9 / 41 | 2.2 / 39 | 4.4 / 40 | 1.2 / 36 |
+| Held-out sliding, consortia of 10 | 3.9 / 69 | 3.0 / 69 | 3.6 / 69 | 0.2 / 69 |
+| Tuning: `product`, sliding | 0.0 / 77 | 0.0 / 76 | 0.0 / 76 | 0.0 / 71 |
+| Tuning: `segments`, appends | 2.0 / 55 | 2.0 / 52 | 2.0 / 55 | 2.0 / 50 |
+
+None was adopted. None reaches 1%, and on the tuning generators each only loses recall, so choosing
+one would fit the detector to the generator that reports it. The better design is probably to run
+these two tests only for banks without timestamps, and to keep the allowance for a common shift while
+fewer than five banks report a statistic. **A detector that uses this section needs a new held-out
+generator.**
+
 ## Not solved
 
-- False flags on the held-out appends and in consortia of 10. Their cause is unknown, because finding it
-  would spend the held-out generator. The next step is to do that, and to write another.
+- False flags on the held-out appends and in consortia of 10: see the previous section.
 - Evidence does not accumulate over snapshots, which would help small appends most.
 - A bank has no variance of its own, so one with an erratic volume is flagged in its quiet periods.
