@@ -114,7 +114,7 @@ lowered `receiver_activity` at every bank, which flagged 7 of 20 in its first ro
 
 After the last change to the detector and the runs above, the flags of four held-out consortia (seeds
 500 to 503, 200 healthy banks each) were sorted by their strongest statistic. `double_pairs` and
-`equal_amounts` led more than half of the false flags on appends, and 52 of 56 in sliding windows split
+`equal_amounts` led about half of the false flags on appends, and 52 of 56 in sliding windows split
 into consortia of 10, all of those in or just after the payday. The likely cause is that regular
 payments repeat with equal amounts, which these two statistics cannot tell from copies, and that few
 of 10 banks have the same columns to show the common shift. No tuning generator has this failure.
