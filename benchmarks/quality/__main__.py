@@ -50,21 +50,21 @@ class Table:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="two seeds, two cases, fewer methods")
-    parser.add_argument("--data-directory", type=Path, help="holds the public datasets")
+    parser.add_argument("--data", type=Path, help="holds the public datasets")
     parser.add_argument("--suite", action="append", choices=SUITES)
-    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     suites = arguments.suite or SUITES
-    tables = list_tables(suites, arguments.data_directory is not None, arguments.quick)
+    tables = list_tables(suites, arguments.data is not None, arguments.quick)
     seeds = range(FIRST_SEED, FIRST_SEED + (2 if arguments.quick else 5))
 
     os.environ.update(OMP_NUM_THREADS="1", NUMBA_NUM_THREADS="1", POLARS_MAX_THREADS="1")
     context = multiprocessing.get_context("spawn")
     results = {}
-    with ProcessPoolExecutor(arguments.processes, context, torch.set_num_threads, (1,)) as pool:
+    with ProcessPoolExecutor(arguments.workers, context, torch.set_num_threads, (1,)) as pool:
         futures = {
             (table.name, method): [
-                pool.submit(table.measure, table.case, method, seed, arguments.data_directory)
+                pool.submit(table.measure, table.case, method, seed, arguments.data)
                 for seed in seeds
             ]
             for table in tables
@@ -78,9 +78,9 @@ def main() -> None:
             results[table.name] = summarize_runs(runs, table.reference)
             print_table(table.name, results[table.name])
     if "repair" in suites:
-        options = [f"--processes={arguments.processes}", *(["--quick"] if arguments.quick else [])]
-        if arguments.data_directory:
-            options.append(f"--data-directory={arguments.data_directory}")
+        options = [f"--workers={arguments.workers}", *(["--quick"] if arguments.quick else [])]
+        if arguments.data:
+            options.append(f"--data={arguments.data}")
         results["repair"] = measure_repair(options)
     print(json.dumps(results))
 
