@@ -5,6 +5,7 @@ only the faults that restart no process, so that a leak would accumulate.
 """
 
 import argparse
+import bisect
 import json
 import shutil
 import statistics
@@ -61,6 +62,15 @@ async def run_leak_check(cluster: Cluster, random: Random, round_count: int) -> 
     }
 
 
+def count_peak_rates(commit_times: list[float]) -> list[int]:
+    """Return the most commits in 60 s up to the middle of each quarter.
+
+    etcd keeps one minute of revisions and its file never shrinks, so its size follows this rate.
+    """
+    counts = [i - bisect.bisect(commit_times, time - 60) for i, time in enumerate(commit_times)]
+    return [max(counts[: len(counts) * eighths // 8]) for eighths in (1, 3, 5, 7)]
+
+
 async def run_shard(
     directory: Path, seed: str, replica_count: int, faults: list[str] | int
 ) -> dict:
@@ -78,6 +88,8 @@ async def run_shard(
                 await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
         violations = await cluster.check_promises()
+    if isinstance(faults, int):
+        result["peak_rounds_per_minute"] = count_peak_rates(cluster.record.list_commit_times())
     return result | {
         "rounds": cluster.record.last_version,
         "faults": len(cluster.record.events[Fault]),
@@ -125,6 +137,7 @@ def main() -> None:
         **{name: sum(r.get(name, 0) for r in results) for name in ("rounds", "faults", "requests")},
         "violations": sum(len(result["violations"]) for result in results),
         "resources_by_quarter": resources,
+        "peak_rounds_per_minute": results[-1].get("peak_rounds_per_minute", []),
         "growing_resources": [n for n, q in resources.items() if q[3] > MAX_GROWTH * q[1]],
     }
     if not summary["violations"]:
