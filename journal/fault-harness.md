@@ -62,11 +62,28 @@ suspicion is now 1e-6, and flags must be equal.
   hold together, and writing that sequence down: a rolled-back and an empty disk among five.
 - The stale-score test first relied on the detector flagging two banks with 40% repeated ids, so
   that repair would run. In a consortium of 10 it gave them a suspicion of 1.1 to 2.4, and the test
-  failed on its own coverage assertion. The detector was fixed. The test now lowers the flag
+  failed on its own coverage assertion. The test now lowers the flag
   threshold, so that nearly every bank repairs whatever the detector's power.
 - "Time to the next commit" understates a failover, since a commit in flight can land just after
   the loss. The benchmark takes the longest of the next three rounds.
 - A restarted replica has no banks until they probe it, so losing it again would cost nothing. The
   benchmark waits until it has its share.
-- The soak exposed how slowly an empty replica caught up: 50 to 70 s for 2,000 versions. Batched
-  fetches made that 28 s. It is still linear in the number of versions.
+- The soak exposed how slowly an empty replica caught up: 50 to 70 s for 2,000 versions. With
+  batched fetches, on another machine, it took 28 s. It is still linear in the number of versions.
+
+## Open: etcd's file size
+
+The soak bounds a resource's last quarter at 1.15 times its second. etcd's database, summed over
+three members, gave these quarter medians in MiB:
+
+| Run | Quarters | Ratio |
+|---|---|---|
+| Early code, alone on 8 cores | 16.1, 28.8, 31.6, 32.3 | 1.12 |
+| Beside six clusters that ended before it | 15.6, 21.1, 21.4, 24.5 | 1.16 |
+| Alone on a shared machine, peak rate 700 then 816 rounds a minute | 16.0, 24.5, 30.4, 32.8 | 1.34 |
+
+The guess was that the second failure came from the rate rising once the other clusters ended. The
+third run was made to test that, and the rate explains only half of its growth. The bound was not
+loosened. Two designs remain untried: a run paced at a constant rate, and compaction by revision
+count. The second would make the size independent of the rate, but the state digests of the
+replicas are compared at a past revision, which must then outlast a slow peer.
