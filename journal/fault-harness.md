@@ -87,3 +87,11 @@ third run was made to test that, and the rate explains only half of its growth. 
 loosened. Two designs remain untried: a run paced at a constant rate, and compaction by revision
 count. The second would make the size independent of the rate, but the state digests of the
 replicas are compared at a past revision, which must then outlast a slow peer.
+
+## Earlier figures
+
+Before the larger signature and the last changes to the client's timeouts, on another virtual
+machine of 8 cores, the straggler benchmark gave a p99 of 1.55 s with stragglers and 1.62 s without.
+Its rounds now take about 0.45 s longer at the median. Whether the machine or the code causes that was
+not determined. Failover p99 was 2.34 s over 50 losses, and a first run on separate machines had no
+violation in 331 rounds.
