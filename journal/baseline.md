@@ -28,3 +28,6 @@ Public graphs, each split into 20 banks and 3 snapshots, with two banks corrupte
 The baseline's weak points were therefore in detection: random drops from the first snapshot (the
 demo's miss), and small consortia on a real graph. One fault test also failed once, at `da2605e`:
 with five replicas under connection resets, one replica did not become ready within 120 s.
+
+The generator's injector then left a gap in sequential ids next to the rows that it added (fixed in
+`d505fa9`), so the detection figures on generated data may overstate the baseline's recall.
