@@ -48,3 +48,16 @@ A round runs from one version being available to the next being fetched by every
 contains two downloads. Flower sends the model to a few clients at a time, so its last download
 comes late, and the measure is about twice its period. Ours is about 1.3 times. The benchmark
 therefore reports rounds per hour as well, and that ratio is much less favourable.
+
+## Result
+
+On an idle machine, 1,000 clients at 64 KB take 1.09 s, the same as at the `baseline` tag: the
+changes above only paid for the larger detector. The 2x goal is missed there (1.8x), and so is the
+100 ms commit (219 ms; 279 ms at the tag). At 1 MB the round went from 10.2 s to 4.3 s.
+
+## A flooding bank
+
+With every request costing one token, a bank that downloaded version 0 on 300 connections doubled
+the round time of 400 others (0.68 s against 0.34-0.38 s), because an old version is read from
+disk. Such requests now cost 20 tokens, and on the idle machine the round takes 0.52 s with the
+flood and 0.48-0.55 s without.
