@@ -81,6 +81,8 @@ three members, gave these quarter medians in MiB:
 | Early code, alone on 8 cores | 16.1, 28.8, 31.6, 32.3 | 1.12 |
 | Beside six clusters that ended before it | 15.6, 21.1, 21.4, 24.5 | 1.16 |
 | Alone on a shared machine, peak rate 700 then 816 rounds a minute | 16.0, 24.5, 30.4, 32.8 | 1.34 |
+| The full soak at `ae7a51f`, peak rate 616 then 677 | 15.9, 25.8, 26.4, 29.6 | 1.147 |
+| 10,000 rounds at `ae7a51f`, peak rate 629 then 855 | 24.2, 27.3, 33.0, 36.4 | 1.33 |
 
 The guess was that the second failure came from the rate rising once the other clusters ended. The
 third run was made to test that, and the rate explains only half of its growth. The bound was not
@@ -88,7 +90,22 @@ loosened. Two designs remain untried: a run paced at a constant rate, and compac
 count. The second would make the size independent of the rate, but the state digests of the
 replicas are compared at a past revision, which must then outlast a slow peer.
 
+The fourth run passed narrowly with no relevant change, so it settles nothing. In the fifth, the size
+per unit of peak rate is nearly constant (0.040, 0.043, 0.043 and 0.043 MiB), which supports the guess.
+
+## Open: replica memory
+
+The run of 10,000 rounds was made to see whether etcd's file levels off. It showed something else: the
+three replicas' memory had quarter medians of 246, 429, 565 and 836 MiB. Runs of 5,000 rounds ended at
+252, 260 and 257 MiB, one of them with the same seed and one at the same commit and time. So the growth
+probably starts with one outcome of a pause or partition. The soak deletes its logs unless a promise is
+broken, and sums over the replicas, so which replica grew, and after which fault, is unknown.
+
 ## Earlier figures
+
+At `7bc0eaf` the soak had no violation in 15,597 rounds and 550 faults. At `bfe63c6`, separate machines
+had none in 233 rounds with 7 power losses, 5 partitions, a pause, a full disk, a 2-hour clock step and
+a destroyed replica.
 
 Before the larger signature and the last changes to the client's timeouts, on another virtual
 machine of 8 cores, the straggler benchmark gave a p99 of 1.55 s with stragglers and 1.62 s without.
