@@ -5,6 +5,7 @@ A WAL segment is a sequence of frames: an 8-byte little-endian header, a protobu
 (1: type, 2: CRC-32C of all data so far, 3: data), and padding to 8 bytes.
 """
 
+import mmap
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -58,26 +59,29 @@ def read_log_summary(wal_directory: Path) -> LogSummary | None:
     return None if member_id is None else LogSummary(member_id, snapshot_position)
 
 
-def _read_written_part(path: Path) -> bytes:
+def _read_written_part(path: Path) -> memoryview:
     """Return a segment up to its first zeroed sector, where etcd too would truncate the log."""
-    content = bytearray()
+    size = path.stat().st_size
+    # Anonymous pages return to the system. malloc would keep a segment's 64 MB in the arena of
+    # every worker thread that has read one.
+    content = mmap.mmap(-1, max(size, 1))
     with path.open("rb") as file:
-        while chunk := file.read(_READ_BYTES):
-            content += chunk
+        while chunk := file.read(min(_READ_BYTES, size - content.tell())):
             if (offset := chunk.find(_ZERO_SECTOR)) >= 0:
-                return bytes(content[: len(content) - len(chunk) + offset + len(_ZERO_SECTOR)])
-    return bytes(content)
+                content.write(chunk[: offset + len(_ZERO_SECTOR)])
+                break
+            content.write(chunk)
+    return memoryview(content)[: content.tell()]
 
 
-def _iter_frames(segment: bytes) -> Iterator[memoryview]:
-    view = memoryview(segment)
+def _iter_frames(segment: memoryview) -> Iterator[memoryview]:
     offset = 0
     while offset + 8 <= len(segment):
         (header,) = _FRAME_HEADER.unpack_from(segment, offset)
         size, padding = header & (2**56 - 1), (header >> 56) & 7
         if size == 0 or offset + 8 + size > len(segment):
             return
-        yield view[offset + 8 : offset + 8 + size]
+        yield segment[offset + 8 : offset + 8 + size]
         offset += 8 + size + padding
 
 
