@@ -93,13 +93,22 @@ replicas are compared at a past revision, which must then outlast a slow peer.
 The fourth run passed narrowly with no relevant change, so it settles nothing. In the fifth, the size
 per unit of peak rate is nearly constant (0.040, 0.043, 0.043 and 0.043 MiB), which supports the guess.
 
-## Open: replica memory
+## Replica memory
 
 The run of 10,000 rounds was made to see whether etcd's file levels off. It showed something else: the
 three replicas' memory had quarter medians of 246, 429, 565 and 836 MiB. Runs of 5,000 rounds ended at
 252, 260 and 257 MiB, one of them with the same seed and one at the same commit and time. So the growth
 probably starts with one outcome of a pause or partition. The soak deletes its logs unless a promise is
-broken, and sums over the replicas, so which replica grew, and after which fault, is unknown.
+broken, and sums over the replicas, so that run could not show which replica grew.
+
+`--seed 1` reproduced it twice: after 3,800 rounds the replicas had 88, 86 and 143 MiB, and 88, 107 and
+142 MiB. The first guess, the cycle collector's raised threshold, was wrong: a full collection freed
+nothing. One thread's malloc arena held 60 MB, and its content was etcd's write-ahead log. A replica
+without a leader reads its last segment in whichever worker thread is free, and glibc keeps the freed
+buffer in that thread's arena. Since `8112cbb` the buffer is an anonymous mapping. With the same seed,
+after 4,000 rounds: 88, 85 and 81 MiB, and 89, 85 and 82 MiB. A soak of that commit had no violation in
+2,991 rounds and 224 faults; the full soak and the separate machines ran just before it, on the source
+of `ae7a51f`.
 
 ## Earlier figures
 
