@@ -15,7 +15,7 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from benchmarks.detection.held_out import Settings
+from benchmarks.detection.generators.economy import Settings
 from fedspectra.protocol.policy import WeightingPolicy
 from tests.faults.cluster import ClusterSettings, create_account_counts, create_policy, run_cluster
 from tests.faults.cohorts import compare_cohorts, create_rounds

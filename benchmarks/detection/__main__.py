@@ -21,8 +21,8 @@ from benchmarks.detection.replay import replay_consortium
 from benchmarks.detection.summary import add_detection_columns, summarize_rows, tabulate_recall
 
 FAMILIES = {
-    "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
-    "held_out_appends": [("held_out", "append")],
+    "economy_windows": [("economy", "sliding"), ("economy", "disjoint")],
+    "economy_appends": [("economy", "append")],
     "windows": [
         ("product", "sliding"),
         ("contacts", "disjoint"),

@@ -3,8 +3,8 @@
 from dataclasses import dataclass, replace
 from functools import partial
 
-from benchmarks.detection import held_out
 from benchmarks.detection.cases import RATES, TIMINGS, Case, create_case, measure_snapshots
+from benchmarks.detection.generators import economy
 from benchmarks.detection.generators.export import generate_bank
 from benchmarks.detection.generators.public import BANK_COUNT, partition_public
 from fedspectra.simulation.dataset import Snapshot
@@ -26,8 +26,8 @@ class Source:
 
 def list_jobs(source, bank_count, data_directory, has_updates):
     """Yield, per bank, a picklable function that returns its case."""
-    if source.generator == "held_out":
-        settings = held_out.Settings(
+    if source.generator == "economy":
+        settings = economy.Settings(
             seed=source.seed,
             bank_count=bank_count,
             snapshot_count=SNAPSHOT_COUNT,
@@ -36,9 +36,9 @@ def list_jobs(source, bank_count, data_directory, has_updates):
             fault_rates=RATES,
             timings=tuple("from_start" if each == "fixed" else each for each in TIMINGS),
         )
-        healthy = held_out.plan_consortium(replace(settings, corrupted_fraction=0.0))
-        for plans in zip(healthy, held_out.plan_consortium(settings), strict=True):
-            yield partial(_create_held_out_case, *plans, has_updates)
+        healthy = economy.plan_consortium(replace(settings, corrupted_fraction=0.0))
+        for plans in zip(healthy, economy.plan_consortium(settings), strict=True):
+            yield partial(_create_economy_case, *plans, has_updates)
     elif source.generator == "product":
         settings = GenerationSettings(
             bank_count=bank_count,
@@ -66,9 +66,9 @@ def _create_generated_case(source, index):
     return create_case(snapshots, source.seed, index)
 
 
-def _create_held_out_case(healthy_plan, faulty_plan, has_updates):
+def _create_economy_case(healthy_plan, faulty_plan, has_updates):
     def measure_plan(plan, known=()):
-        snapshots = list(held_out.generate_snapshots(plan))
+        snapshots = list(economy.generate_snapshots(plan))
         rates = [each.fault_rate if each.fault_kind else 0.0 for each in snapshots]
         converted = [
             Snapshot(
@@ -84,6 +84,6 @@ def _create_held_out_case(healthy_plan, faulty_plan, has_updates):
         return measure_snapshots(converted, rates, known[:start], has_updates)
 
     healthy = measure_plan(healthy_plan)
-    kinds = tuple(held_out.FAULT_CATEGORIES[faulty_plan.fault_kind])
+    kinds = tuple(economy.FAULT_CATEGORIES[faulty_plan.fault_kind])
     faulty = measure_plan(faulty_plan, healthy)
     return Case(healthy, faulty, faulty_plan.fault_kind, kinds, faulty_plan.timing)

@@ -21,15 +21,15 @@ from benchmarks.repair.__main__ import main as measure_repair
 
 SUITES = ("clean", "faults", "nodes", "repair")
 FIRST_SEED = 10
-CLEAN_CASES = [Case(name) for name in ("held_out", *PUBLIC_DATASETS)]
+CLEAN_CASES = [Case(name) for name in ("economy", *PUBLIC_DATASETS)]
 FAULT_CASES = [
-    Case("held_out", "uniform_phantom"),
-    Case("held_out", "duplicate_new_id"),
-    Case("held_out", "random_drop"),
-    Case("held_out", "wrong_join", timing="from_start"),
+    Case("economy", "uniform_phantom"),
+    Case("economy", "duplicate_new_id"),
+    Case("economy", "random_drop"),
+    Case("economy", "wrong_join", timing="from_start"),
     *(Case(name, "uniform_phantom") for name in PUBLIC_DATASETS),
     # Poisoning: few banks, and every row of the largest one is wrong.
-    Case("held_out", "wrong_join", rate=1.0, bank_count=6, size_ratio=60),
+    Case("economy", "wrong_join", rate=1.0, bank_count=6, size_ratio=60),
     Case("amlsim_fanin", "wrong_join", rate=1.0, bank_count=5, size_ratio=60),
 ]
 
@@ -97,7 +97,7 @@ def list_tables(suites: Sequence[str], has_public_data: bool, is_quick: bool) ->
                 case.name, measure_fraud_method, case, methods[: 3 if is_quick else None], reference
             )
             for case in cases[: 1 if is_quick else None]
-            if suite in suites and (has_public_data or case.dataset == "held_out")
+            if suite in suites and (has_public_data or case.dataset == "economy")
         ]
     if "nodes" in suites and has_public_data and not is_quick:
         tables += [

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
-from benchmarks.detection import held_out
+from benchmarks.detection.generators import economy
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.graph.version import Graph
@@ -46,7 +46,7 @@ class Bank:
 
 def load_banks(case: Case, seed: int, data_directory: Path | None) -> list[Bank]:
     """Return the banks of `case`. The clean data depends on `seed` and not on the fault."""
-    if case.dataset == "held_out":
+    if case.dataset == "economy":
         return _generate_banks(case, seed)
     faults = FaultSettings(corrupted_share=0)
     if case.fault:
@@ -97,7 +97,7 @@ def _convert_bank(bank: dataset.Bank) -> Bank:
 
 
 def _generate_banks(case: Case, seed: int) -> list[Bank]:
-    settings = held_out.Settings(
+    settings = economy.Settings(
         seed=seed,
         bank_count=case.bank_count,
         snapshot_count=2,
@@ -109,8 +109,8 @@ def _generate_banks(case: Case, seed: int) -> list[Bank]:
         corrupt_largest_bank=True,
     )
     banks = []
-    for plan in held_out.plan_consortium(settings):
-        snapshots = list(held_out.generate_snapshots(plan))
+    for plan in economy.plan_consortium(settings):
+        snapshots = list(economy.generate_snapshots(plan))
         # The generator leaves too few fraud accounts unlabelled for a stable AUPRC.
         is_visible = pl.col("account_id").hash(seed) % 100 >= 100 * _EXTRA_WITHHELD_SHARE
         labels = pl.when(is_visible).then("label")

@@ -24,13 +24,13 @@ def main(arguments: Sequence[str] | None = None) -> dict:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.repair")
     parser.add_argument("suite", nargs="?", choices=SUITES, default="recovery")
     parser.add_argument("--quick", action="store_true", help="2 seeds, 6 banks and 3 faults")
-    parser.add_argument("--dataset", nargs="+", choices=("held_out", "tuning", *PUBLIC_DATASETS))
+    parser.add_argument("--dataset", nargs="+", choices=("economy", "tuning", *PUBLIC_DATASETS))
     parser.add_argument("--data", type=Path, help="holds the public datasets")
     parser.add_argument("--first-seed", type=int, default=200)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--records", type=Path, help="Parquet file for the results per bank")
     options = parser.parse_args(arguments)
-    datasets = options.dataset or ["held_out", *(PUBLIC_DATASETS if options.data else ())]
+    datasets = options.dataset or ["economy", *(PUBLIC_DATASETS if options.data else ())]
     if options.data is None and set(datasets) & set(PUBLIC_DATASETS):
         parser.error("a public dataset needs --data")
     seeds = range(options.first_seed, options.first_seed + (2 if options.quick else 5))

@@ -8,7 +8,7 @@ import numpy as np
 import polars as pl
 from sklearn.metrics import average_precision_score
 
-from benchmarks.detection import held_out
+from benchmarks.detection.generators import economy
 from benchmarks.quality.consortia import read_public_tables
 from benchmarks.quality.federation import Federation
 from fedspectra.graph.build import build_graph
@@ -99,11 +99,11 @@ class GlobalModel:
 class HeldOutSource:
     """The generator that repair was not tuned on."""
 
-    fault_kinds = held_out.FAULT_CATEGORIES
+    fault_kinds = economy.FAULT_CATEGORIES
     windows = ("sliding", "disjoint", "append")
 
     def __init__(self, seed: int, bank_count: int) -> None:
-        self._settings = held_out.Settings(
+        self._settings = economy.Settings(
             seed=seed,
             bank_count=bank_count,
             snapshot_count=2,
@@ -116,8 +116,8 @@ class HeldOutSource:
 
     def create_trials(self, window: str, fault: str) -> Iterator[Trial]:
         settings = replace(self._settings, mode=window, fault_kinds=(fault,))
-        for plan in held_out.plan_consortium(settings):
-            earlier, current = held_out.generate_snapshots(plan)
+        for plan in economy.plan_consortium(settings):
+            earlier, current = economy.generate_snapshots(plan)
             yield Trial(
                 self._convert_snapshot(earlier),
                 self._convert_snapshot(current),
@@ -127,7 +127,7 @@ class HeldOutSource:
                 current.is_append,
             )
 
-    def _convert_snapshot(self, snapshot: held_out.Snapshot) -> Export:
+    def _convert_snapshot(self, snapshot: economy.Snapshot) -> Export:
         # The generator leaves too few fraud accounts unlabelled for a stable AUPRC.
         labels = pl.when(pl.col("account_id").hash(0) % 100 >= 30).then("label")
         accounts = snapshot.accounts.with_columns(label=labels)
@@ -186,8 +186,8 @@ Source = HeldOutSource | InjectedSource
 
 
 def create_source(dataset: str, seed: int, bank_count: int, data_directory: Path | None) -> Source:
-    """Return the source "held_out", "tuning" or that of a public dataset."""
-    if dataset == "held_out":
+    """Return the source "economy", "tuning" or that of a public dataset."""
+    if dataset == "economy":
         return HeldOutSource(seed, bank_count)
     return InjectedSource(
         seed, bank_count, None if dataset == "tuning" else data_directory / dataset

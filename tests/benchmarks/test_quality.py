@@ -30,7 +30,7 @@ def test_tree_inputs_of_an_account_are_independent_of_its_label():
 
 
 def test_federation_downweights_a_bank_that_starts_replaying_rows():
-    banks = load_banks(Case("held_out", "replayed_batch", bank_count=6, size_ratio=2), 0, None)
+    banks = load_banks(Case("economy", "replayed_batch", bank_count=6, size_ratio=2), 0, None)
     federation = Federation(
         ModelSpec(feature_names=banks[0].graphs[0].feature_names), "fidelity", 0
     )

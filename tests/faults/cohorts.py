@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from random import Random
 
-from benchmarks.detection.held_out import Settings, generate_snapshots, plan_consortium
+from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra import weighting
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from benchmarks.detection.held_out import Settings
+from benchmarks.detection.generators.economy import Settings
 from tests.faults.cluster import create_policy
 from tests.faults.cohorts import compare_cohorts, create_rounds
 

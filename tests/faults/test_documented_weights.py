@@ -3,7 +3,7 @@ from random import Random
 import msgspec
 import pytest
 
-from benchmarks.detection.held_out import Settings
+from benchmarks.detection.generators.economy import Settings
 from fedspectra import weighting
 from tests.faults.checker.audit import compare_fields
 from tests.faults.checker.weights import WeightModel

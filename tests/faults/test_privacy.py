@@ -5,7 +5,7 @@ import numpy as np
 import polars as pl
 import pytest
 
-from benchmarks.detection.held_out import Settings, generate_snapshots, plan_consortium
+from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.graph.ids import compute_node_keys
 from fedspectra.protocol.errors import InputError
 from tests.faults import real_banks

@@ -4,7 +4,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from benchmarks.detection.held_out import Settings, generate_snapshots, plan_consortium
+from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.client import bank as bank_module
 from fedspectra.graph.signature import compute_signature
 from fedspectra.protocol.base import compute_digest

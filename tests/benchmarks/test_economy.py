@@ -3,7 +3,7 @@ from dataclasses import replace
 import polars as pl
 import pytest
 
-from benchmarks.detection.held_out import (
+from benchmarks.detection.generators.economy import (
     FAULT_CATEGORIES,
     Settings,
     generate_snapshots,

@@ -1,11 +1,11 @@
-"""Writes a held-out consortium in the layout that `fedspectra simulate` reads."""
+"""Writes a consortium in the layout that `fedspectra simulate` reads."""
 
 from pathlib import Path
 
 import polars as pl
 
-from benchmarks.detection.held_out.plan import Settings, plan_consortium
-from benchmarks.detection.held_out.snapshots import generate_snapshots
+from benchmarks.detection.generators.economy.plan import Settings, plan_consortium
+from benchmarks.detection.generators.economy.snapshots import generate_snapshots
 
 
 def write_dataset(settings: Settings, directory: Path) -> None:

@@ -3,8 +3,8 @@
 import numpy as np
 import polars as pl
 
-from benchmarks.detection.held_out.faults import ROW, UNASSIGNED_SEQUENCE
-from benchmarks.detection.held_out.population import DAY
+from benchmarks.detection.generators.economy.faults import ROW, UNASSIGNED_SEQUENCE
+from benchmarks.detection.generators.economy.population import DAY
 
 EPOCH = 1_735_516_800.0
 ODD_MULTIPLIER = 0x5851F42D4C957F2D

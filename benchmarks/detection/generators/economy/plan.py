@@ -5,8 +5,8 @@ from typing import Literal
 
 import numpy as np
 
-from benchmarks.detection.held_out.faults import FAULT_CATEGORIES
-from benchmarks.detection.held_out.population import BUSINESS_TYPES
+from benchmarks.detection.generators.economy.faults import FAULT_CATEGORIES
+from benchmarks.detection.generators.economy.population import BUSINESS_TYPES
 
 TIMINGS = ("from_start", "later", "ramp", "intermittent", "recovering")
 OPTIONAL_COLUMNS = ("amount", "timestamp", "transfer_id")

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from benchmarks.detection.held_out.population import (
+from benchmarks.detection.generators.economy.population import (
     BILLER,
     DAY,
     EMPLOYER,

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import numpy as np
 import polars as pl
 
-from benchmarks.detection.held_out.economy import Economy
-from benchmarks.detection.held_out.export import Exporter
-from benchmarks.detection.held_out.faults import FaultInjector
-from benchmarks.detection.held_out.plan import BankPlan
-from benchmarks.detection.held_out.population import (
+from benchmarks.detection.generators.economy.export import Exporter
+from benchmarks.detection.generators.economy.faults import FaultInjector
+from benchmarks.detection.generators.economy.payments import Economy
+from benchmarks.detection.generators.economy.plan import BankPlan
+from benchmarks.detection.generators.economy.population import (
     BUSINESS_TYPES,
     WINDOW_DURATION,
     create_population,
