@@ -13,14 +13,14 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from fedspectra.coordinator import replica
+from fedspectra.coordinator import server
 from fedspectra.coordinator.config import load_replica_config
-from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.replica import Replica
 
 versions: dict[int, dict[str, float]] = defaultdict(dict)
 
 
-class RecordingNode(Node):
+class RecordingReplica(Replica):
     """Observes the replicated state, and changes nothing."""
 
     async def run(self) -> None:
@@ -52,9 +52,9 @@ def read_peak_bytes(process: psutil.Process) -> int:
 
 
 async def main(directory: Path, name: str, data_directory: Path) -> None:
-    replica.Node = RecordingNode
+    server.Replica = RecordingReplica
     config = load_replica_config(directory / "replicas" / name, data_directory / name)
-    task = asyncio.create_task(replica.run_replica(config))
+    task = asyncio.create_task(server.run_replica(config))
 
     def stop() -> None:
         processes = [psutil.Process(), *psutil.Process().children()]

@@ -9,8 +9,8 @@ import numpy as np
 from fedspectra.client.transport import Transport
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.coordinator.node import Node
-from fedspectra.coordinator.replica import serve_node
+from fedspectra.coordinator.replica import Replica
+from fedspectra.coordinator.server import serve_https
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol import wire
 from fedspectra.protocol.connection import ConnectionPool
@@ -49,7 +49,7 @@ class Cluster:
     def __init__(self, directory, banks, replica_count, round_options):
         self.directory = directory
         self.addresses = allocate_local_addresses(replica_count)
-        self.nodes = {}
+        self.replicas = {}
         self.tasks = {}
         self._transports = {}
         rounds = RoundPolicy(**{"round_interval": 0.0, **round_options})
@@ -65,13 +65,16 @@ class Cluster:
     async def start_replicas(self, *indices):
         for index in indices:
             kit_directory = self.directory / "replicas" / self.addresses[index].name
-            node = Node(load_replica_config(kit_directory, self.get_data_directory(index)))
-            self.nodes[index], self.tasks[index] = node, asyncio.create_task(serve_node(node))
+            replica = Replica(load_replica_config(kit_directory, self.get_data_directory(index)))
+            self.replicas[index], self.tasks[index] = (
+                replica,
+                asyncio.create_task(serve_https(replica)),
+            )
         await wait_until(lambda: all(self._is_ready(index) for index in indices))
 
     async def stop_replicas(self, *indices):
         for index in indices:
-            del self.nodes[index]
+            del self.replicas[index]
             (task := self.tasks.pop(index)).cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await task
@@ -93,7 +96,7 @@ class Cluster:
             return await pool.send_request(method, path, [body], inactivity_timeout=TIMEOUT)
 
     async def revoke(self, client_id):
-        await next(iter(self.nodes.values())).metadata.change_enrolment(
+        await next(iter(self.replicas.values())).metadata.change_enrolment(
             client_id, lambda enrolment: msgspec.structs.replace(enrolment, revoked=True)
         )
 
@@ -112,14 +115,14 @@ class Cluster:
         return decode_message(response.body, Manifest)
 
     async def get_status(self):
-        await asyncio.gather(*(node.synchronize() for node in self.nodes.values()))
+        await asyncio.gather(*(replica.synchronize() for replica in self.replicas.values()))
         response = await self.request("operator", "GET", "/v1/status")
         return decode_message(response.body, ClusterStatus)
 
     def _is_ready(self, index):
         if self.tasks[index].done():
             self.tasks[index].result()
-        return self.nodes[index].is_ready
+        return self.replicas[index].is_ready
 
 
 @contextlib.asynccontextmanager

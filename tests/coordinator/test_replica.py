@@ -73,7 +73,7 @@ async def test_damaged_files_are_repaired_from_peers_and_never_used(tmp_path):
             path.write_bytes(content)
         await cluster.run_round(1, "b")
         assert await read_bias(cluster, 2) == 2
-        chain = cluster.nodes[0].chain
+        chain = cluster.replicas[0].chain
         digests = [key for n in (0, 1) for key in (await chain.read_header(n)).blob_digests]
         paths = [path for path in blobs if path.name in digests]
         await wait_until(lambda: all(path.read_bytes() == blobs[path] for path in paths))

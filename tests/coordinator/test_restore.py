@@ -14,7 +14,7 @@ from tests.polling import TIMEOUT, wait_until
 async def cluster(tmp_path):
     """A cluster at version 2, with a backup of version 1 in which bank `c` is revoked."""
     async with run_cluster(tmp_path, {"a": 10, "b": 10, "c": 1}, replica_count=3) as cluster:
-        cluster.configs = [node.config for node in cluster.nodes.values()]
+        cluster.configs = [replica.config for replica in cluster.replicas.values()]
         async with open_operator(cluster) as operator:
             await operator.revoke("c")
             await cluster.run_round(0, "a", "b")
@@ -69,7 +69,7 @@ async def test_one_surviving_replica_restores_from_its_own_data(cluster):
     await cluster.stop_replicas(0)
     await cluster.start_replicas(0)  # A ready replica has every blob.
     await cluster.stop_replicas(1, 2)
-    await wait_until(lambda: not cluster.nodes[0].is_ready)
+    await wait_until(lambda: not cluster.replicas[0].is_ready)
     await cluster.stop_replicas(0)
     shutil.rmtree(cluster.get_data_directory(1))
     await restore_replica(cluster.configs[0], 5, None)
@@ -106,17 +106,17 @@ async def test_repeated_backup_adds_versions_and_repairs_damage(cluster):
 
 async def test_lost_old_model_prevents_neither_backup_nor_restore(tmp_path, caplog):
     async with run_cluster(tmp_path, {"a": 1}, staleness_limit=1) as cluster:
-        node = cluster.nodes[0]
+        replica = cluster.replicas[0]
         for version in range(3):
             await cluster.run_round(version, "a")
         (
-            cluster.get_data_directory(0) / "blobs" / (await node.read_header(1)).model_digest
+            cluster.get_data_directory(0) / "blobs" / (await replica.read_header(1)).model_digest
         ).unlink()
         async with open_operator(cluster) as operator:
             await write_backup(operator, tmp_path / "backup")
         await cluster.stop_replicas(0)
         shutil.rmtree(cluster.get_data_directory(0))
-        await restore_replica(node.config, 3, tmp_path / "backup")
+        await restore_replica(replica.config, 3, tmp_path / "backup")
         await cluster.start_replicas(0)
         assert (await cluster.run_round(4, "a")).version == 5
     assert "the backup lacks a file" in caplog.text

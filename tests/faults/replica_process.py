@@ -14,7 +14,7 @@ import uvloop
 
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdUnavailableError
-from fedspectra.coordinator.replica import run_replica
+from fedspectra.coordinator.server import run_replica
 from tests.faults.failpoints import ACCEPT_STEPS, COMMIT_STEPS, Failpoints, replace_function
 from tests.faults.processes import serve_commands
 from tests.faults.seeded_bugs import SEEDED_BUGS

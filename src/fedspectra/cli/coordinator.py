@@ -26,7 +26,7 @@ def run_coordinator(
 ) -> None:
     """Run one coordinator replica and its etcd member."""
     from fedspectra.coordinator.config import load_replica_config
-    from fedspectra.coordinator.replica import serve_replica
+    from fedspectra.coordinator.server import serve_replica
 
     configure_logging(log_format)
     serve_replica(load_replica_config(kit_directory, data_directory, etcd_binary))

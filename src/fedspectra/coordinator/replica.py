@@ -1,96 +1,189 @@
-"""Running one coordinator replica."""
+"""The parts of one replica, wired together, and the reads that its API offers."""
 
 import asyncio
-import contextlib
-import gc
-import resource
-import signal
-import socket
-from concurrent.futures import ThreadPoolExecutor
-from typing import cast
+import logging
+import time
+from collections.abc import Awaitable, Callable
 
-import uvloop
-from aiohttp import web
-
-from fedspectra.coordinator.api.application import create_application
+from fedspectra.coordinator import genesis
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.node import Node
-from fedspectra.pki.tls import create_server_context
-from fedspectra.protocol.errors import ConfigurationError, FedspectraError
-from fedspectra.protocol.tls_transport import serve_connections
+from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.health import HealthMonitor, Heartbeat
+from fedspectra.coordinator.pipeline.acceptor import Acceptor
+from fedspectra.coordinator.pipeline.driver import RoundDriver
+from fedspectra.coordinator.restore import load_genesis
+from fedspectra.coordinator.rounds.state import RoundState
+from fedspectra.coordinator.status import describe_round
+from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.repair import Repairer
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.base import Digest
+from fedspectra.protocol.connection import ConnectionPool
+from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
+from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
+from fedspectra.protocol.wire import VersionHeader
 
-_THREAD_COUNT = 32
-"""Most threads wait for fsync, so their number does not depend on the core count."""
-_COLLECTION_THRESHOLD = 100_000
-"""Above the objects of a round's requests, which reference counting frees. At Python's default
-of 700, the cycle collector traverses every waiting request several times per round."""
-_DESCRIPTOR_LIMIT = 1 << 16
-_CONNECTION_BACKLOG = 4096
-_READ_BUFFER_BYTES = 64 << 10
-"""A connection is not read further while twice this waits for its handler."""
-_SHUTDOWN_TIMEOUT = 0.1
+logger = logging.getLogger(__name__)
 
-
-def serve_replica(config: ReplicaConfig) -> None:
-    """Run one replica in this process until SIGINT or SIGTERM."""
-
-    async def run_until_signal() -> None:
-        task = asyncio.create_task(run_replica(config))
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
-
-    uvloop.run(run_until_signal())
+_RETRY_DELAY = 0.1
+_WARNING_INTERVAL = 5.0
+_DISK_FAILURE_PERIOD = 5.0
+"""A replica leaves the aggregation to others for this long after a failed write."""
 
 
-async def run_replica(config: ReplicaConfig) -> None:
-    """Serve as one replica, with its etcd member, until cancelled."""
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
-    # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, _DESCRIPTOR_LIMIT), hard_limit))
-    gc.freeze()
-    gc.set_threshold(_COLLECTION_THRESHOLD)
-    await serve_node(Node(config))
+class Replica:
+    """One coordinator replica without its HTTP server."""
 
+    def __init__(self, config: ReplicaConfig) -> None:
+        self.config = config
+        self.is_caught_up = False
+        self.member = EtcdMember(config)
+        self.metadata = MetadataStore(self.member.gateway)
+        names = [address.name for address in config.replicas]
+        self.health = HealthMonitor(config.name, names, self.metadata, self._create_heartbeat)
+        context = create_client_context(config.kit_directory)
+        pools = {peer.name: ConnectionPool(peer.host, peer.port, context) for peer in config.peers}
+        disk = DiskStore(config.data_directory)
+        self.store = ReplicatedStore(disk, pools, self.health)
+        self.chain = VersionChain(self.store)
+        self.acceptor = Acceptor(self.metadata, self.store, self.chain)
+        self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
+        self._repairer = Repairer(self.store, self.metadata, self.chain, self.health.is_degraded)
+        self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
-async def serve_node(node: Node) -> None:
-    """Run `node` and its HTTPS server until cancelled."""
-    runner = web.AppRunner(
-        create_application(node),
-        access_log=None,
-        handler_cancellation=True,
-        auto_decompress=False,
-        read_bufsize=_READ_BUFFER_BYTES,
-        shutdown_timeout=_SHUTDOWN_TIMEOUT,
-    )
-    context = create_server_context(node.config.kit_directory)
-    await runner.setup()
-    server = cast(web.Server, runner.server)
-    try:
-        with _open_listener(node.config) as listener:
+    @property
+    def state(self) -> RoundState:
+        """The replicated state. It exists once the replica is caught up."""
+        return self.metadata.view.state
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the replica may answer: it has caught up, and is in contact with a majority."""
+        return self.is_caught_up and self.health.has_majority and self.member.is_ready
+
+    def describe_unreadiness(self) -> str:
+        """Return why `is_ready` is false."""
+        if self.member.waiting_reason:
+            return f"{self.config.name} waits for its etcd member: {self.member.waiting_reason}"
+        if not self.health.has_majority:
+            return f"{self.config.name} has no contact with a majority"
+        return f"{self.config.name} is catching up"
+
+    async def run(self) -> None:
+        """Catch up, then take part in rounds until cancelled or halted."""
+        try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(serve_connections(listener, context, server))
-                tasks.create_task(node.run())
-    except ExceptionGroup as group:
-        raise _find_expected_error(group) or group from None
-    finally:
-        await runner.cleanup()
+                tasks.create_task(self.member.run())
+                await self.member.wait_until_ready()
+                tasks.create_task(self.metadata.run())
+                await self.metadata.start_incarnation()
+                tasks.create_task(self.health.run())
+                while not self.metadata.is_initialized:
+                    await _retry_until_done("initializing the cluster", self._initialize_cluster)
+                tasks.create_task(self._follow_head())
+                await _retry_until_done("catching up", self._repairer.catch_up)
+                self.is_caught_up = True
+                logger.info("%s is ready at version %d", self.config.name, self.state.version)
+                tasks.create_task(self.acceptor.run())
+                tasks.create_task(self.driver.run())
+                tasks.create_task(self._repairer.run())
+                raise VerificationError(await self._halt_reasons.get())
+        finally:
+            await self.store.close()
+
+    def halt(self, reason: str) -> None:
+        """Stop the replica, whose state has been proved wrong."""
+        self.is_caught_up = False
+        self._halt_reasons.put_nowait(reason)
+
+    async def synchronize(self) -> None:
+        """Return once the chain has every version that was committed before the call."""
+        await self.metadata.write_barrier()
+        await self.chain.wait_for_version(self.state.version)
+
+    async def roll_back_model(
+        self, source_version: int, create_audit_entry: Callable[[int], Put]
+    ) -> int:
+        """Publish the model of `source_version` as a new version, and return its number."""
+        return await genesis.roll_back_model(
+            source_version, create_audit_entry, self.metadata, self.store, self.chain
+        )
+
+    async def read_blob(self, digest: Digest) -> bytes:
+        return await self.store.read_blob(digest)
+
+    async def read_header(self, version: int) -> VersionHeader:
+        return await self.chain.read_header(version)
+
+    def get_status(self) -> ClusterStatus:
+        """Return the cluster as this replica sees it."""
+        state, health = self.state, self.health
+        decision = self.driver.decide_step(state)
+        policy, aggregator = self.chain.latest.policy.rounds, health.rank_replicas()[0]
+        replicas = tuple(
+            ReplicaStatus(
+                name=address.name,
+                url=address.url,
+                is_healthy=health.has_majority and health.is_healthy(address.name),
+                is_aggregator=health.has_majority and address.name == aggregator,
+                version=heartbeat.version if heartbeat else None,
+            )
+            for address in self.config.replicas
+            for heartbeat in [health.heartbeats.get(address.name)]
+        )
+        clients = tuple(
+            ClientStatus(
+                client_id=client_id,
+                account_count=enrolment.account_count,
+                revoked=enrolment.revoked,
+                last_version=entry.version if entry else None,
+                flagged=entry.flagged if entry else None,
+                trust=entry.trust if entry else None,
+            )
+            for client_id, enrolment in sorted(state.enrolments.items())
+            for entry in [self.chain.entries.get(client_id)]
+        )
+        return ClusterStatus(
+            replica=self.config.name,
+            has_majority=self.is_ready,
+            head=state.head.header,
+            round=describe_round(state, policy, decision, self.driver.clock.get_elapsed()),
+            replicas=replicas,
+            clients=clients,
+        )
+
+    def _create_heartbeat(self) -> Heartbeat:
+        has_space = time.monotonic() - self.store.disk.failed_at > _DISK_FAILURE_PERIOD
+        version = self.chain.versions[-1] if self.chain.versions else None
+        return Heartbeat(self.is_caught_up and has_space, version)
+
+    async def _initialize_cluster(self) -> None:
+        if not self.metadata.is_initialized:
+            content = await load_genesis(self.config, self.member.gateway)
+            await genesis.initialize_cluster(content, self.metadata, self.store)
+
+    async def _follow_head(self) -> None:
+        while True:
+            self.driver.clock.observe_state(self.state)
+            await _retry_until_done(
+                "loading a version", lambda: self.chain.advance(self.state.head)
+            )
+            await self.metadata.changed.wait_until(
+                lambda: self.state.version > self.chain.versions[-1]
+            )
 
 
-def _open_listener(config: ReplicaConfig) -> socket.socket:
-    host, port = config.listen_host, config.address.port
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        return socket.create_server((host, port), family=family, backlog=_CONNECTION_BACKLOG)
-    except OSError as error:
-        raise ConfigurationError(
-            f"{config.name} cannot listen on {host}:{port}: {error}"
-        ) from error
-
-
-def _find_expected_error(error: BaseException) -> FedspectraError | None:
-    while isinstance(error, ExceptionGroup) and len(error.exceptions) == 1:
-        error = error.exceptions[0]
-    return error if isinstance(error, FedspectraError) else None
+async def _retry_until_done(activity: str, attempt: Callable[[], Awaitable[None]]) -> None:
+    warned_at = time.monotonic()
+    while True:
+        try:
+            return await attempt()
+        except (StorageError, UnavailableError) as error:
+            if time.monotonic() - warned_at > _WARNING_INTERVAL:
+                logger.warning("still %s: %s", activity, error)
+                warned_at = time.monotonic()
+            await asyncio.sleep(_RETRY_DELAY)

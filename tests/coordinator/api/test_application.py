@@ -15,7 +15,7 @@ from tests.coordinator.cluster import Cluster, encode_update, run_cluster
 async def test_roles_limit_the_endpoints(tmp_path):
     async with run_cluster(tmp_path, {"a": 50, "b": 50}) as cluster:
         receipt = await cluster.submit("a", 0)
-        [batch] = cluster.nodes[0].state.batches
+        [batch] = cluster.replicas[0].state.batches
         for name, method, path in [
             ("b", "GET", f"/peer/segments/{batch.segment}"),
             ("operator", "GET", f"/peer/segments/{batch.segment}"),
@@ -70,7 +70,7 @@ async def test_malformed_requests_name_the_value(tmp_path):
             await cluster.request("a", "GET", "/v2")
         with pytest.raises(RejectedError, match="not signed by this consortium"):
             await cluster.request("a", "POST", "/v1/proofs", b'{"header":"{}","signature":""}')
-        assert cluster.nodes[0].is_ready
+        assert cluster.replicas[0].is_ready
 
 
 async def test_documented_curl_example_verifies_a_version(tmp_path):

@@ -84,6 +84,6 @@ async def test_proxy_needs_its_token_and_forwards_only_the_dashboard(tmp_path):
 async def test_replica_without_a_majority_says_so(tmp_path):
     async with run_cluster(tmp_path, BANKS, replica_count=3) as cluster:
         await cluster.stop_replicas(1, 2)
-        await wait_until(lambda: not cluster.nodes[0].is_ready)
+        await wait_until(lambda: not cluster.replicas[0].is_ready)
         response = await cluster.request("operator", "GET", "/dashboard/")
         assert b"has no contact with a majority" in response.body

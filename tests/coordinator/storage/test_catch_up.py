@@ -34,26 +34,26 @@ def damage_blob(cluster, index, digest):
 
 
 async def get_committed_blobs(cluster):
-    node, digests = cluster.nodes[0], []
-    await node.synchronize()
+    replica, digests = cluster.replicas[0], []
+    await replica.synchronize()
     for version in range(VERSION_COUNT + 1):
-        header = await node.read_header(version)
-        digests += [node.chain.find_header_digest(version), *header.blob_digests]
-    return {digest: await node.read_blob(digest) for digest in digests}
+        header = await replica.read_header(version)
+        digests += [replica.chain.find_header_digest(version), *header.blob_digests]
+    return {digest: await replica.read_blob(digest) for digest in digests}
 
 
 async def test_empty_replica_is_ready_only_with_every_version(cluster):
     await cluster.stop_replicas(2)
     shutil.rmtree(cluster.get_data_directory(2))
-    damage_blob(cluster, 0, cluster.nodes[0].chain.find_header_digest(4))
-    damage_blob(cluster, 1, cluster.nodes[0].chain.find_header_digest(2))
+    damage_blob(cluster, 0, cluster.replicas[0].chain.find_header_digest(4))
+    damage_blob(cluster, 1, cluster.replicas[0].chain.find_header_digest(2))
     await cluster.start_replicas(2)
     assert has_every_blob(cluster, 2)
 
 
 async def test_restart_repairs_damaged_headers_and_models(cluster):
     await cluster.stop_replicas(2)
-    damage_blob(cluster, 2, cluster.nodes[0].chain.find_header_digest(3))
-    damage_blob(cluster, 2, (await cluster.nodes[0].read_header(1)).model_digest)
+    damage_blob(cluster, 2, cluster.replicas[0].chain.find_header_digest(3))
+    damage_blob(cluster, 2, (await cluster.replicas[0].read_header(1)).model_digest)
     await cluster.start_replicas(2)
     assert has_every_blob(cluster, 2)

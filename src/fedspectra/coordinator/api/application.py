@@ -10,14 +10,14 @@ from aiohttp.typedefs import Handler
 from fedspectra.coordinator.api import metrics, monitoring, operator, peers, updates, versions
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
-    NODE_KEY,
+    REPLICA_KEY,
     check_role,
     create_json_response,
 )
 from fedspectra.coordinator.api.limits import RequestAllowance
 from fedspectra.coordinator.api.progress import ProgressReporter
 from fedspectra.coordinator.dashboard import routes as dashboard
-from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.identity import Identity, get_peer_identity
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, MAX_CONTROL_BYTES, REQUEST_RATE
@@ -51,16 +51,16 @@ _STATUSES: dict[RejectionCode, int] = {
 }
 
 
-def create_application(node: Node) -> web.Application:
-    """Return the API of `node`."""
-    gate = _RequestGate(node)
+def create_application(replica: Replica) -> web.Application:
+    """Return the API of `replica`."""
+    gate = _RequestGate(replica)
     application = web.Application(middlewares=[gate.handle], client_max_size=MAX_CONTROL_BYTES)
-    application[NODE_KEY] = node
+    application[REPLICA_KEY] = replica
     dashboard.configure_application(application)
     metrics.configure_application(application)
     updates.configure_application(application)
     versions.configure_application(application)
-    for routes in (*ROUTE_TABLES, node.member.routes):
+    for routes in (*ROUTE_TABLES, replica.member.routes):
         application.add_routes(routes)
     application.cleanup_ctx.append(gate.report_progress)
     return application
@@ -69,9 +69,9 @@ def create_application(node: Node) -> web.Application:
 class _RequestGate:
     """Authenticates, authorizes and limits each request, and turns errors into replies."""
 
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        self._progress = ProgressReporter(lambda: node.is_ready)
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._progress = ProgressReporter(lambda: replica.is_ready)
         self._allowances: defaultdict[str, RequestAllowance] = defaultdict(RequestAllowance)
 
     async def report_progress(self, application: web.Application) -> AsyncIterator[None]:
@@ -123,19 +123,19 @@ class _RequestGate:
     async def _handle_authorized(
         self, request: web.Request, handler: Handler, identity: Identity
     ) -> web.StreamResponse:
-        node, path = self._node, request.path
+        replica, path = self._replica, request.path
         if request.match_info.http_exception:
             raise RejectedError("not_found", f"there is no endpoint {request.method} {path}")
         check_role(request, identity)
         if path.startswith(_PATHS_BEFORE_CATCH_UP):
             return await self._progress.call_handler(handler, request, needs_majority=False)
         needs_majority = not path.startswith(_PATHS_WITHOUT_MAJORITY)
-        if not (node.is_ready if needs_majority else node.is_caught_up):
-            raise UnavailableError(node.describe_unreadiness())
+        if not (replica.is_ready if needs_majority else replica.is_caught_up):
+            raise UnavailableError(replica.describe_unreadiness())
 
         async def handle_enrolled(request: web.Request) -> web.StreamResponse:
-            if not self._is_enrolled(identity) and node.is_ready:
-                await node.metadata.write_barrier()  # Another replica may just have enrolled it.
+            if not self._is_enrolled(identity) and replica.is_ready:
+                await replica.metadata.write_barrier()  # Another replica may just have enrolled it.
             self._check_enrolled(identity)
             response = await handler(request)
             self._check_enrolled(identity)  # A long poll may outlast the enrolment.
@@ -145,7 +145,7 @@ class _RequestGate:
         return await self._progress.call_handler(guarded_handler, request, needs_majority)
 
     def _is_enrolled(self, identity: Identity) -> bool:
-        enrolment = self._node.state.enrolments.get(identity.name)
+        enrolment = self._replica.state.enrolments.get(identity.name)
         return (
             enrolment is not None
             and not enrolment.revoked

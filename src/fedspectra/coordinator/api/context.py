@@ -6,11 +6,11 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.identity import Identity, Role
 from fedspectra.protocol.wire import RejectedError
 
-NODE_KEY = web.AppKey("node", Node)
+REPLICA_KEY = web.AppKey("replica", Replica)
 IDENTITY_KEY = web.RequestKey("identity", Identity)
 
 Handler = TypeVar("Handler", bound=Callable[[web.Request], Awaitable[web.StreamResponse]])

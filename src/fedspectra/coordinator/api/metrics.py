@@ -10,8 +10,8 @@ from aiohttp import web
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedspectra.coordinator.api.context import NODE_KEY, require_role
-from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.api.context import REPLICA_KEY, require_role
+from fedspectra.coordinator.replica import Replica
 from fedspectra.pki import layout
 from fedspectra.pki.authority import read_certificate
 from fedspectra.protocol.status import ClusterStatus, RoundPhase
@@ -22,7 +22,7 @@ _REGISTRY_KEY = web.AppKey("metrics_registry", prometheus_client.CollectorRegist
 
 
 def configure_application(application: web.Application) -> None:
-    collector = _ReplicaCollector(application[NODE_KEY])
+    collector = _ReplicaCollector(application[REPLICA_KEY])
     registry = application[_REGISTRY_KEY] = prometheus_client.CollectorRegistry()
     registry.register(collector)
     prometheus_client.ProcessCollector(registry=registry)
@@ -39,15 +39,15 @@ async def get_metrics(request: web.Request) -> web.Response:
 
 
 class _ReplicaCollector(Collector):
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
         self._response_counts: Counter[int] = Counter()
 
     async def count_response(self, request: web.Request, response: web.StreamResponse) -> None:
         self._response_counts[response.status] += 1
 
     def collect(self) -> Iterator[Metric]:
-        status = self._node.get_status()
+        status = self._replica.get_status()
         for name, description, value in self._list_scalars(status):
             if value is not None:
                 yield GaugeMetricFamily(f"fedspectra_{name}", description, value)
@@ -60,9 +60,9 @@ class _ReplicaCollector(Collector):
         yield responses
 
     def _list_scalars(self, status: ClusterStatus) -> list[tuple[str, str, float | None]]:
-        head, current, policy = status.head, status.round, self._node.chain.latest.policy.rounds
-        free_bytes = shutil.disk_usage(self._node.config.data_directory).free
-        certificate = read_certificate(self._node.config.kit_directory / layout.CERTIFICATE)
+        head, current, policy = status.head, status.round, self._replica.chain.latest.policy.rounds
+        free_bytes = shutil.disk_usage(self._replica.config.data_directory).free
+        certificate = read_certificate(self._replica.config.kit_directory / layout.CERTIFICATE)
         expiry = certificate.not_valid_after_utc.timestamp()
         return [
             ("certificate_expiry_timestamp_seconds", "Of this replica's certificate.", expiry),

@@ -2,7 +2,7 @@
 
 from aiohttp import web
 
-from fedspectra.coordinator.api.context import NODE_KEY, create_json_response, require_role
+from fedspectra.coordinator.api.context import REPLICA_KEY, create_json_response, require_role
 from fedspectra.protocol.errors import UnavailableError
 
 ROUTES = web.RouteTableDef()
@@ -17,13 +17,13 @@ async def get_health(request: web.Request) -> web.Response:
 @ROUTES.get("/readyz")
 @require_role("bank", "operator", "replica")
 async def get_readiness(request: web.Request) -> web.Response:
-    node = request.app[NODE_KEY]
-    if not node.is_ready:
-        raise UnavailableError(node.describe_unreadiness())
+    replica = request.app[REPLICA_KEY]
+    if not replica.is_ready:
+        raise UnavailableError(replica.describe_unreadiness())
     return web.Response(text="ok\n")
 
 
 @ROUTES.get("/v1/status")
 @require_role("bank", "operator", "replica")
 async def get_status(request: web.Request) -> web.Response:
-    return create_json_response(request.app[NODE_KEY].get_status())
+    return create_json_response(request.app[REPLICA_KEY].get_status())

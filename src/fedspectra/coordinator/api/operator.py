@@ -9,7 +9,7 @@ from cryptography import x509
 from fedspectra.coordinator import audit
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
-    NODE_KEY,
+    REPLICA_KEY,
     create_json_response,
     require_role,
 )
@@ -35,31 +35,31 @@ ROUTES = web.RouteTableDef()
 @ROUTES.get("/v1/enrolments")
 @require_role("operator")
 async def get_enrolments(request: web.Request) -> web.Response:
-    node = request.app[NODE_KEY]
-    await node.metadata.write_barrier()
-    return create_json_response(node.state.enrolments)
+    replica = request.app[REPLICA_KEY]
+    await replica.metadata.write_barrier()
+    return create_json_response(replica.state.enrolments)
 
 
 @ROUTES.put("/v1/enrolments/{client_id}")
 @require_role("operator")
 async def put_enrolment(request: web.Request) -> web.Response:
-    node, client_id = request.app[NODE_KEY], request.match_info["client_id"]
+    replica, client_id = request.app[REPLICA_KEY], request.match_info["client_id"]
     change = decode_message(await request.read(), EnrolmentChange)
     new = change.enrolment
-    if await audit.find_audit_record(node.member.gateway, change.operation_id):
+    if await audit.find_audit_record(replica.member.gateway, change.operation_id):
         return create_json_response(new)
 
     def apply_change(current: Enrolment | None) -> Enrolment:
         if current != new:
             check_change_order(client_id, current, new)
-            validate_enrolment(client_id, new, node.state.enrolments)
+            validate_enrolment(client_id, new, replica.state.enrolments)
         return new
 
-    await node.metadata.write_barrier()
-    action, detail = describe_change(node.state.enrolments.get(client_id), new)
+    await replica.metadata.write_barrier()
+    action, detail = describe_change(replica.state.enrolments.get(client_id), new)
     record = _create_record(request, action, client_id, detail)
     entry = audit.create_audit_entry(change.operation_id, [record])
-    await node.metadata.change_enrolment(client_id, apply_change, [entry])
+    await replica.metadata.change_enrolment(client_id, apply_change, [entry])
     _log_record(record)
     return create_json_response(new)
 
@@ -67,9 +67,9 @@ async def put_enrolment(request: web.Request) -> web.Response:
 @ROUTES.post("/v1/rollbacks")
 @require_role("operator")
 async def post_rollback(request: web.Request) -> web.Response:
-    node = request.app[NODE_KEY]
+    replica = request.app[REPLICA_KEY]
     rollback = decode_message(await request.read(), RollbackRequest)
-    if record := await audit.find_audit_record(node.member.gateway, rollback.operation_id):
+    if record := await audit.find_audit_record(replica.member.gateway, rollback.operation_id):
         return create_json_response(int(record.subject.removeprefix("version ")))
 
     def create_record(version: int) -> AuditRecord:
@@ -79,7 +79,7 @@ async def post_rollback(request: web.Request) -> web.Response:
     def create_entry(version: int) -> Put:
         return audit.create_audit_entry(rollback.operation_id, [create_record(version)])
 
-    version = await node.roll_back_model(rollback.source_version, create_entry)
+    version = await replica.roll_back_model(rollback.source_version, create_entry)
     _log_record(create_record(version))
     return create_json_response(version)
 
@@ -95,7 +95,7 @@ async def post_renewal(request: web.Request) -> web.Response:
         raise InputError(f"the field certificate is not a kit's certificate: {error}") from error
     detail = f"{identity.role} certificate valid until {certificate.not_valid_after_utc:%Y-%m-%d}"
     record = _create_record(request, "renew", identity.name, detail)
-    gateway = request.app[NODE_KEY].member.gateway
+    gateway = request.app[REPLICA_KEY].member.gateway
     await audit.append_audit_record(gateway, report.operation_id, record)
     _log_record(record)
     return create_json_response(record)
@@ -104,7 +104,7 @@ async def post_renewal(request: web.Request) -> web.Response:
 @ROUTES.get("/v1/audit")
 @require_role("operator")
 async def get_audit_log(request: web.Request) -> web.Response:
-    return create_json_response(await audit.read_audit_log(request.app[NODE_KEY].member.gateway))
+    return create_json_response(await audit.read_audit_log(request.app[REPLICA_KEY].member.gateway))
 
 
 def _create_record(

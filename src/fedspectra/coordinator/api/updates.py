@@ -6,7 +6,7 @@ from aiohttp import web
 
 from fedspectra.coordinator.api.context import (
     IDENTITY_KEY,
-    NODE_KEY,
+    REPLICA_KEY,
     create_json_response,
     get_content_length,
     require_role,
@@ -37,8 +37,8 @@ def configure_application(application: web.Application) -> None:
 @ROUTES.post("/v1/updates")
 @require_role("bank")
 async def post_update(request: web.Request) -> web.Response:
-    node, client_id = request.app[NODE_KEY], request[IDENTITY_KEY].name
-    layout = node.chain.latest.layout
+    replica, client_id = request.app[REPLICA_KEY], request[IDENTITY_KEY].name
+    layout = replica.chain.latest.layout
     # A body somewhat larger than a valid one is still read, to name the wrong tensor.
     length = get_content_length(
         request, min(2 * layout.byte_count, MAX_MODEL_BYTES) + 2 * MAX_METADATA_BYTES
@@ -51,7 +51,7 @@ async def post_update(request: web.Request) -> web.Response:
             update = validation.validate_update(body, layout, client_id)
         else:
             update = await asyncio.to_thread(validation.validate_update, body, layout, client_id)
-        return create_json_response(await node.acceptor.accept_update(update))
+        return create_json_response(await replica.acceptor.accept_update(update))
 
 
 async def _read_body(request: web.Request, length: int) -> bytes:

@@ -10,8 +10,8 @@ from collections.abc import Callable
 import msgspec
 from aiohttp import web
 
-from fedspectra.coordinator.api.context import IDENTITY_KEY, NODE_KEY, require_role
-from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.api.context import IDENTITY_KEY, REPLICA_KEY, require_role
+from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.pki.signing import HeaderSigner, HeaderVerifier
@@ -52,7 +52,7 @@ class _BundleResponse(web.StreamResponse):
 
 
 def configure_application(application: web.Application) -> None:
-    signer = HeaderSigner(application[NODE_KEY].config.kit_directory)
+    signer = HeaderSigner(application[REPLICA_KEY].config.kit_directory)
 
     def sign_header(content: bytes) -> SignedHeader:
         return SignedHeader(header=content.decode(), signature=signer.sign(content))
@@ -64,22 +64,22 @@ def configure_application(application: web.Application) -> None:
 @ROUTES.get(_VERSION_PATH + "/{part:header|manifest|model|policy}")
 @require_role("bank", "operator", "replica")
 async def get_version_part(request: web.Request) -> web.Response:
-    node = request.app[NODE_KEY]
+    replica = request.app[REPLICA_KEY]
     if (version := await _resolve_version(request)) is None:
         return web.Response(status=204)
     match request.match_info["part"]:
         case "header":
-            content = await node.chain.read_header_content(version)
+            content = await replica.chain.read_header_content(version)
             signature = base64.b64encode(request.app[_SIGN_KEY](content).signature).decode()
             return web.Response(
                 body=content, content_type=_JSON, headers={SIGNATURE_HEADER: signature}
             )
         case "manifest":
-            content = await node.read_blob((await node.read_header(version)).manifest_digest)
+            content = await replica.read_blob((await replica.read_header(version)).manifest_digest)
         case "policy":
-            content = msgspec.json.encode(await node.chain.read_policy(version))
+            content = msgspec.json.encode(await replica.chain.read_policy(version))
         case _:
-            return web.Response(body=await node.chain.read_model(version))
+            return web.Response(body=await replica.chain.read_model(version))
     return web.Response(body=content, content_type=_JSON)
 
 
@@ -87,10 +87,10 @@ async def get_version_part(request: web.Request) -> web.Response:
 @require_role("bank", "operator")
 async def get_bundle(request: web.Request) -> web.StreamResponse:
     """Return all that a bank needs for a round: the model, followed by a `VersionNotice`."""
-    node, client_id = request.app[NODE_KEY], request[IDENTITY_KEY].name
+    replica, client_id = request.app[REPLICA_KEY], request[IDENTITY_KEY].name
     if (version := await _resolve_version(request)) is None:
         return web.Response(status=204)
-    chain = node.chain
+    chain = replica.chain
     is_latest = version == chain.versions[-1]
     header_content, model = (
         await chain.read_header_content(version),
@@ -102,11 +102,11 @@ async def get_bundle(request: web.Request) -> web.StreamResponse:
     if entry is None and request.match_info["version"] == "next" and "round" in request.query:
         counting_version = chain.find_version_of_round(_get_number(request, "round"))
         entry = await chain.read_entry(counting_version, client_id)
-    node.driver.clock.observe_state(node.state)
+    replica.driver.clock.observe_state(replica.state)
     # The fields of `VersionNotice`, with the entry as the bytes that the manifest has.
     notice = {
         "signed_header": request.app[_SIGN_KEY](header_content),
-        "start_delay": max(-node.driver.clock.get_elapsed(), 0.0),
+        "start_delay": max(-replica.driver.clock.get_elapsed(), 0.0),
         "entry": msgspec.Raw(entry.content) if entry else None,
     }
     return _BundleResponse(model, msgspec.json.encode(notice))
@@ -117,7 +117,7 @@ async def get_bundle(request: web.Request) -> web.StreamResponse:
 async def get_blob(request: web.Request) -> web.Response:
     try:
         return web.Response(
-            body=await request.app[NODE_KEY].read_blob(request.match_info["digest"])
+            body=await request.app[REPLICA_KEY].read_blob(request.match_info["digest"])
         )
     except BlobNotFoundError as error:
         raise RejectedError("not_found", str(error)) from None
@@ -127,23 +127,23 @@ async def get_blob(request: web.Request) -> web.Response:
 @require_role("bank", "operator")
 async def post_proof(request: web.Request) -> web.Response:
     """Halt if the body proves that a version was committed which this cluster does not have."""
-    node = request.app[NODE_KEY]
+    replica = request.app[REPLICA_KEY]
     signed = decode_message(await request.read(), SignedHeader)
     content = signed.header.encode()
-    if not HeaderVerifier(node.config.kit_directory).is_valid(content, signed.signature):
+    if not HeaderVerifier(replica.config.kit_directory).is_valid(content, signed.signature):
         raise ProtocolError(
             "the version header is not signed by this consortium. Check that the state "
             "directory belongs to this start-up kit."
         )
     version = decode_message(content, VersionHeader).version
-    if await _is_on_chain(node, version, compute_digest(content)):
+    if await _is_on_chain(replica, version, compute_digest(content)):
         return web.Response(status=204)
     reason = (
         f"{request[IDENTITY_KEY].name} holds a signed header of version {version} that this "
-        f"cluster lacks; its latest version is {node.chain.versions[-1]}. Committed data was "
+        f"cluster lacks; its latest version is {replica.chain.versions[-1]}. Committed data was "
         f"lost. Restore a backup with a version floor of at least {version}."
     )
-    node.halt(reason)
+    replica.halt(reason)
     raise UnavailableError(reason)
 
 
@@ -153,7 +153,7 @@ async def check_known_version(request: web.Request) -> None:
         return
     if not (match := _KNOWN_VERSION_PATTERN.fullmatch(value)):
         raise ProtocolError(f"{KNOWN_VERSION_HEADER} is {value!r}; use '<version> <header digest>'")
-    if not await _is_on_chain(request.app[NODE_KEY], int(match[1]), match[2]):
+    if not await _is_on_chain(request.app[REPLICA_KEY], int(match[1]), match[2]):
         raise RejectedError(
             "unknown_version",
             f"this cluster has no version {match[1]} with header digest {match[2]}. "
@@ -161,18 +161,18 @@ async def check_known_version(request: web.Request) -> None:
         )
 
 
-async def _is_on_chain(node: Node, version: int, header_digest: Digest) -> bool:
-    if version > node.chain.versions[-1]:
-        await node.synchronize()
-    if (digest := node.chain.find_header_digest(version)) is None:
-        return version < node.chain.versions[-1]  # A restore has skipped it.
+async def _is_on_chain(replica: Replica, version: int, header_digest: Digest) -> bool:
+    if version > replica.chain.versions[-1]:
+        await replica.synchronize()
+    if (digest := replica.chain.find_header_digest(version)) is None:
+        return version < replica.chain.versions[-1]  # A restore has skipped it.
     return digest == header_digest
 
 
 async def _resolve_version(request: web.Request) -> int | None:
     """Return the version that the path names, or None if a long poll has timed out."""
-    node, name = request.app[NODE_KEY], request.match_info["version"]
-    chain = node.chain
+    replica, name = request.app[REPLICA_KEY], request.match_info["version"]
+    chain = replica.chain
     await check_known_version(request)
     if name == "next":
         after, round_number = _get_number(request, "after"), _get_number(request, "round")
@@ -184,7 +184,7 @@ async def _resolve_version(request: web.Request) -> int | None:
                 return chain.versions[-1]
         return None
     if name == "latest" or int(name) > chain.versions[-1]:
-        await node.synchronize()
+        await replica.synchronize()
     return chain.versions[-1] if name == "latest" else int(name)
 
 

@@ -6,11 +6,11 @@ from urllib.parse import urlencode
 
 from aiohttp import web
 
-from fedspectra.coordinator.api.context import NODE_KEY, require_role
+from fedspectra.coordinator.api.context import REPLICA_KEY, require_role
 from fedspectra.coordinator.dashboard import views
 from fedspectra.coordinator.dashboard.budget import TimeBudget
 from fedspectra.coordinator.dashboard.version_range import select_versions
-from fedspectra.coordinator.node import Node
+from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.chain import Entry
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contributor
@@ -31,39 +31,39 @@ def configure_application(application: web.Application) -> None:
 @ROUTES.get("/dashboard/")
 @require_role("operator")
 async def get_overview(request: web.Request) -> web.Response:
-    node = request.app[NODE_KEY]
-    version_range = select_versions(node.chain.versions, request.query, _HEADER_SAMPLE_COUNT)
+    replica = request.app[REPLICA_KEY]
+    version_range = select_versions(replica.chain.versions, request.query, _HEADER_SAMPLE_COUNT)
     async with request.app[_BUDGET_KEY].spend_time():
-        headers = [await node.read_header(version) for version in version_range.versions]
+        headers = [await replica.read_header(version) for version in version_range.versions]
         history = [
             views.VersionSummary(
                 each.version, each.contributor_count, each.flagged_count, each.validation
             )
             for each in headers
         ]
-        banks = list(_summarize_banks(node).values())
+        banks = list(_summarize_banks(replica).values())
         content = await asyncio.to_thread(
-            views.render_overview, history, banks, node.chain.latest.policy, _get_bank_url
+            views.render_overview, history, banks, replica.chain.latest.policy, _get_bank_url
         )
         return _render_page(
-            node, "dashboard.html", content=content, version_range=version_range, client_id=None
+            replica, "dashboard.html", content=content, version_range=version_range, client_id=None
         )
 
 
 @ROUTES.get("/dashboard/bank")
 @require_role("operator")
 async def get_bank(request: web.Request) -> web.Response:
-    node, client_id = request.app[NODE_KEY], request.query.get("id", "")
-    if client_id not in node.state.enrolments:
+    replica, client_id = request.app[REPLICA_KEY], request.query.get("id", "")
+    if client_id not in replica.state.enrolments:
         raise RejectedError("not_found", f"bank {client_id[:64]!r} is not enrolled")
-    version_range = select_versions(node.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
+    version_range = select_versions(replica.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
     async with request.app[_BUDGET_KEY].spend_time():
         history = [
-            (version, _decode_entry(await node.chain.read_entry(version, client_id)))
+            (version, _decode_entry(await replica.chain.read_entry(version, client_id)))
             for version in version_range.versions
         ]
-        latest, banks = node.chain.latest, _summarize_banks(node)
-        state = await node.read_blob(latest.header.detector_state_digest)
+        latest, banks = replica.chain.latest, _summarize_banks(replica)
+        state = await replica.read_blob(latest.header.detector_state_digest)
 
         def render_bank() -> str:
             peers = [each.entry for each in banks.values() if each.entry and not each.revoked]
@@ -73,7 +73,7 @@ async def get_bank(request: web.Request) -> web.Response:
 
         content = await asyncio.to_thread(render_bank)
         return _render_page(
-            node,
+            replica,
             "dashboard.html",
             content=content,
             version_range=version_range,
@@ -84,11 +84,11 @@ async def get_bank(request: web.Request) -> web.Response:
 @ROUTES.get("/dashboard/round")
 @require_role("operator")
 async def get_round(request: web.Request) -> web.Response:
-    return _render_page(request.app[NODE_KEY], "round.html", client_id=None)
+    return _render_page(request.app[REPLICA_KEY], "round.html", client_id=None)
 
 
-def _summarize_banks(node: Node) -> dict[ClientId, views.BankSummary]:
-    latest = node.chain.latest
+def _summarize_banks(replica: Replica) -> dict[ClientId, views.BankSummary]:
+    latest = replica.chain.latest
     oldest_recent_version = latest.header.version - latest.policy.rounds.staleness_limit
     return {
         client_id: views.BankSummary(
@@ -99,8 +99,8 @@ def _summarize_banks(node: Node) -> dict[ClientId, views.BankSummary]:
             revoked=enrolment.revoked,
             is_active=entry is not None and entry.version >= oldest_recent_version,
         )
-        for client_id, enrolment in sorted(node.state.enrolments.items())
-        for entry in [node.chain.entries.get(client_id)]
+        for client_id, enrolment in sorted(replica.state.enrolments.items())
+        for entry in [replica.chain.entries.get(client_id)]
     }
 
 
@@ -112,10 +112,10 @@ def _get_bank_url(client_id: ClientId) -> str:
     return f"bank?{urlencode({'id': client_id})}"
 
 
-def _render_page(node: Node, template: str, **context: Any) -> web.Response:
-    policy = node.chain.latest.policy
+def _render_page(replica: Replica, template: str, **context: Any) -> web.Response:
+    policy = replica.chain.latest.policy
     return web.Response(
-        text=views.render_template(template, status=node.get_status(), policy=policy, **context),
+        text=views.render_template(template, status=replica.get_status(), policy=policy, **context),
         content_type="text/html",
         headers={"Content-Security-Policy": views.SECURITY_POLICY, "Cache-Control": "no-store"},
     )

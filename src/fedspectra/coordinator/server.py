@@ -1,0 +1,96 @@
+"""Running one coordinator replica."""
+
+import asyncio
+import contextlib
+import gc
+import resource
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from typing import cast
+
+import uvloop
+from aiohttp import web
+
+from fedspectra.coordinator.api.application import create_application
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.replica import Replica
+from fedspectra.pki.tls import create_server_context
+from fedspectra.protocol.errors import ConfigurationError, FedspectraError
+from fedspectra.protocol.tls_transport import serve_connections
+
+_THREAD_COUNT = 32
+"""Most threads wait for fsync, so their number does not depend on the core count."""
+_COLLECTION_THRESHOLD = 100_000
+"""Above the objects of a round's requests, which reference counting frees. At Python's default
+of 700, the cycle collector traverses every waiting request several times per round."""
+_DESCRIPTOR_LIMIT = 1 << 16
+_CONNECTION_BACKLOG = 4096
+_READ_BUFFER_BYTES = 64 << 10
+"""A connection is not read further while twice this waits for its handler."""
+_SHUTDOWN_TIMEOUT = 0.1
+
+
+def serve_replica(config: ReplicaConfig) -> None:
+    """Run one replica in this process until SIGINT or SIGTERM."""
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(run_replica(config))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    uvloop.run(run_until_signal())
+
+
+async def run_replica(config: ReplicaConfig) -> None:
+    """Serve as one replica, with its etcd member, until cancelled."""
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, _DESCRIPTOR_LIMIT), hard_limit))
+    gc.freeze()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    await serve_https(Replica(config))
+
+
+async def serve_https(replica: Replica) -> None:
+    """Run `replica` and its HTTPS server until cancelled."""
+    runner = web.AppRunner(
+        create_application(replica),
+        access_log=None,
+        handler_cancellation=True,
+        auto_decompress=False,
+        read_bufsize=_READ_BUFFER_BYTES,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT,
+    )
+    context = create_server_context(replica.config.kit_directory)
+    await runner.setup()
+    server = cast(web.Server, runner.server)
+    try:
+        with _open_listener(replica.config) as listener:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(serve_connections(listener, context, server))
+                tasks.create_task(replica.run())
+    except ExceptionGroup as group:
+        raise _find_expected_error(group) or group from None
+    finally:
+        await runner.cleanup()
+
+
+def _open_listener(config: ReplicaConfig) -> socket.socket:
+    host, port = config.listen_host, config.address.port
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family, backlog=_CONNECTION_BACKLOG)
+    except OSError as error:
+        raise ConfigurationError(
+            f"{config.name} cannot listen on {host}:{port}: {error}"
+        ) from error
+
+
+def _find_expected_error(error: BaseException) -> FedspectraError | None:
+    while isinstance(error, ExceptionGroup) and len(error.exceptions) == 1:
+        error = error.exceptions[0]
+    return error if isinstance(error, FedspectraError) else None
