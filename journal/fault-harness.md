@@ -36,7 +36,7 @@ Each cluster now has its own address in 127.0.0.0/8.
 
 `RLIMIT_FSIZE` of 0, set on the running replica and its etcd, stands for a full disk. It is
 harsher than `ENOSPC`, because overwriting fails too. Random bit flips in etcd's database were a
-weak fault: most of the file is free pages. A second fault changes a digit in each live enrolment
+weak fault: most of the file is free pages. A second fault changes a digit in each live enrollment
 record, which leaves valid JSON with a wrong quorum denominator.
 
 ## The checker
@@ -46,7 +46,7 @@ values, so that 64 KiB updates compress and every one can be kept and summed aga
 
 A general linearizability search was not needed. Versions form one chain, so sorting replies by
 time and comparing each with the highest version seen before its request began decides it. The only
-concurrent operations with a choice of order are enrolment changes; for them the checker computes
+concurrent operations with a choice of order are enrollment changes; for them the checker computes
 the set of totals that the seal may have seen.
 
 The checker's detector was written from `docs/weighting.md`, and reads that page's table of tests,

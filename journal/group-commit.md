@@ -21,7 +21,7 @@ The first two were rejected on these counts and never built.
 - A batch is one segment file: the request bodies, concatenated. Its etcd record has each body's
   offset, SHA-256 digest and XXH3 checksum. A read checks XXH3, because SHA-256 runs at 2 GB/s
   here and would add 0.5 s to the aggregation of 1,000 updates of 1 MB.
-- The transaction compares only three keys: the head, the enrolment and the incarnation. Two
+- The transaction compares only three keys: the head, the enrollment and the incarnation. Two
   replicas can therefore record the same client in one round. The state machine keeps the earlier
   record, and a receipt is always read from the state, never from a transaction's outcome. That
   removed all special handling of timeouts and lost races.

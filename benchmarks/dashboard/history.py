@@ -42,7 +42,7 @@ def compute_signatures(client_ids: list[str]) -> dict[str, Signature]:
 def write_history(kit_directory: Path, signatures: dict[str, Signature], version_count: int) -> int:
     """Make the replica start as a restore of `version_count` versions; return a manifest's size."""
     genesis = read_genesis(kit_directory)
-    account_counts = {name: each.account_count for name, each in genesis.enrolments.items()}
+    account_counts = {name: each.account_count for name, each in genesis.enrollments.items()}
     seal = Seal(account_counts=account_counts, accepted_baselines=(), revoked_clients=())
     rng, state, headers = np.random.default_rng(0), create_initial_state(), []
     for version in range(min(_MANIFEST_COUNT, version_count)):

@@ -96,8 +96,8 @@ class Cluster:
             return await pool.send_request(method, path, [body], inactivity_timeout=TIMEOUT)
 
     async def revoke(self, client_id):
-        await next(iter(self.replicas.values())).metadata.change_enrolment(
-            client_id, lambda enrolment: msgspec.structs.replace(enrolment, revoked=True)
+        await next(iter(self.replicas.values())).metadata.change_enrollment(
+            client_id, lambda enrollment: msgspec.structs.replace(enrollment, revoked=True)
         )
 
     async def submit(self, client_id, base_version, update=None):

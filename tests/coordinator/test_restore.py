@@ -34,7 +34,7 @@ async def assert_restored(cluster, version, source_version):
         assert (await cluster.get_status()).head.version == version
         assert await operator.get_model(version) == cluster.models[source_version]
         assert await operator.get_model(0) == cluster.models[0]
-        assert (await operator.get_enrolments())["c"].revoked
+        assert (await operator.get_enrollments())["c"].revoked
         assert [record.action for record in await operator.get_audit_log()] == ["revoke", "restore"]
     assert (await cluster.run_round(version, "a", "b")).version == version + 1
 

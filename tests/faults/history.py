@@ -67,7 +67,7 @@ class Exchange(Event):
     """The model that precedes `reply` in a bank's download."""
 
 
-class EnrolmentChange(Event):
+class EnrollmentChange(Event):
     """An operator's change, which took effect between `start` and `end`. 0 accounts: revoked."""
 
     client: str
@@ -109,7 +109,7 @@ AnyEvent = (
     | Training
     | Submission
     | Exchange
-    | EnrolmentChange
+    | EnrollmentChange
     | Rollback
     | Fault
     | Outage

@@ -10,7 +10,7 @@ from fedspectra.client.operator import OperatorClient
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import encode_update
 from tests.faults.cluster import Cluster, ClusterSettings, create_policy
-from tests.faults.history import EnrolmentChange
+from tests.faults.history import EnrollmentChange
 from tests.faults.observer import TIMEOUT, DirectClient
 from tests.faults.recorder import UPDATES_PATH
 from tests.faults.workload import create_update
@@ -76,12 +76,12 @@ async def read_waiting_round(cluster: Cluster) -> dict:
 
 
 async def change_account_count(cluster: Cluster, client: str, account_count: int) -> None:
-    """Enrol one of the cluster's banks with `account_count` accounts, or revoke it with 0."""
+    """Enroll one of the cluster's banks with `account_count` accounts, or revoke it with 0."""
     start = time.monotonic()
     async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
         if account_count:
-            key_digest = (await operator.get_enrolments())[client].key_digest
+            key_digest = (await operator.get_enrollments())[client].key_digest
             await operator.enroll(client, account_count, key_digest)
         else:
             await operator.revoke(client)
-    cluster.history.write_event(EnrolmentChange(client, account_count, start, time.monotonic()))
+    cluster.history.write_event(EnrollmentChange(client, account_count, start, time.monotonic()))

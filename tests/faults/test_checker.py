@@ -106,8 +106,8 @@ def inflate_account_count(editor):
     editor.alter_entry(account_count=2)
 
 
-def ignore_enrolment(editor):
-    editor.events.append(history.EnrolmentChange("new", 1, 0, 0))
+def ignore_enrollment(editor):
+    editor.events.append(history.EnrollmentChange("new", 1, 0, 0))
 
 
 def publish_other_scores(editor):
@@ -138,7 +138,7 @@ def send_data_in_path(editor):
         (count_unsent_update, "exactly_once", "counts in round None"),
         (count_update_twice, "exactly_once", "counts in versions 1 and 2"),
         (inflate_account_count, "quorum", "has 2 accounts"),
-        (ignore_enrolment, "quorum", "expected one of {3}"),
+        (ignore_enrollment, "quorum", "expected one of {3}"),
         (publish_other_scores, "quorum", "sent repaired_scores None"),
         (publish_other_trust, "auditable_and_private", "is 0.5"),
         (send_data_in_path, "auditable_and_private", "unexpected request"),

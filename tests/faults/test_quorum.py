@@ -46,7 +46,7 @@ async def test_slow_large_bank_delays_the_round_until_it_reports_or_is_revoked(t
         assert await cluster.check_promises() == []
 
 
-async def test_enrolment_changes_keep_the_accepted_updates_and_the_quorum(tmp_path):
+async def test_enrollment_changes_keep_the_accepted_updates_and_the_quorum(tmp_path):
     counts = {"revoked": 30, "second": 30, "absent": 40, "new": 1}
     async with run_cluster(tmp_path, create_settings(counts)) as cluster:
         revoked, second, _, new = create_banks(cluster)
@@ -60,7 +60,7 @@ async def test_enrolment_changes_keep_the_accepted_updates_and_the_quorum(tmp_pa
         assert await cluster.check_promises() == []
 
 
-async def test_enrolment_change_that_races_the_seal_cannot_break_the_quorum(tmp_path):
+async def test_enrollment_change_that_races_the_seal_cannot_break_the_quorum(tmp_path):
     async with run_cluster(tmp_path, create_settings({"reporting": 60, "absent": 40})) as cluster:
         reporting, _ = create_banks(cluster)
 

@@ -60,5 +60,5 @@ def restore_cluster(
     print(
         f"Restored version {restored.version}. Start {config.name}, then the other replicas; "
         f"they publish it as version {version_floor + 1}. "
-        "Repeat any revocation or enrolment that `fedspectra audit` then lacks."
+        "Repeat any revocation or enrollment that `fedspectra audit` then lacks."
     )

@@ -131,7 +131,7 @@ def back_up_cluster(
     directory: Annotated[Path, typer.Argument(help="New directory, or an earlier backup.")],
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
-    """Copy every version, the enrolments and the audit log from the running cluster."""
+    """Copy every version, the enrollments and the audit log from the running cluster."""
     from fedspectra.client.operator.backup import write_backup
 
     backup = call_operator(kit_directory, timeout, lambda client: write_backup(client, directory))

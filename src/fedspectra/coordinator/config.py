@@ -7,19 +7,19 @@ from typing import Literal
 
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.protocol.base import ClientId, Digest, Message
-from fedspectra.protocol.kit import Enrolment, ReplicaAddress, read_kit, read_kit_file
+from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, read_kit_file
 from fedspectra.protocol.policy import Policy
 
 GENESIS_FILE = "genesis.json"
 
 
 class Genesis(Message, frozen=True, kw_only=True):
-    """Version 0 and the first enrolments. A replica uses it only if etcd has no version yet."""
+    """Version 0 and the first enrollments. A replica uses it only if etcd has no version yet."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     policy: Policy
     model: bytes
-    enrolments: dict[ClientId, Enrolment]
+    enrollments: dict[ClientId, Enrollment]
     restored_header_digest: Digest | None = None
     """After a restore: the header that the first new version has as its parent."""
     version_floor: int = 0

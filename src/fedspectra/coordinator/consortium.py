@@ -18,7 +18,7 @@ from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.kit import (
     KIT_FILE,
-    Enrolment,
+    Enrollment,
     Kit,
     ReplicaAddress,
     encode_kit,
@@ -85,12 +85,12 @@ def create_consortium(
         Kit(role="operator", name="operator", replicas=replicas),
         {layout.AUTHORITY_KEY: encode_private_key(authority.key)},
     )
-    enrolments = {}
+    enrollments = {}
     for client_id, account_count in banks.items():
         kit = Kit(role="bank", name=client_id, replicas=replicas)
         key_digest = write_kit(directory / "banks" / client_id, kit, {})
-        enrolments[client_id] = Enrolment(account_count, key_digest)
-    genesis = Genesis(policy=policy, model=model, enrolments=enrolments)
+        enrollments[client_id] = Enrollment(account_count, key_digest)
+    genesis = Genesis(policy=policy, model=model, enrollments=enrollments)
     for replica in replicas:
         write_kit(
             directory / "replicas" / replica.name,

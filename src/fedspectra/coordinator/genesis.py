@@ -16,7 +16,7 @@ from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.tensors import TensorLayout
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -34,12 +34,12 @@ async def initialize_cluster(
         header=publication.header,
         header_digest=publication.header_digest,
         baseline_acceptance_counts={
-            client_id: enrolment.baseline_acceptance_count
-            for client_id, enrolment in genesis.enrolments.items()
-            if enrolment.baseline_acceptance_count
+            client_id: enrollment.baseline_acceptance_count
+            for client_id, enrollment in genesis.enrollments.items()
+            if enrollment.baseline_acceptance_count
         },
     )
-    await metadata.initialize(guard, head, genesis.enrolments)
+    await metadata.initialize(guard, head, genesis.enrollments)
 
 
 async def roll_back_model(
@@ -69,7 +69,7 @@ async def roll_back_model(
             policy=chain.latest.policy,
             model=model,
             detector_state=await store.read_blob(parent.header.detector_state_digest),
-            seal=_create_empty_seal(basis.state.enrolments),
+            seal=_create_empty_seal(basis.state.enrollments),
         )
         publication = create_publication(content, parent)
         await store.store_blobs(publication.blobs)
@@ -83,7 +83,7 @@ async def roll_back_model(
 
 
 async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Publication:
-    seal = _create_empty_seal(genesis.enrolments)
+    seal = _create_empty_seal(genesis.enrollments)
     if (digest := genesis.restored_header_digest) is None:
         TensorLayout.from_model(genesis.model)
         content = VersionContent(
@@ -112,10 +112,10 @@ async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Pub
     return create_publication(content, Head(header=parent, header_digest=digest))
 
 
-def _create_empty_seal(enrolments: Mapping[ClientId, Enrolment]) -> Seal:
+def _create_empty_seal(enrollments: Mapping[ClientId, Enrollment]) -> Seal:
     account_counts = {
-        client_id: enrolment.account_count
-        for client_id, enrolment in enrolments.items()
-        if not enrolment.revoked
+        client_id: enrollment.account_count
+        for client_id, enrollment in enrollments.items()
+        if not enrollment.revoked
     }
     return Seal(account_counts=account_counts, accepted_baselines=(), revoked_clients=())

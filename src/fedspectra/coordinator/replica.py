@@ -138,13 +138,13 @@ class Replica:
         clients = tuple(
             ClientStatus(
                 client_id=client_id,
-                account_count=enrolment.account_count,
-                revoked=enrolment.revoked,
+                account_count=enrollment.account_count,
+                revoked=enrollment.revoked,
                 last_version=entry.version if entry else None,
                 flagged=entry.flagged if entry else None,
                 trust=entry.trust if entry else None,
             )
-            for client_id, enrolment in sorted(state.enrolments.items())
+            for client_id, enrollment in sorted(state.enrollments.items())
             for entry in [self.chain.entries.get(client_id)]
         )
         return ClusterStatus(

@@ -27,7 +27,7 @@ from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
 from fedspectra.protocol.errors import ConfigurationError, InputError
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, AuditRecord, Backup, read_backup
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
@@ -41,7 +41,7 @@ _CONNECT_TIMEOUT = 2.0
 class _RestoreRecord(Message, frozen=True):
     header_digest: Digest
     version_floor: int
-    enrolments: dict[ClientId, Enrolment]
+    enrollments: dict[ClientId, Enrollment]
 
 
 async def load_genesis(config: ReplicaConfig, gateway: EtcdGateway) -> Genesis:
@@ -55,7 +55,7 @@ async def load_genesis(config: ReplicaConfig, gateway: EtcdGateway) -> Genesis:
         genesis,
         restored_header_digest=record.header_digest,
         version_floor=record.version_floor,
-        enrolments=record.enrolments,
+        enrollments=record.enrollments,
     )
 
 
@@ -80,7 +80,7 @@ async def restore_replica(
                 _check_version_floor(version_floor, own_state)
                 if len(own_state.audit_log) > len(backup.audit_log):
                     backup = msgspec.structs.replace(
-                        backup, enrolments=own_state.enrolments, audit_log=own_state.audit_log
+                        backup, enrollments=own_state.enrollments, audit_log=own_state.audit_log
                     )
         _check_version_floor(version_floor, backup)
         staleness_limit = read_genesis(config.kit_directory).policy.rounds.staleness_limit
@@ -131,7 +131,7 @@ async def _read_own_state(config: ReplicaConfig, storage: MemberStorage) -> Back
         authority_digest=read_authority_digest(config.kit_directory),
         version=state.version,
         header_digest=state.head.header_digest,
-        enrolments=dict(state.enrolments),
+        enrollments=dict(state.enrollments),
         audit_log=audit_log,
     )
 
@@ -183,7 +183,7 @@ async def _replace_member(
         create_audit_entry(f"restored-{start}", records[start : start + _AUDIT_RECORDS_PER_KEY])
         for start in range(0, len(records), _AUDIT_RECORDS_PER_KEY)
     ]
-    record = _RestoreRecord(backup.header_digest, version_floor, backup.enrolments)
+    record = _RestoreRecord(backup.header_digest, version_floor, backup.enrollments)
     writes.append(Put(_RESTORE_KEY, msgspec.json.encode(record)))
     # The time orders restores on replicas whose disks are empty, which know no earlier epoch.
     epoch = max(storage.read_state().epoch + 1, time.time_ns())

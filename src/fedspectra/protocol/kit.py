@@ -44,7 +44,7 @@ class Kit(Message, frozen=True, kw_only=True):
     replicas: tuple[ReplicaAddress, ...]
 
 
-class Enrolment(Message, frozen=True):
+class Enrollment(Message, frozen=True):
     """What the consortium records about a bank."""
 
     account_count: int

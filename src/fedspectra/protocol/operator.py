@@ -7,7 +7,7 @@ import msgspec
 
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 
 BACKUP_FILE = "backup.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
@@ -28,11 +28,11 @@ class AuditRecord(Message, frozen=True, kw_only=True):
     detail: str
 
 
-class EnrolmentChange(Message, frozen=True, kw_only=True):
-    """Replaces a bank's enrolment if `enrolment.change_count` is one above the stored count."""
+class EnrollmentChange(Message, frozen=True, kw_only=True):
+    """Replaces a bank's enrollment if `enrollment.change_count` is one above the stored count."""
 
     operation_id: OperationId
-    enrolment: Enrolment
+    enrollment: Enrollment
 
 
 class RollbackRequest(Message, frozen=True, kw_only=True):
@@ -53,12 +53,12 @@ class RenewalReport(Message, frozen=True, kw_only=True):
 class Backup(Message, frozen=True, kw_only=True):
     """The state to restore. The chain of headers names every other blob."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     authority_digest: Digest
     """Key digest of the consortium's authority."""
     version: int
     header_digest: Digest
-    enrolments: dict[ClientId, Enrolment]
+    enrollments: dict[ClientId, Enrollment]
     audit_log: tuple[AuditRecord, ...]
 
 

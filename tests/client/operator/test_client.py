@@ -9,7 +9,7 @@ from fedspectra.pki.authority import read_certificate
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.operator import EnrolmentChange, RollbackRequest
+from fedspectra.protocol.operator import EnrollmentChange, RollbackRequest
 from fedspectra.protocol.wire import RejectedError
 from tests.coordinator.cluster import run_cluster
 from tests.polling import TIMEOUT
@@ -79,24 +79,24 @@ async def test_new_key_needs_a_revocation_and_does_not_revive_the_old_key(cluste
 
 
 async def test_delayed_change_cannot_undo_a_revocation(cluster, operator):
-    enrolment = (await operator.get_enrolments())["b"]
-    resized = msgspec.structs.replace(enrolment, account_count=50, change_count=1)
+    enrollment = (await operator.get_enrollments())["b"]
+    resized = msgspec.structs.replace(enrollment, account_count=50, change_count=1)
 
     async def send_change(operation_id):
-        body = msgspec.json.encode(EnrolmentChange(operation_id=operation_id, enrolment=resized))
-        await cluster.request("operator", "PUT", "/v1/enrolments/b", body)
+        body = msgspec.json.encode(EnrollmentChange(operation_id=operation_id, enrollment=resized))
+        await cluster.request("operator", "PUT", "/v1/enrollments/b", body)
 
     await send_change("0" * 32)
     await operator.revoke("b")
     await send_change("0" * 32)
     with pytest.raises(RejectedError, match="changed concurrently"):
         await send_change("1" * 32)
-    assert (await operator.get_enrolments())["b"].revoked
+    assert (await operator.get_enrollments())["b"].revoked
     assert await get_actions(operator) == [("enroll", "b"), ("revoke", "b")]
 
 
 async def test_invalid_changes_are_refused_and_change_nothing(cluster, operator):
-    enrolments = await operator.get_enrolments()
+    enrollments = await operator.get_enrollments()
     with pytest.raises(InputError, match="is not enrolled"):
         await operator.revoke("typo")
     with pytest.raises(InputError, match=r"name '\.\./x' is invalid"):
@@ -104,16 +104,16 @@ async def test_invalid_changes_are_refused_and_change_nothing(cluster, operator)
     with pytest.raises(RejectedError, match="account count 0"):
         await operator.enroll("c", 0, "0" * 64)
     with pytest.raises(RejectedError, match="already enrolled as 'a'"):
-        await operator.enroll("c", 1, enrolments["a"].key_digest)
+        await operator.enroll("c", 1, enrollments["a"].key_digest)
     with pytest.raises(RejectedError, match="version 7 does not exist"):
         await operator.roll_back(7)
-    assert await operator.get_enrolments() == enrolments
+    assert await operator.get_enrollments() == enrollments
     assert await get_actions(operator) == []
 
 
 async def test_bank_cannot_call_operator_or_replica_endpoints(cluster):
     endpoints = (
-        "GET /v1/enrolments,PUT /v1/enrolments/a,POST /v1/rollbacks,POST /v1/renewals,"
+        "GET /v1/enrollments,PUT /v1/enrollments/a,POST /v1/rollbacks,POST /v1/renewals,"
         "GET /v1/audit,POST /etcd/add-learner?revision=0"
     )
     for endpoint in endpoints.split(","):

@@ -8,7 +8,7 @@ from fedspectra.coordinator.rounds.state import (
     apply_records,
     create_committed_head,
 )
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.wire import VersionHeader
 
@@ -36,8 +36,8 @@ def create_batch(*keys):
 
 
 def create_state(account_counts, reported=(), version=0):
-    enrolments = {name: Enrolment(count, "") for name, count in account_counts.items()}
-    state = RoundState(Head(header=create_header(version), header_digest=""), enrolments)
+    enrollments = {name: Enrollment(count, "") for name, count in account_counts.items()}
+    state = RoundState(Head(header=create_header(version), header_digest=""), enrollments)
     return apply_records(state, [create_batch(*(UpdateKey(n, version, "x") for n in reported))])
 
 

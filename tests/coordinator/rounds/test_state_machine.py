@@ -56,10 +56,10 @@ def test_each_receipt_counts_in_exactly_its_round(schedule):
             elif decision is Admission.RECORD and basis_guard == guard and not basis.head.seal:
                 history.append((apply_records(state, [create_batch(key)]), marks, guard))
         elif action == "toggle_revocation":
-            enrolment = state.enrolments[arguments[0]]
-            changed = msgspec.structs.replace(enrolment, revoked=not enrolment.revoked)
-            enrolments = {**state.enrolments, arguments[0]: changed}
-            history.append((replace(state, enrolments=enrolments), marks, guard + 1))
+            enrollment = state.enrollments[arguments[0]]
+            changed = msgspec.structs.replace(enrollment, revoked=not enrollment.revoked)
+            enrollments = {**state.enrollments, arguments[0]: changed}
+            history.append((replace(state, enrollments=enrollments), marks, guard + 1))
         elif state.head.seal:
             account_counts = state.head.seal.account_counts
             reported = sum(account_counts[client_id] for client_id in state.updates)
@@ -99,12 +99,12 @@ def test_round_without_updates_has_no_quorum():
 def test_detector_hears_of_each_revocation_and_baseline_acceptance_once():
     state = create_state(CLIENTS, reported=["a", "b"])
     change = msgspec.structs.replace
-    enrolments = {
-        **state.enrolments,
-        "a": change(state.enrolments["a"], baseline_acceptance_count=1),
-        "b": change(state.enrolments["b"], revoked=True),
+    enrollments = {
+        **state.enrollments,
+        "a": change(state.enrollments["a"], baseline_acceptance_count=1),
+        "b": change(state.enrollments["b"], revoked=True),
     }
-    state, seals = replace(state, enrolments=enrolments), []
+    state, seals = replace(state, enrollments=enrollments), []
     for _ in range(3):
         state = apply_head(state, create_sealed_head(state))
         seals.append((state.head.seal.accepted_baselines, state.head.seal.revoked_clients))

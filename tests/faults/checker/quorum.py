@@ -5,22 +5,22 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tests.faults.checker.record import Record
-from tests.faults.history import EnrolmentChange
+from tests.faults.history import EnrollmentChange
 
 QUORUM_PERCENT = 60
 
 
-class Enrolments:
+class Enrollments:
     """The account counts that each bank may have had, given when the operator's requests ran."""
 
     def __init__(self, record: Record) -> None:
-        self.changes: dict[str, list[EnrolmentChange]] = defaultdict(list)
+        self.changes: dict[str, list[EnrollmentChange]] = defaultdict(list)
         for client, count in record.genesis.account_counts.items():
-            self.changes[client].append(EnrolmentChange(client, count, -math.inf, -math.inf))
-        for change in sorted(record.events[EnrolmentChange], key=lambda each: each.start):
+            self.changes[client].append(EnrollmentChange(client, count, -math.inf, -math.inf))
+        for change in sorted(record.events[EnrollmentChange], key=lambda each: each.start):
             changes = self.changes[change.client]
             if not changes:
-                changes.append(EnrolmentChange(change.client, 0, -math.inf, -math.inf))
+                changes.append(EnrollmentChange(change.client, 0, -math.inf, -math.inf))
             changes.append(change)
 
     def get_possible_counts(self, client: str, start: float, end: float) -> set[int]:
@@ -34,7 +34,7 @@ class Enrolments:
 
 
 def check_quorum(record: Record) -> Iterator[str]:
-    enrolments = Enrolments(record)
+    enrollments = Enrollments(record)
     for manifest in record.iter_manifests():
         version, enrolled = manifest["version"], manifest["enrolled_account_count"]
         entries = [e for e in manifest["contributors"] if e["update_digest"] in record.submissions]
@@ -46,13 +46,13 @@ def check_quorum(record: Record) -> Iterator[str]:
         for entry in entries:
             sent_at = record.submissions[entry["update_digest"]].time
             earliest_seal = max(earliest_seal, sent_at)
-            counts = enrolments.get_possible_counts(entry["client_id"], sent_at, latest_seal)
+            counts = enrollments.get_possible_counts(entry["client_id"], sent_at, latest_seal)
             if entry["account_count"] not in counts - {0}:
                 yield f"{entry['update_id']} has {entry['account_count']} accounts, not {counts}"
             yield from _check_scores(entry, record.read_payload(entry["update_digest"]).metadata)
         totals = {reported}
-        for client in enrolments.changes.keys() - {entry["client_id"] for entry in entries}:
-            counts = enrolments.get_possible_counts(client, earliest_seal, latest_seal)
+        for client in enrollments.changes.keys() - {entry["client_id"] for entry in entries}:
+            counts = enrollments.get_possible_counts(client, earliest_seal, latest_seal)
             totals = {total + count for total in totals for count in counts}
         if enrolled not in totals:
             yield f"version {version} has {enrolled} enrolled accounts, expected one of {totals}"

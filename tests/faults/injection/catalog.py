@@ -92,7 +92,7 @@ FAULT_GROUPS = {
         *((disks.fill_disks, extent) for extent in ("minority", "all")),
     ),
     "overlap": _name_faults(
-        combinations.overlap_faults, combinations.change_enrolment, combinations.roll_back_model
+        combinations.overlap_faults, combinations.change_enrollment, combinations.roll_back_model
     ),
     "client": _name_faults(
         (crashes.crash_clients_at, "save_update", "before", "intact"),

@@ -16,8 +16,8 @@ from tests.faults.manual_rounds import change_account_count
 from tests.faults.observer import TIMEOUT
 
 
-async def change_enrolment(cluster: Cluster, random: Random) -> None:
-    """Revoke a bank, kill every replica, and enrol the bank again with another size."""
+async def change_enrollment(cluster: Cluster, random: Random) -> None:
+    """Revoke a bank, kill every replica, and enroll the bank again with another size."""
     client = random.choice(list(cluster.settings.account_counts))
     await change_account_count(cluster, client, 0)
     await kill_all_replicas(cluster, random)

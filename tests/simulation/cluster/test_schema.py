@@ -15,7 +15,7 @@ def write_snapshot(dataset, bank_id, name, account_count=100, label=1, feature="
     pl.DataFrame({"src": [0], "dst": [1]}).write_parquet(directory / "transfers.parquet")
 
 
-def test_enrolment_uses_the_first_snapshot_and_classes_include_late_labels(tmp_path):
+def test_enrollment_uses_the_first_snapshot_and_classes_include_late_labels(tmp_path):
     write_snapshot(tmp_path, "a", "1", account_count=100)
     write_snapshot(tmp_path, "a", "2", account_count=150, label=4)
     write_snapshot(tmp_path, "b", "1", account_count=200)

@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 
 async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
-    """Copy every version, the enrolments and the audit log into `directory`.
+    """Copy every version, the enrollments and the audit log into `directory`.
 
     Blobs that `directory` already has are verified and kept. The backup file is replaced last, so
     an interrupted run leaves the previous backup usable.
@@ -32,7 +32,7 @@ async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
         authority_digest=authority_digest,
         version=decode_message(head, VersionHeader).version,
         header_digest=compute_digest(head),
-        enrolments=await operator.get_enrolments(),
+        enrollments=await operator.get_enrollments(),
         audit_log=await operator.get_audit_log(),
     )
     blob_directory = directory / BACKUP_BLOB_DIRECTORY

@@ -43,7 +43,7 @@ async def enroll_bank(
     account_count: int,
     output_directory: Path,
 ) -> Digest:
-    """Enrol the key of a signing request, and write the public files of the bank's kit.
+    """Enroll the key of a signing request, and write the public files of the bank's kit.
 
     Return the key's digest.
     """

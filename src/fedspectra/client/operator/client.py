@@ -9,10 +9,10 @@ import msgspec
 from fedspectra.client.transport import Transport
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import InputError, VerificationError
-from fedspectra.protocol.kit import Enrolment, read_kit, validate_name
+from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
 from fedspectra.protocol.operator import (
     AuditRecord,
-    EnrolmentChange,
+    EnrollmentChange,
     RenewalReport,
     RollbackRequest,
 )
@@ -23,7 +23,7 @@ Reply = TypeVar("Reply")
 
 
 class OperatorClient:
-    """Reads the cluster's state and changes its enrolment, with failover between the replicas.
+    """Reads the cluster's state and changes its enrollment, with failover between the replicas.
 
     A request raises UnavailableError after `timeout` seconds; with None it retries until cancelled.
 
@@ -77,38 +77,42 @@ class OperatorClient:
             raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
         return content
 
-    async def get_enrolments(self) -> dict[ClientId, Enrolment]:
-        """Return the enrolment of every bank, revoked ones included."""
-        return await self._request_json("GET", "/v1/enrolments", dict[ClientId, Enrolment])
+    async def get_enrollments(self) -> dict[ClientId, Enrollment]:
+        """Return the enrollment of every bank, revoked ones included."""
+        return await self._request_json("GET", "/v1/enrollments", dict[ClientId, Enrollment])
 
     async def get_audit_log(self) -> tuple[AuditRecord, ...]:
         """Return every operator change, in commit order."""
         return await self._request_json("GET", "/v1/audit", tuple[AuditRecord, ...])
 
     async def enroll(self, client_id: ClientId, account_count: int, key_digest: Digest) -> None:
-        """Enrol a bank, enrol a revoked bank again, or change a bank's account count."""
+        """Enroll a bank, enroll a revoked bank again, or change a bank's account count."""
         validate_name(client_id)
-        current = (await self.get_enrolments()).get(client_id, Enrolment(0, key_digest))
+        current = (await self.get_enrollments()).get(client_id, Enrollment(0, key_digest))
         if current.key_digest != key_digest and not current.revoked:
             raise InputError(
                 f"bank {client_id!r} is enrolled with another key. Choose another id, or revoke "
                 "the bank first to replace its key."
             )
-        await self._change_enrolment(
+        await self._change_enrollment(
             client_id, current, account_count=account_count, key_digest=key_digest, revoked=False
         )
 
     async def revoke(self, client_id: ClientId) -> None:
         """Refuse the bank's further requests, and remove its accounts from the quorum."""
-        await self._change_enrolment(client_id, await self._get_enrolment(client_id), revoked=True)
+        await self._change_enrollment(
+            client_id, await self._get_enrollment(client_id), revoked=True
+        )
 
     async def accept_baseline(self, client_id: ClientId) -> None:
         """Make the bank's current signature its trusted baseline."""
-        current = await self._get_enrolment(client_id)
+        current = await self._get_enrollment(client_id)
         if current.revoked:
-            raise InputError(f"bank {client_id!r} is revoked and has no baseline. Enrol it first.")
+            raise InputError(f"bank {client_id!r} is revoked and has no baseline. Enroll it first.")
         acceptance_count = current.baseline_acceptance_count + 1
-        await self._change_enrolment(client_id, current, baseline_acceptance_count=acceptance_count)
+        await self._change_enrollment(
+            client_id, current, baseline_acceptance_count=acceptance_count
+        )
 
     async def roll_back(self, source_version: int) -> int:
         """Publish the model of `source_version` as a new version, and return its number."""
@@ -120,26 +124,26 @@ class OperatorClient:
         report = RenewalReport(operation_id=secrets.token_hex(16), certificate=certificate.decode())
         await self._request_json("POST", "/v1/renewals", AuditRecord, report)
 
-    async def _get_enrolment(self, client_id: ClientId) -> Enrolment:
-        enrolments = await self.get_enrolments()
-        if client_id not in enrolments:
+    async def _get_enrollment(self, client_id: ClientId) -> Enrollment:
+        enrollments = await self.get_enrollments()
+        if client_id not in enrollments:
             raise InputError(
                 f"bank {client_id!r} is not enrolled. `fedspectra status --json` lists the banks."
             )
-        return enrolments[client_id]
+        return enrollments[client_id]
 
-    async def _change_enrolment(
-        self, client_id: ClientId, current: Enrolment, **fields: object
+    async def _change_enrollment(
+        self, client_id: ClientId, current: Enrollment, **fields: object
     ) -> None:
         if msgspec.structs.replace(current, **fields) == current and current.account_count:
             return
-        change = EnrolmentChange(
+        change = EnrollmentChange(
             operation_id=secrets.token_hex(16),
-            enrolment=msgspec.structs.replace(
+            enrollment=msgspec.structs.replace(
                 current, **fields, change_count=current.change_count + 1
             ),
         )
-        await self._request_json("PUT", f"/v1/enrolments/{client_id}", Enrolment, change)
+        await self._request_json("PUT", f"/v1/enrollments/{client_id}", Enrollment, change)
 
     async def _request_bytes(self, path: str) -> bytes:
         return (await self._transport.request("GET", path, timeout=self._timeout)).body

@@ -138,18 +138,18 @@ class _RequestGate:
                 await replica.metadata.write_barrier()  # Another replica may just have enrolled it.
             self._check_enrolled(identity)
             response = await handler(request)
-            self._check_enrolled(identity)  # A long poll may outlast the enrolment.
+            self._check_enrolled(identity)  # A long poll may outlast the enrollment.
             return response
 
         guarded_handler = handle_enrolled if identity.role == "bank" else handler
         return await self._progress.call_handler(guarded_handler, request, needs_majority)
 
     def _is_enrolled(self, identity: Identity) -> bool:
-        enrolment = self._replica.state.enrolments.get(identity.name)
+        enrollment = self._replica.state.enrollments.get(identity.name)
         return (
-            enrolment is not None
-            and not enrolment.revoked
-            and enrolment.key_digest == identity.key_digest
+            enrollment is not None
+            and not enrollment.revoked
+            and enrollment.key_digest == identity.key_digest
         )
 
     def _check_enrolled(self, identity: Identity) -> None:

@@ -13,15 +13,19 @@ from fedspectra.coordinator.api.context import (
     create_json_response,
     require_role,
 )
-from fedspectra.coordinator.enrolment import check_change_order, describe_change, validate_enrolment
+from fedspectra.coordinator.enrollment import (
+    check_change_order,
+    describe_change,
+    validate_enrollment,
+)
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.pki.identity import get_identity
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import (
     AuditAction,
     AuditRecord,
-    EnrolmentChange,
+    EnrollmentChange,
     RenewalReport,
     RollbackRequest,
 )
@@ -32,34 +36,34 @@ logger = logging.getLogger(__name__)
 ROUTES = web.RouteTableDef()
 
 
-@ROUTES.get("/v1/enrolments")
+@ROUTES.get("/v1/enrollments")
 @require_role("operator")
-async def get_enrolments(request: web.Request) -> web.Response:
+async def get_enrollments(request: web.Request) -> web.Response:
     replica = request.app[REPLICA_KEY]
     await replica.metadata.write_barrier()
-    return create_json_response(replica.state.enrolments)
+    return create_json_response(replica.state.enrollments)
 
 
-@ROUTES.put("/v1/enrolments/{client_id}")
+@ROUTES.put("/v1/enrollments/{client_id}")
 @require_role("operator")
-async def put_enrolment(request: web.Request) -> web.Response:
+async def put_enrollment(request: web.Request) -> web.Response:
     replica, client_id = request.app[REPLICA_KEY], request.match_info["client_id"]
-    change = decode_message(await request.read(), EnrolmentChange)
-    new = change.enrolment
+    change = decode_message(await request.read(), EnrollmentChange)
+    new = change.enrollment
     if await audit.find_audit_record(replica.member.gateway, change.operation_id):
         return create_json_response(new)
 
-    def apply_change(current: Enrolment | None) -> Enrolment:
+    def apply_change(current: Enrollment | None) -> Enrollment:
         if current != new:
             check_change_order(client_id, current, new)
-            validate_enrolment(client_id, new, replica.state.enrolments)
+            validate_enrollment(client_id, new, replica.state.enrollments)
         return new
 
     await replica.metadata.write_barrier()
-    action, detail = describe_change(replica.state.enrolments.get(client_id), new)
+    action, detail = describe_change(replica.state.enrollments.get(client_id), new)
     record = _create_record(request, action, client_id, detail)
     entry = audit.create_audit_entry(change.operation_id, [record])
-    await replica.metadata.change_enrolment(client_id, apply_change, [entry])
+    await replica.metadata.change_enrollment(client_id, apply_change, [entry])
     _log_record(record)
     return create_json_response(new)
 

@@ -54,7 +54,7 @@ async def get_overview(request: web.Request) -> web.Response:
 @require_role("operator")
 async def get_bank(request: web.Request) -> web.Response:
     replica, client_id = request.app[REPLICA_KEY], request.query.get("id", "")
-    if client_id not in replica.state.enrolments:
+    if client_id not in replica.state.enrollments:
         raise RejectedError("not_found", f"bank {client_id[:64]!r} is not enrolled")
     version_range = select_versions(replica.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
     async with request.app[_BUDGET_KEY].spend_time():
@@ -93,13 +93,13 @@ def _summarize_banks(replica: Replica) -> dict[ClientId, views.BankSummary]:
     return {
         client_id: views.BankSummary(
             client_id,
-            enrolment.account_count,
+            enrollment.account_count,
             entry.version if entry else None,
             _decode_entry(entry),
-            revoked=enrolment.revoked,
+            revoked=enrollment.revoked,
             is_active=entry is not None and entry.version >= oldest_recent_version,
         )
-        for client_id, enrolment in sorted(replica.state.enrolments.items())
+        for client_id, enrollment in sorted(replica.state.enrollments.items())
         for entry in [replica.chain.entries.get(client_id)]
     }
 

@@ -62,7 +62,7 @@ def decide_admission(
     if state.version - key.base_version > staleness_limit:
         is_new = latest is not None and latest.base_version < key.base_version
         return Admission.REJECT_STALE if is_new else Admission.SEARCH_HISTORY
-    if state.enrolments[key.client_id].revoked:
+    if state.enrollments[key.client_id].revoked:
         return RejectedError("forbidden", f"client {key.client_id} is revoked")
     if current:
         return RejectedError(

@@ -5,7 +5,7 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.wire import VersionHeader
 
-HEAD_FORMAT_VERSION = 1
+HEAD_FORMAT_VERSION = 2
 """Covers every record here, and the layout of segments."""
 
 
@@ -50,7 +50,7 @@ class OverdueClient(Message, frozen=True):
 
 
 class Seal(Message, frozen=True, kw_only=True):
-    """The enrolment as it was when the round closed."""
+    """The enrollment as it was when the round closed."""
 
     account_counts: dict[ClientId, int]
     """Every enrolled client, and each revoked one whose update the round had accepted."""

@@ -17,7 +17,7 @@ from fedspectra.coordinator.rounds.records import (
     StoredUpdate,
 )
 from fedspectra.protocol.base import ClientId, Digest
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.wire import VersionHeader
 
 
@@ -30,10 +30,10 @@ class AcceptedUpdate(NamedTuple):
 
 @dataclass(frozen=True)
 class RoundState:
-    """The head, the enrolment, and the records of the round that follows the head."""
+    """The head, the enrollment, and the records of the round that follows the head."""
 
     head: Head
-    enrolments: Mapping[ClientId, Enrolment]
+    enrollments: Mapping[ClientId, Enrollment]
     batches: tuple[Batch, ...] = ()
     rejections: tuple[StaleRejection, ...] = ()
     updates: Mapping[ClientId, AcceptedUpdate] = field(default_factory=dict)
@@ -58,9 +58,9 @@ class RoundState:
         if self.head.seal:
             return self.head.seal.account_counts
         return {
-            client_id: enrolment.account_count
-            for client_id, enrolment in self.enrolments.items()
-            if not enrolment.revoked or client_id in self.updates
+            client_id: enrollment.account_count
+            for client_id, enrollment in self.enrollments.items()
+            if not enrollment.revoked or client_id in self.updates
         }
 
     @cached_property
@@ -82,7 +82,7 @@ def apply_head(state: RoundState, head: Head) -> RoundState:
     """Return `state` with `head`. A commit ends the round, and with it the round's records."""
     if head.header.round == state.head.header.round:
         return replace(state, head=head)
-    return RoundState(head, state.enrolments)
+    return RoundState(head, state.enrollments)
 
 
 def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundState:
@@ -99,16 +99,16 @@ def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundSta
 
 
 def create_sealed_head(state: RoundState) -> Head:
-    """Return the head that closes the open round and freezes its enrolment."""
-    head, enrolments = state.head, state.enrolments
+    """Return the head that closes the open round and freezes its enrollment."""
+    head, enrollments = state.head, state.enrollments
     # The detector can accept a baseline only from a signature in this round.
     acceptance_counts = {
         client_id: count
         for client_id in state.updates
-        if (count := enrolments[client_id].baseline_acceptance_count)
+        if (count := enrollments[client_id].baseline_acceptance_count)
         > head.baseline_acceptance_counts.get(client_id, 0)
     }
-    dropped_clients = enrolments.keys() - state.account_counts.keys()
+    dropped_clients = enrollments.keys() - state.account_counts.keys()
     seal = Seal(
         account_counts=state.account_counts,
         accepted_baselines=tuple(sorted(acceptance_counts)),

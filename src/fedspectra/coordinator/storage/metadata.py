@@ -34,18 +34,18 @@ from fedspectra.coordinator.rounds.records import HEAD_FORMAT_VERSION, Head, Rou
 from fedspectra.coordinator.rounds.state import RoundState, apply_head, apply_records
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.kit import Enrolment
+from fedspectra.protocol.kit import Enrollment
 
 logger = logging.getLogger(__name__)
 
 _STATE_PREFIX = "/fedspectra/state/"
 _HEAD_KEY = _STATE_PREFIX + "head"
-_ENROLMENT_KEY = _STATE_PREFIX + "enrolment"
+_ENROLLMENT_KEY = _STATE_PREFIX + "enrollment"
 _INCARNATION_KEY = _STATE_PREFIX + "incarnation"
 _RECORD_PREFIX = _STATE_PREFIX + "batches/"
 _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
-_GUARD_KEYS = (_HEAD_KEY, _ENROLMENT_KEY, _INCARNATION_KEY)
+_GUARD_KEYS = (_HEAD_KEY, _ENROLLMENT_KEY, _INCARNATION_KEY)
 
 _MIN_TIMEOUT = 1.0
 _MAX_TIMEOUT = 8.0
@@ -110,11 +110,11 @@ class MetadataStore:
         ]
 
     async def initialize(
-        self, guard: Sequence[Compare], head: Head, enrolments: Mapping[ClientId, Enrolment]
+        self, guard: Sequence[Compare], head: Head, enrollments: Mapping[ClientId, Enrollment]
     ) -> None:
-        """Write the first head and enrolment, unless another replica has."""
-        operations = [_put_json(_CLIENT_PREFIX + key, value) for key, value in enrolments.items()]
-        operations += [_put_json(_HEAD_KEY, head), Put(_ENROLMENT_KEY, b"")]
+        """Write the first head and enrollment, unless another replica has."""
+        operations = [_put_json(_CLIENT_PREFIX + key, value) for key, value in enrollments.items()]
+        operations += [_put_json(_HEAD_KEY, head), Put(_ENROLLMENT_KEY, b"")]
         await self._transact(guard, operations)
 
     async def append_record(self, basis: StateView, record: RoundRecord) -> None:
@@ -126,7 +126,7 @@ class MetadataStore:
     async def seal_round(self, basis: StateView, head: Head) -> None:
         """Close the round. The view then has exactly the records below the seal."""
         await self._transact(
-            basis.compare_guards(_HEAD_KEY, _ENROLMENT_KEY), [_put_json(_HEAD_KEY, head)]
+            basis.compare_guards(_HEAD_KEY, _ENROLLMENT_KEY), [_put_json(_HEAD_KEY, head)]
         )
 
     async def commit_version(
@@ -138,25 +138,25 @@ class MetadataStore:
             operations.append(Delete(_RECORD_PREFIX, prefix=True))
         await self._transact(basis.compare_guards(_HEAD_KEY, _INCARNATION_KEY), operations)
 
-    async def change_enrolment(
+    async def change_enrollment(
         self,
         client_id: ClientId,
-        change: Callable[[Enrolment | None], Enrolment],
+        change: Callable[[Enrollment | None], Enrollment],
         audit_operations: Sequence[Put] = (),
-    ) -> Enrolment:
-        """Replace a client's enrolment with `change(enrolment)`, which rebases the open round.
+    ) -> Enrollment:
+        """Replace a client's enrollment with `change(enrollment)`, which rebases the open round.
 
         `change` must be idempotent: it is called again until it returns its argument.
         """
         await self.write_barrier()
         while True:
             basis = self.view
-            current = basis.state.enrolments.get(client_id)
+            current = basis.state.enrollments.get(client_id)
             if (changed := change(current)) == current:
                 return changed
-            operations = [_put_json(_CLIENT_PREFIX + client_id, changed), Put(_ENROLMENT_KEY, b"")]
+            operations = [_put_json(_CLIENT_PREFIX + client_id, changed), Put(_ENROLLMENT_KEY, b"")]
             await self._transact(
-                basis.compare_guards(_ENROLMENT_KEY), [*operations, *audit_operations]
+                basis.compare_guards(_ENROLLMENT_KEY), [*operations, *audit_operations]
             )
 
     async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, KeyValue]:
@@ -248,9 +248,9 @@ class MetadataStore:
             state, guards = self.view.state, dict(self.view.guard_revisions)
             if _HEAD_KEY in changes:
                 state = apply_head(state, _decode_head(changes[_HEAD_KEY].value))
-        if _ENROLMENT_KEY in changes:
+        if _ENROLLMENT_KEY in changes:
             state = replace(
-                state, enrolments={**state.enrolments, **await self._read_clients(revision)}
+                state, enrollments={**state.enrollments, **await self._read_clients(revision)}
             )
         records = [item for key, item in changes.items() if key.startswith(_RECORD_PREFIX)]
         records.sort(key=lambda item: item.mod_revision)
@@ -258,12 +258,12 @@ class MetadataStore:
         guards |= {key: changes[key].mod_revision for key in _GUARD_KEYS if key in changes}
         return StateView(state, revision, guards)
 
-    async def _read_clients(self, revision: int) -> dict[ClientId, Enrolment]:
+    async def _read_clients(self, revision: int) -> dict[ClientId, Enrollment]:
         result = await self._gateway.read_range(
             _CLIENT_PREFIX, True, revision, min_mod_revision=self._revision + 1, serializable=True
         )
         return {
-            item.key.removeprefix(_CLIENT_PREFIX): msgspec.json.decode(item.value, type=Enrolment)
+            item.key.removeprefix(_CLIENT_PREFIX): msgspec.json.decode(item.value, type=Enrollment)
             for item in result.items
         }
 

@@ -1,4 +1,4 @@
-"""The model schema and the enrolments that a dataset implies."""
+"""The model schema and the enrollments that a dataset implies."""
 
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor

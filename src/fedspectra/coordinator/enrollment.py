@@ -1,10 +1,10 @@
-"""The rules for changing a bank's enrolment. Pure functions."""
+"""The rules for changing a bank's enrollment. Pure functions."""
 
 from collections.abc import Mapping
 
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.kit import Enrolment, validate_name
+from fedspectra.protocol.kit import Enrollment, validate_name
 from fedspectra.protocol.operator import AuditAction
 from fedspectra.protocol.wire import RejectedError
 
@@ -12,42 +12,42 @@ MAX_BANK_COUNT = 1000
 MAX_ACCOUNT_COUNT = 2**32 - 1
 
 
-def validate_enrolment(
-    client_id: ClientId, enrolment: Enrolment, enrolments: Mapping[ClientId, Enrolment]
+def validate_enrollment(
+    client_id: ClientId, enrollment: Enrollment, enrollments: Mapping[ClientId, Enrollment]
 ) -> None:
-    """Raise InputError unless `enrolment` may be stored for `client_id` beside `enrolments`."""
+    """Raise InputError unless `enrollment` may be stored for `client_id` beside `enrollments`."""
     validate_name(client_id)
-    if not 1 <= enrolment.account_count <= MAX_ACCOUNT_COUNT:
+    if not 1 <= enrollment.account_count <= MAX_ACCOUNT_COUNT:
         raise InputError(
-            f"bank {client_id!r} has account count {enrolment.account_count}; "
+            f"bank {client_id!r} has account count {enrollment.account_count}; "
             f"use 1 to {MAX_ACCOUNT_COUNT}."
         )
-    if enrolment.revoked:
+    if enrollment.revoked:
         return
-    others = {name: e for name, e in enrolments.items() if name != client_id and not e.revoked}
+    others = {name: e for name, e in enrollments.items() if name != client_id and not e.revoked}
     if len(others) >= MAX_BANK_COUNT:
         raise InputError(
             f"bank {client_id!r} exceeds the limit of {MAX_BANK_COUNT} banks. Revoke one first."
         )
     for name, other in others.items():
-        if other.key_digest == enrolment.key_digest:
+        if other.key_digest == enrollment.key_digest:
             raise InputError(
                 f"the key of {client_id!r} is already enrolled as {name!r}. "
                 "Pass this bank's own certificate request."
             )
 
 
-def check_change_order(client_id: ClientId, current: Enrolment | None, new: Enrolment) -> None:
+def check_change_order(client_id: ClientId, current: Enrollment | None, new: Enrollment) -> None:
     """Refuse `new` unless it directly follows `current`."""
     if new.change_count != (current.change_count if current else 0) + 1:
         raise RejectedError(
             "conflict",
-            f"the enrolment of {client_id!r} was changed concurrently. Check `fedspectra audit` "
+            f"the enrollment of {client_id!r} was changed concurrently. Check `fedspectra audit` "
             "and repeat the command.",
         )
 
 
-def describe_change(current: Enrolment | None, new: Enrolment) -> tuple[AuditAction, str]:
+def describe_change(current: Enrollment | None, new: Enrollment) -> tuple[AuditAction, str]:
     """Return the action and the detail for the audit log."""
     if new.revoked:
         return "revoke", f"key {new.key_digest}"
