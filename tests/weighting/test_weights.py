@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.signature import MAX_SCORE, SIGNATURE_NAMES
-from fedspectra.weighting import create_initial_state, state, weigh_round
+from fedspectra.weighting import RoundWeigher, create_initial_state, state, weigh_round
 from tests.weighting.rounds import (
     PHANTOMS,
     REPLAY,
@@ -52,6 +52,28 @@ def test_decision_is_bit_identical_for_any_subset_of_contributors(indices, histo
         expected = everyone[index]
         assert (each.suspicion, each.trust) == (expected.suspicion, expected.trust)
         assert each.diagnosis == expected.diagnosis
+
+
+@settings(derandomize=True, deadline=None, max_examples=25)
+@given(
+    st.lists(st.lists(st.integers(0, 29), unique=True), max_size=4),
+    st.sets(st.integers(0, 3)),
+    st.integers(0, 3),
+)
+def test_result_does_not_depend_on_the_batches_scored_in_advance(batches, accepted, history_length):
+    consortium = Consortium()
+    consortium.run_snapshots(history_length)
+    superseded = consortium.list_contributions()[:5]
+    consortium.ingest_snapshot({0: PHANTOMS, 1: REPLAY})
+    contributions = consortium.list_contributions()
+    accepted_ids = [consortium.client_ids[index] for index in accepted]
+    arguments = consortium.state, consortium.policy, consortium.version
+    weigher = RoundWeigher(*arguments)
+    weigher.score_contributions(superseded)
+    for batch in batches:
+        weigher.score_contributions([contributions[index] for index in batch])
+    expected = weigh_round(contributions[:25], *arguments, accepted_ids)
+    assert weigher.weigh_contributions(contributions[:25], accepted_ids) == expected
 
 
 def test_state_does_not_depend_on_the_order_of_contributions():

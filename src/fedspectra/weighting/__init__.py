@@ -6,16 +6,16 @@ order, so its results are bit-identical on every CPU and for every subset of con
 
 from fedspectra.weighting.state import create_initial_state
 from fedspectra.weighting.weights import (
+    RoundWeigher,
     RoundWeights,
     describe_baselines,
-    prepare_round,
     weigh_round,
 )
 
 __all__ = [
+    "RoundWeigher",
     "RoundWeights",
     "create_initial_state",
     "describe_baselines",
-    "prepare_round",
     "weigh_round",
 ]

@@ -49,29 +49,41 @@ def decide_contributions(
     version: int,
     accepted_baselines: Collection[ClientId],
 ) -> tuple[list[Decision], DetectorState]:
-    """Return the decisions of `version`, and the parent state advanced by `contributions`.
+    """Return the decisions of `version`, and the contributors' records in its state.
 
-    A decision depends only on the parent and on its own contribution.
+    A decision and a record depend only on the parent and on their own contribution.
     """
-    reference, policy = prepared.reference, prepared.policy
-    client_ids = [each.client_id for each in contributions]
-    state = prepared.parent.select_banks(sorted({*prepared.parent.client_ids, *client_ids}))
-    accepted = state.select_banks(list(accepted_baselines))
+    reference = prepared.reference
+    banks = prepared.parent.select_banks([each.client_id for each in contributions])
+    accepted = banks.select_banks(list(accepted_baselines))
     accept_baselines(accepted, reference)
-    state.assign_banks(accepted)
+    banks.assign_banks(accepted)
 
-    snapshot_ids = dict(zip(state.client_ids, state.snapshot_ids, strict=True))
-    changed = [each for each in contributions if each.snapshot_id != snapshot_ids[each.client_id]]
+    changed = [
+        contribution
+        for contribution, snapshot_id in zip(contributions, banks.snapshot_ids, strict=True)
+        if contribution.snapshot_id != snapshot_id
+    ]
     advanced = prepared.archived.select_banks([each.client_id for each in changed])
     advanced.assign_banks(accepted)
     record_snapshots(advanced, changed, version)
-    state.assign_banks(advanced)
-
-    banks = state.select_banks(client_ids)
+    banks.assign_banks(advanced)
     banks.update_norm[:] = [each.update_norm for each in contributions]
+    return _decide_banks(contributions, banks, reference, prepared.policy), banks
+
+
+def advance_state(
+    prepared: PreparedRound, banks: DetectorState, accepted_baselines: Collection[ClientId]
+) -> DetectorState:
+    """Return the next state, given the contributors' records from `decide_contributions`."""
+    state = prepared.parent.select_banks(sorted({*prepared.parent.client_ids, *banks.client_ids}))
+    parent_snapshot_ids = state.snapshot_ids.copy()
+    accepted = state.select_banks(list(accepted_baselines))
+    accept_baselines(accepted, prepared.reference)
+    state.assign_banks(accepted)
     state.assign_banks(banks)
-    absorb_shift(state, reference, len(changed))
-    return _decide_banks(contributions, banks, reference, policy), state
+    absorb_shift(state, prepared.reference, int((state.snapshot_ids != parent_snapshot_ids).sum()))
+    return state
 
 
 def _decide_banks(

@@ -3,15 +3,20 @@
 import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
 
+import msgspec
 import numpy as np
 
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
-from fedspectra.protocol.policy import Policy, WeightingPolicy
+from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
-from fedspectra.weighting.detector import Decision, PreparedRound, decide_contributions
+from fedspectra.weighting.detector import (
+    Decision,
+    PreparedRound,
+    advance_state,
+    decide_contributions,
+)
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.history import create_first_state
 from fedspectra.weighting.reference import Reference
@@ -26,21 +31,109 @@ class RoundWeights:
     state: bytes
 
 
-def prepare_round(
-    parent_state: bytes, policy: Policy, revoked_clients: Collection[ClientId] = ()
-) -> PreparedRound:
-    """Do the part of `weigh_round` that needs no contribution. The last result is cached."""
-    return _prepare_round(parent_state, policy.weighting, frozenset(revoked_clients))
+class RoundWeigher:
+    """`weigh_round` in steps, so that most of the work can precede the end of the round.
 
+    The constructor does all that depends only on the parent. `score_contributions` only fills a
+    cache: the result of `weigh_contributions` does not depend on earlier calls.
+    """
 
-@lru_cache(maxsize=1)
-def _prepare_round(
-    parent_state: bytes, policy: WeightingPolicy, revoked_clients: frozenset[ClientId]
-) -> PreparedRound:
-    parent = decode_state(parent_state)
-    return PreparedRound(
-        parent.select_banks(sorted({*parent.client_ids} - revoked_clients)), policy
-    )
+    def __init__(
+        self,
+        parent_state: bytes,
+        policy: Policy,
+        parent_version: int,
+        revoked_clients: Collection[ClientId] = (),
+    ) -> None:
+        self._parent_state = parent_state
+        self._settings = policy.weighting
+        self._version = parent_version + 1
+        self._decisions: dict[ClientId, tuple[Contribution, Decision]] = {}
+        self._records: list[DetectorState] = []
+        self._prepared: PreparedRound | None = None
+        if self._settings.aggregation == "fidelity":
+            parent = decode_state(parent_state)
+            if client_ids := sorted({*parent.client_ids}.difference(revoked_clients)):
+                self._prepared = PreparedRound(parent.select_banks(client_ids), self._settings)
+
+    def score_contributions(self, contributions: Sequence[Contribution]) -> None:
+        """Run the detector on some of the round's contributions, at most one per client."""
+        if self._prepared and contributions:
+            decisions, banks = decide_contributions(
+                contributions, self._prepared, self._version, accepted_baselines=()
+            )
+            self._records.append(banks)
+            for contribution, decision in zip(contributions, decisions, strict=True):
+                self._decisions[contribution.client_id] = contribution, decision
+
+    def weigh_contributions(
+        self, contributions: Sequence[Contribution], accepted_baselines: Collection[ClientId] = ()
+    ) -> RoundWeights:
+        """Return the decisions and weights of a round that has exactly `contributions`."""
+        count = len(contributions)
+        sizes = [each.account_count for each in contributions]
+        discounts = clip_factors = [1.0] * count
+        state = self._parent_state
+        if self._settings.aggregation == "fedavg":
+            decisions = [Decision(0.0, 1.0)] * count
+        elif self._settings.aggregation == "fedsdr":
+            decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
+        else:
+            prepared = self._prepared or PreparedRound(
+                create_first_state(contributions, self._version), self._settings
+            )
+            decisions, banks = self._complete_decisions(contributions, prepared, accepted_baselines)
+            state = encode_state(advance_state(prepared, banks, accepted_baselines))
+            bound = self._settings.clip_multiple * _get_median_norm(prepared.parent)
+            clip_factors = [
+                bound / each.update_norm if each.update_norm > bound else 1.0
+                for each in contributions
+            ]
+            discounts = [1 / math.sqrt(self._version - each.base_version) for each in contributions]
+
+        products = [
+            sizes[index] * decisions[index].trust * discounts[index] for index in range(count)
+        ]
+        total = math.fsum(products)
+        contributors = tuple(
+            Contributor(
+                **msgspec.structs.asdict(contributions[index]),
+                suspicion=decision.suspicion,
+                flagged=decision.diagnosis is not None,
+                diagnosis=decision.diagnosis,
+                trust=decision.trust,
+                staleness_discount=discounts[index],
+                clip_factor=clip_factors[index],
+                weight=products[index] / total,
+            )
+            for index, decision in enumerate(decisions)
+        )
+        return RoundWeights(contributors, state)
+
+    def _complete_decisions(
+        self,
+        contributions: Sequence[Contribution],
+        prepared: PreparedRound,
+        accepted_baselines: Collection[ClientId],
+    ) -> tuple[list[Decision], DetectorState]:
+        """Return what `decide_contributions` does, scoring only what the cache lacks."""
+        decisions = {
+            each.client_id: cached[1]
+            for each in contributions
+            if (cached := self._decisions.get(each.client_id))
+            and cached[0] == each
+            and each.client_id not in accepted_baselines
+        }
+        banks = DetectorState.create([each.client_id for each in contributions])
+        for records in self._records:
+            banks.assign_banks(records)
+        if unscored := [each for each in contributions if each.client_id not in decisions]:
+            new_decisions, records = decide_contributions(
+                unscored, prepared, self._version, accepted_baselines
+            )
+            decisions.update(zip(records.client_ids, new_decisions, strict=True))
+            banks.assign_banks(records)
+        return [decisions[each.client_id] for each in contributions], banks
 
 
 def weigh_round(
@@ -55,48 +148,8 @@ def weigh_round(
 
     `contributions` has at least one element, and at most one per client.
     """
-    settings = policy.weighting
-    count = len(contributions)
-    sizes = [each.account_count for each in contributions]
-    discounts = clip_factors = [1.0] * count
-    state = parent_state
-    if settings.aggregation == "fedavg":
-        decisions = [Decision(0.0, 1.0)] * count
-    elif settings.aggregation == "fedsdr":
-        decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
-    else:
-        version = parent_version + 1
-        prepared = prepare_round(parent_state, policy, revoked_clients)
-        if not len(prepared.parent.client_ids):
-            prepared = PreparedRound(create_first_state(contributions, version), settings)
-        decisions, advanced = decide_contributions(
-            contributions, prepared, version, accepted_baselines
-        )
-        state = encode_state(advanced)
-        bound = settings.clip_multiple * _get_median_norm(prepared.parent)
-        clip_factors = [
-            bound / each.update_norm if each.update_norm > bound else 1.0 for each in contributions
-        ]
-        discounts = [
-            1 / math.sqrt(1 + parent_version - each.base_version) for each in contributions
-        ]
-
-    products = [sizes[index] * decisions[index].trust * discounts[index] for index in range(count)]
-    total = math.fsum(products)
-    contributors = tuple(
-        Contributor(
-            **{name: getattr(contribution, name) for name in Contribution.__struct_fields__},
-            suspicion=decision.suspicion,
-            flagged=decision.diagnosis is not None,
-            diagnosis=decision.diagnosis,
-            trust=decision.trust,
-            staleness_discount=discounts[index],
-            clip_factor=clip_factors[index],
-            weight=products[index] / total,
-        )
-        for index, (contribution, decision) in enumerate(zip(contributions, decisions, strict=True))
-    )
-    return RoundWeights(contributors, state)
+    weigher = RoundWeigher(parent_state, policy, parent_version, revoked_clients)
+    return weigher.weigh_contributions(contributions, accepted_baselines)
 
 
 def describe_baselines(state: bytes) -> dict[ClientId, Signature]:

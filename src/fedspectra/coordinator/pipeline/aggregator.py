@@ -36,20 +36,10 @@ class Aggregator:
 
     def __init__(self, store: ReplicatedStore) -> None:
         self._store = store
-        self._prepared_digest: Digest | None = None
         self._round = 0
         self._metadata: dict[Digest, UpdateMetadata] = {}
         self._loaded_segments: set[str] = set()
         self._load_lock = asyncio.Lock()
-
-    async def prepare_weighting(self, parent: LatestVersion) -> None:
-        """Do the part of the weighting that depends only on `parent`, before the seal."""
-        digest = parent.header.detector_state_digest
-        async with self._load_lock:
-            if digest != self._prepared_digest:
-                detector_state = await self._store.read_blob(digest)
-                await asyncio.to_thread(weighting.prepare_round, detector_state, parent.policy)
-                self._prepared_digest = digest
 
     async def load_batches(
         self, state: RoundState, layout: TensorLayout

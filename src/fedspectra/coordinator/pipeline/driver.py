@@ -132,7 +132,6 @@ class RoundDriver:
             if is_aggregator and state.head.seal is None:
                 try:
                     await self._chain.wait_for_version(state.version)
-                    await self._aggregator.prepare_weighting(self._chain.latest)
                     await self._aggregator.load_batches(state, self._chain.latest.layout)
                 except (StorageError, UnavailableError) as error:
                     logger.debug("preloading failed; the aggregation repeats it: %s", error)
