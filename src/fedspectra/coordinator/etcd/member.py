@@ -12,6 +12,7 @@ import aiohttp
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.admission import MemberAdmission
+from fedspectra.coordinator.etcd.compaction import compact_history
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_routes
 from fedspectra.coordinator.etcd.process import EtcdExitedError, create_session, run_etcd
@@ -46,6 +47,7 @@ class EtcdMember:
         self._is_running = False
         self._served_epoch: int | None = None
         self._failure_count = 0
+        self._revision = 0
         self.routes = create_peer_routes(config, self._unverified_gateway, self._read_status)
 
     @property
@@ -128,12 +130,14 @@ class EtcdMember:
                 tasks.create_task(self._track_leader())
                 await verifier.wait_until_verified()
                 self._enable_gateway(session)
+                tasks.create_task(compact_history(self.gateway, lambda: self._revision))
                 await verifier.monitor_state()
         finally:
             self._ready.clear()
             self.gateway.disable()
             self._unverified_gateway.disable()
             self._is_running = self.is_leader = self.has_leader = False
+            self._revision = 0
 
     def _enable_gateway(self, session: aiohttp.ClientSession) -> None:
         epoch = self._storage.read_state().epoch
@@ -183,4 +187,6 @@ class EtcdMember:
             leader = status.get("leader")
             self.has_leader = leader is not None
             self.is_leader = leader == status["header"]["member_id"]
+            # An unverified member may have a damaged revision.
+            self._revision = int(status["header"]["revision"]) if self.is_ready else 0
         raise EtcdUnavailableError(f"etcd did not answer {failure_count} status requests")

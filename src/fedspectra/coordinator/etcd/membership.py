@@ -8,6 +8,9 @@ from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdRejectedError
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.kit import ReplicaAddress
 
+MISSING_REVISION = "missing"
+"""The digest of a revision that the member has compacted or has not reached."""
+
 
 class ClusterMember(Message, frozen=True):
     """One entry of etcd's member list."""
@@ -51,13 +54,13 @@ async def promote_learner(gateway: EtcdGateway, address: ReplicaAddress) -> None
 
 
 async def compute_state_digest(gateway: EtcdGateway, revision: int) -> str:
-    """Return a digest of all keys at `revision`, or the reason why the member lacks `revision`.
+    """Return a digest of all keys at `revision`, or `MISSING_REVISION`.
 
     This finds what the values' checksums cannot: a lost key or a damaged revision. etcd's own hash
     depends on the progress of compaction, so equal states can have unequal hashes.
     """
     try:
         items = (await gateway.read_range("", prefix=True, revision=revision)).items
-    except EtcdRejectedError as error:
-        return str(error)
+    except EtcdRejectedError:
+        return MISSING_REVISION
     return hashlib.sha256(msgspec.msgpack.encode(items)).hexdigest()

@@ -160,7 +160,6 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         "strict-reconfig-check": "false",
         "max-txn-ops": MAX_TRANSACTION_OPERATIONS,
         "max-request-bytes": MAX_REQUEST_BYTES,
-        "auto-compaction-retention": "1m",
         "snapshot-count": 5000,
         "max-wals": 2,
         "logger": "zap",

@@ -5,13 +5,18 @@ import logging
 import time
 from collections import Counter
 
+from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS
 from fedspectra.coordinator.etcd.gateway import (
     EtcdChecksumError,
     EtcdError,
     EtcdGateway,
     EtcdUnavailableError,
 )
-from fedspectra.coordinator.etcd.membership import compute_state_digest, list_members
+from fedspectra.coordinator.etcd.membership import (
+    MISSING_REVISION,
+    compute_state_digest,
+    list_members,
+)
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.start_rule import find_peer_with_leader
 from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
@@ -22,8 +27,6 @@ logger = logging.getLogger(__name__)
 CHECK_INTERVAL = 30.0
 CATCH_UP_TIMEOUT = 20.0
 _RETRY_DELAY = 0.05
-# Less than etcd's compaction retention: within it, no healthy member has lost the revision.
-_DIGEST_VALIDITY = 30.0
 
 
 class InvalidDataError(StorageError):
@@ -96,7 +99,6 @@ class MemberVerifier:
         members = await list_members(self._gateway)
         if sum(not member.is_learner for member in members) < self._majority:
             return False
-        started_at = time.monotonic()
         revision = await self._gateway.write_barrier()
         try:
             digest = await compute_state_digest(self._gateway, revision)
@@ -104,12 +106,22 @@ class MemberVerifier:
             raise InvalidDataError(str(error)) from error
 
         def is_confirmed(digests: dict[str, str]) -> bool:
-            return 1 + list(digests.values()).count(digest) >= self._majority
+            match_count = 1 + list(digests.values()).count(digest)
+            return digest != MISSING_REVISION and match_count >= self._majority
 
-        digests = await self._peers.call_peers("digest", str, is_confirmed, revision)
+        def is_outvoted(digests: dict[str, str]) -> bool:
+            counts = Counter(other for other in digests.values() if other != digest)
+            return max(counts.values(), default=0) >= self._majority
+
+        digests = await self._peers.call_peers(
+            "digest", str, lambda digests: is_confirmed(digests) or is_outvoted(digests), revision
+        )
         if is_confirmed(digests):
             return True
-        is_outvoted = max(Counter(digests.values()).values(), default=0) >= self._majority
-        if is_outvoted and time.monotonic() - started_at < _DIGEST_VALIDITY:
+        # If the revision is no longer retained, a compaction explains the difference.
+        if (
+            is_outvoted(digests)
+            and await self._gateway.write_barrier() - revision <= RETAINED_REVISIONS
+        ):
             raise InvalidDataError(f"etcd revision {revision} differs from the other replicas'")
         return False
