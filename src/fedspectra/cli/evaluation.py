@@ -65,7 +65,7 @@ def verify_versions(
         int, typer.Option(min=0, help="Trust this version, and check only the later ones.")
     ] = 0,
 ) -> None:
-    """Check the hash chain, model digests, quorum and weights of every version."""
+    """Check the signature, hash chain, model digests, quorum and weights of every version."""
     if kit is None and "://" not in target:
         from fedspectra.simulation.results.verification import verify_run
 
@@ -80,6 +80,6 @@ def verify_versions(
         verifier = asyncio.run(verify_replica(target, kit, from_version))
     print(
         f"Verified {verifier.version_count:,} versions and {verifier.weight_count:,} weights: "
-        "hash chain, model digests, quorum, exactly-once, flags and weights."
+        "signature, hash chain, model digests, quorum, exactly-once, flags and weights."
     )
     print(f"Head manifest digest: {verifier.head_digest}")

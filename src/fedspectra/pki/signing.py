@@ -39,7 +39,10 @@ class HeaderVerifier:
 
     def __init__(self, kit_directory: Path) -> None:
         content = (kit_directory / layout.VERIFICATION_KEY).read_bytes()
-        self._key = cast(Ed25519PublicKey, serialization.load_pem_public_key(content))
+        key = serialization.load_pem_public_key(content)
+        if not isinstance(key, Ed25519PublicKey):
+            raise ValueError(f"{layout.VERIFICATION_KEY} is not an Ed25519 key")
+        self._key = key
 
     def is_valid(self, content: bytes, signature: bytes) -> bool:
         """Return whether a replica of this consortium signed `content`."""

@@ -2,6 +2,8 @@ import pytest
 
 from fedspectra.client.operator import OperatorClient
 from fedspectra.client.operator.verification import verify_replica
+from fedspectra.pki.layout import VERIFICATION_KEY
+from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.errors import InputError, VerificationError
 from tests.coordinator.cluster import run_cluster
 
@@ -32,6 +34,14 @@ async def test_url_outside_the_kit_is_refused_without_a_connection(tmp_path):
     async with run_cluster(tmp_path, BANKS) as cluster:
         with pytest.raises(InputError, match=f"Use one of {cluster.addresses[0].url}"):
             await verify_replica(cluster.addresses[0].url + "/v1", tmp_path / "operator")
+
+
+async def test_header_signed_with_another_key_is_reported(tmp_path):
+    async with run_cluster(tmp_path, BANKS, round_deadline=0) as cluster:
+        await cluster.run_round(0, "large")
+        (tmp_path / "operator" / VERIFICATION_KEY).write_bytes(create_signing_keys()[1])
+        with pytest.raises(VerificationError, match="version 1: the header's signature"):
+            await verify_replica(cluster.addresses[0].url, tmp_path / "operator")
 
 
 async def test_damaged_model_is_reported_with_its_version(tmp_path, monkeypatch):

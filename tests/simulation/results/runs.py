@@ -6,15 +6,17 @@ Signatures and weights are real; the models and predictions are placeholders.
 import msgspec
 import numpy as np
 import polars as pl
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature
+from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution, Manifest
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import encode_tensors
-from fedspectra.protocol.wire import VersionHeader, format_update_id
+from fedspectra.protocol.wire import SignedHeader, VersionHeader, format_update_id
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.results.layout import RunLayout
@@ -56,7 +58,7 @@ def write_file(path, content):
 
 
 def write_manifest(layout, manifest):
-    """Write `manifest` as the head version, and return its digest."""
+    """Write `manifest` as the head version, signed with a new key, and return its digest."""
     content = msgspec.json.encode(manifest)
     write_file(layout.get_manifest_path(manifest.version), content)
     shared = set(VersionHeader.__struct_fields__) & set(Manifest.__struct_fields__)
@@ -69,7 +71,12 @@ def write_manifest(layout, manifest):
         flagged_count=0,
         validation=ValidationMetrics(),
     )
-    write_file(layout.head_path, msgspec.json.encode(header))
+    signing_key, verification_key = create_signing_keys()
+    header_content = msgspec.json.encode(header)
+    signature = load_pem_private_key(signing_key, None).sign(header_content)
+    signed_header = SignedHeader(header=header_content.decode(), signature=signature)
+    write_file(layout.head_path, msgspec.json.encode(signed_header))
+    write_file(layout.verification_key_path, verification_key)
     return header.manifest_digest
 
 

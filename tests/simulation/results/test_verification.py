@@ -1,4 +1,4 @@
-"""The forgeries rewrite the head too, so only the recomputation can reveal them."""
+"""The forgeries rewrite the head and its key too, so only the recomputation can reveal them."""
 
 import math
 
@@ -73,6 +73,29 @@ def test_forged_entry_is_named(example_run, changes, message):
     forge_head(example_run, lambda manifest: change_first_entry(manifest, **changes))
     with pytest.raises(VerificationError, match=f"version {HEAD}: .*{message}"):
         verify_run(example_run)
+
+
+def test_consistent_forgery_without_the_signing_key_is_detected(example_run):
+    key_path = RunLayout(example_run).verification_key_path
+    key = key_path.read_bytes()
+    forge_head(example_run, lambda manifest: replace(manifest, committed_at=0.0))
+    verify_run(example_run)
+    key_path.write_bytes(key)
+    with pytest.raises(VerificationError, match=f"version {HEAD}: the signature in"):
+        verify_run(example_run)
+    key_path.write_bytes(b"damaged")
+    with pytest.raises(VerificationError, match="cannot read the key"):
+        verify_run(example_run)
+
+
+def test_finished_run_has_no_version_after_the_signed_head(example_run):
+    layout = RunLayout(example_run)
+    content = layout.get_manifest_path(HEAD - 1).read_bytes()
+    write_manifest(layout, msgspec.json.decode(content, type=Manifest))
+    with pytest.raises(VerificationError, match=f"covers only the versions up to {HEAD - 1}"):
+        verify_run(example_run)
+    layout.decisions_path.unlink()
+    assert verify_run(example_run).version_count == HEAD + 1
 
 
 def test_hidden_flag_is_detected(example_run):

@@ -27,7 +27,7 @@ async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
     has_backup = (directory / BACKUP_FILE).exists()
     if has_backup and read_backup(directory).authority_digest != authority_digest:
         raise InputError(f"{directory} is the backup of another consortium. Pass a new directory.")
-    head = await operator.get_header()
+    head = (await operator.get_signed_header()).header.encode()
     backup = Backup(
         authority_digest=authority_digest,
         version=decode_message(head, VersionHeader).version,

@@ -1,5 +1,6 @@
 """The operator's client of the coordinator."""
 
+import base64
 import secrets
 from pathlib import Path
 from typing import Self, TypeVar
@@ -7,6 +8,7 @@ from typing import Self, TypeVar
 import msgspec
 
 from fedspectra.client.transport import Transport
+from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
@@ -17,7 +19,7 @@ from fedspectra.protocol.operator import (
     RollbackRequest,
 )
 from fedspectra.protocol.status import ClusterStatus
-from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.protocol.wire import SIGNATURE_HEADER, SignedHeader, VersionHeader, decode_message
 
 Reply = TypeVar("Reply")
 
@@ -38,6 +40,7 @@ class OperatorClient:
         self.kit_directory = kit_directory
         self._transport = Transport(kit_directory, replica_url)
         self._timeout = timeout
+        self._verifier = HeaderVerifier(kit_directory)
 
     async def __aenter__(self) -> Self:
         return self
@@ -56,11 +59,17 @@ class OperatorClient:
             pass
         return decode_message(response.body, VersionHeader)
 
-    async def get_header(self, version: int | None = None) -> bytes:
-        """Return the header of `version`, or of the latest version."""
-        return await self._request_bytes(
-            f"/v1/versions/{'latest' if version is None else version}/header"
-        )
+    async def get_signed_header(self, version: int | None = None) -> SignedHeader:
+        """Return the header of `version`, or of the latest one, after checking its signature."""
+        path = f"/v1/versions/{'latest' if version is None else version}/header"
+        response = await self._transport.request("GET", path, timeout=self._timeout)
+        signature = base64.b64decode(response.headers.get(SIGNATURE_HEADER.lower(), ""))
+        if not self._verifier.is_valid(response.body, signature):
+            raise VerificationError(
+                f"version {decode_message(response.body, VersionHeader).version}: the header's "
+                f"signature does not match the verification key in {self.kit_directory}"
+            )
+        return SignedHeader(header=response.body.decode(), signature=signature)
 
     async def get_manifest(self, version: int) -> bytes:
         """Return the manifest of `version`."""

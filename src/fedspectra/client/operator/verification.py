@@ -26,8 +26,8 @@ async def verify_replica(url: str, kit_directory: Path, first_version: int = 0) 
 
 
 async def _read_headers(operator: OperatorClient, first_version: int) -> list[VersionHeader]:
-    """Follow the headers' digests back from the head, because a restore skips version numbers."""
-    headers = [decode_message(await operator.get_header(), VersionHeader)]
+    """Follow the digests back from the signed head, whose signature thus covers every header."""
+    headers = [decode_message((await operator.get_signed_header()).header, VersionHeader)]
     if first_version > headers[0].version:
         raise InputError(
             f"--from-version is {first_version}; the last version is {headers[0].version}."

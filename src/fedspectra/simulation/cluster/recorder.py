@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
 import polars as pl
 
 from fedspectra.client.operator import OperatorClient
+from fedspectra.pki.layout import VERIFICATION_KEY
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -38,8 +40,8 @@ class RunRecorder:
     ) -> tuple[VersionHeader, Manifest]:
         """Wait for `version`, write its files, and return its header and manifest."""
         await operator.wait_for_version(version)
-        header_content = await operator.get_header(version)
-        header = decode_message(header_content, VersionHeader)
+        signed_header = await operator.get_signed_header(version)
+        header = decode_message(signed_header.header, VersionHeader)
         state_digest = header.detector_state_digest
         content = await operator.get_manifest(version)
         # A manifest follows the files that it names, for readers of a running simulation.
@@ -47,8 +49,11 @@ class RunRecorder:
             self._layout.get_model_path(version): await operator.get_model(version),
             self._layout.get_state_path(state_digest): await operator.get_blob(state_digest),
             self._layout.get_manifest_path(version): content,
-            self._layout.head_path: header_content,
+            self._layout.head_path: msgspec.json.encode(signed_header),
         }
+        if version == 0:
+            key = (operator.kit_directory / VERIFICATION_KEY).read_bytes()
+            files = {self._layout.verification_key_path: key, **files}
         await asyncio.to_thread(_write_files, files)
         manifest = decode_message(content, Manifest)
         for entry in manifest.contributors:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import polars as pl
 
+from fedspectra.pki.layout import VERIFICATION_KEY
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import InputError
 
@@ -17,8 +18,13 @@ class RunLayout:
 
     @property
     def head_path(self) -> Path:
-        """The `VersionHeader` of the latest version, which no child manifest protects."""
+        """The `SignedHeader` of the latest version, which no child manifest protects."""
         return self.directory / "head.json"
+
+    @property
+    def verification_key_path(self) -> Path:
+        """The public key that checks the signature in `head_path`."""
+        return self.directory / VERIFICATION_KEY
 
     @property
     def decisions_path(self) -> Path:

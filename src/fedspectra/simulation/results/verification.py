@@ -4,10 +4,11 @@ from pathlib import Path
 
 import polars as pl
 
+from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError, ProtocolError, VerificationError
 from fedspectra.protocol.manifest import Manifest
-from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.protocol.wire import SignedHeader, VersionHeader, decode_message
 from fedspectra.simulation.results.layout import RunLayout, read_run_table
 from fedspectra.weighting.verification import ChainVerifier, decode_manifest
 
@@ -20,12 +21,18 @@ def verify_run(directory: Path, first_version: int = 0) -> ChainVerifier:
     versions = layout.list_versions()
     if not versions and not layout.head_path.exists():
         raise InputError(f"{directory}: no versions found. Pass the --output of a simulation.")
-    head = _read_head(layout.head_path)
+    head = _read_head(layout)
     last_version = max([head.version, *versions])
     if first_version > last_version:
         raise InputError(f"--from-version is {first_version}; the last version is {last_version}.")
     # An interrupted run has versions but no decisions table.
     has_decisions = layout.decisions_path.exists()
+    # The head is written last, so an interruption can leave one version after it.
+    if last_version > head.version + (not has_decisions):
+        raise VerificationError(
+            f"version {last_version}: the signed header in {layout.head_path} covers only the "
+            f"versions up to {head.version}"
+        )
     decisions = _read_decisions(layout.decisions_path) if has_decisions else {}
     verifier = ChainVerifier()
     for version in range(first_version, last_version + 1):
@@ -50,11 +57,22 @@ def verify_run(directory: Path, first_version: int = 0) -> ChainVerifier:
     return verifier
 
 
-def _read_head(path: Path) -> VersionHeader:
+def _read_head(layout: RunLayout) -> VersionHeader:
+    path, key_path = layout.head_path, layout.verification_key_path
     try:
-        return decode_message(path.read_bytes(), VersionHeader)
+        signed = decode_message(path.read_bytes(), SignedHeader)
+        head = decode_message(signed.header, VersionHeader)
     except (FileNotFoundError, ProtocolError) as error:
         raise VerificationError(f"{path}: the head version is unknown: {error}") from error
+    try:
+        verifier = HeaderVerifier(layout.directory)
+    except (FileNotFoundError, ValueError) as error:
+        raise VerificationError(f"{key_path}: cannot read the key: {error}") from error
+    if not verifier.is_valid(signed.header.encode(), signed.signature):
+        raise VerificationError(
+            f"version {head.version}: the signature in {path} does not match {key_path}"
+        )
+    return head
 
 
 def _read_file(path: Path, version: int) -> bytes:
