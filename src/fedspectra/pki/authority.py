@@ -18,13 +18,14 @@ from cryptography.hazmat.primitives.asymmetric.types import (
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedspectra.pki import layout
-from fedspectra.pki.identity import Role, create_subject, get_identity
+from fedspectra.pki.identity import create_subject, get_identity
 from fedspectra.pki.keys import (
     CertificateError,
     compute_key_digest,
     create_private_key,
     read_private_key,
 )
+from fedspectra.pki.role import Role
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=397)

@@ -7,14 +7,13 @@ subject's user id is the name.
 import asyncio
 import functools
 from dataclasses import dataclass
-from typing import Literal, cast
+from typing import cast
 
 from cryptography import x509
 from cryptography.x509.oid import NameOID
 
 from fedspectra.pki.keys import compute_key_digest
-
-Role = Literal["bank", "replica", "operator"]
+from fedspectra.pki.role import Role
 
 
 @dataclass(frozen=True)

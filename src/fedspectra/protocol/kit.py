@@ -6,13 +6,13 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from fedspectra.pki.role import Role
 from fedspectra.protocol.base import Digest, Message
 from fedspectra.protocol.errors import ConfigurationError, InputError
 
 KIT_FILE = "kit.json"
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
-KitRole = Literal["bank", "replica", "operator"]
 Record = TypeVar("Record")
 
 
@@ -39,7 +39,7 @@ class Kit(Message, frozen=True, kw_only=True):
     """The content of `kit.json`."""
 
     format_version: Literal[1] = 1
-    role: KitRole
+    role: Role
     name: str
     replicas: tuple[ReplicaAddress, ...]
 
@@ -89,7 +89,7 @@ def read_kit_file(path: Path, record_type: type[Record]) -> Record:
         raise ConfigurationError(f"{path}: {error}. Restore the file from the kit.") from error
 
 
-def read_kit(directory: Path, role: KitRole | None = None) -> Kit:
+def read_kit(directory: Path, role: Role | None = None) -> Kit:
     """Return the kit in `directory`, which must belong to `role` if that is given."""
     kit = read_kit_file(directory / KIT_FILE, Kit)
     if role is not None and kit.role != role:

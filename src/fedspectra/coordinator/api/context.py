@@ -7,7 +7,8 @@ import msgspec
 from aiohttp import web
 
 from fedspectra.coordinator.replica import Replica
-from fedspectra.pki.identity import Identity, Role
+from fedspectra.pki.identity import Identity
+from fedspectra.pki.role import Role
 from fedspectra.protocol.wire import RejectedError
 
 REPLICA_KEY = web.AppKey("replica", Replica)
