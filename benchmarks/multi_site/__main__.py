@@ -10,17 +10,14 @@ from pathlib import Path
 
 import psutil
 
-PORT, PEER_PORT = 8443, 2380
-
 
 def write_kits(options: argparse.Namespace) -> None:
     """Write the consortium's kits, for replicas on HOSTS, to DIRECTORY/kits."""
     from fedspectra.learning import create_initial_parameters
-    from fedspectra.protocol.kit import ReplicaAddress
     from fedspectra.protocol.policy import Policy, RoundPolicy
     from fedspectra.simulation.cluster.schema import infer_schema
     from fedspectra.simulation.dataset import list_banks
-    from tests.faults.cluster import ClusterSettings, write_consortium
+    from tests.faults.cluster import ClusterSettings, write_remote_consortium
 
     model, account_counts = infer_schema(list_banks(options.dataset))
     settings = ClusterSettings(
@@ -28,11 +25,7 @@ def write_kits(options: argparse.Namespace) -> None:
         policy=Policy(model=model, rounds=RoundPolicy(round_interval=0.0)),
         parameters=create_initial_parameters(model, 0),
     )
-    addresses = [
-        ReplicaAddress(f"replica-{index}", host, PORT + index, PEER_PORT + index)
-        for index, host in enumerate(options.hosts, start=1)
-    ]
-    write_consortium(options.directory, settings, addresses)
+    write_remote_consortium(options.directory, settings, options.hosts)
 
 
 def run_banks(options: argparse.Namespace) -> None:

@@ -27,6 +27,8 @@ from tests.faults.processes import ControlledProcess
 from tests.faults.replica import Replica
 from tests.faults.workload import create_parameters
 
+BASE_PORT, BASE_PEER_PORT = 8443, 2380
+
 
 def create_account_counts(client_count: int) -> dict[str, int]:
     """Return banks whose sizes span a factor of 40."""
@@ -67,6 +69,17 @@ def write_consortium(
     with contextlib.closing(HistoryWriter(directory / "history")) as history:
         model = history.write_content(encode_tensors(settings.parameters))
         history.write_event(Genesis(model, dict(settings.account_counts)))
+
+
+def write_remote_consortium(
+    directory: Path, settings: ClusterSettings, hosts: Sequence[str]
+) -> None:
+    """Write a consortium with one replica on each of `hosts`, which may repeat."""
+    addresses = [
+        ReplicaAddress(f"replica-{index}", host, BASE_PORT + index, BASE_PEER_PORT + index)
+        for index, host in enumerate(hosts, start=1)
+    ]
+    write_consortium(directory, settings, addresses)
 
 
 class Cluster:

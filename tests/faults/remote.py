@@ -9,18 +9,15 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from fedspectra.protocol.kit import ReplicaAddress
 from tests.faults.cluster import (
     ClusterSettings,
     create_account_counts,
     create_policy,
     observe_cluster,
-    write_consortium,
+    write_remote_consortium,
 )
 from tests.faults.load import Workload
 from tests.faults.workload import create_parameters
-
-PORT, PEER_PORT = 8443, 2380
 
 
 def write_kits(options: argparse.Namespace) -> None:
@@ -29,11 +26,7 @@ def write_kits(options: argparse.Namespace) -> None:
         policy=create_policy(),
         parameters=create_parameters(options.model_kib * 256),
     )
-    addresses = [
-        ReplicaAddress(f"replica-{index}", host, PORT, PEER_PORT)
-        for index, host in enumerate(options.hosts, start=1)
-    ]
-    write_consortium(options.directory, settings, addresses)
+    write_remote_consortium(options.directory, settings, options.hosts)
 
 
 async def run_load(options: argparse.Namespace) -> dict:
