@@ -77,6 +77,24 @@ async def test_one_surviving_replica_restores_from_its_own_data(cluster):
     await assert_restored(cluster, version=6, source_version=2)
 
 
+@pytest.mark.parametrize("missing_blob", ["header", "manifest"])
+async def test_survivor_without_the_latest_files_restores_its_newest_complete_version(
+    cluster, missing_blob, caplog
+):
+    await cluster.stop_replicas(0)
+    await cluster.start_replicas(0)  # A ready replica has every blob.
+    head = cluster.replicas[0].state.head
+    await cluster.stop_replicas(0, 1, 2)
+    digest = head.header_digest if missing_blob == "header" else head.header.manifest_digest
+    (cluster.get_data_directory(0) / "blobs" / digest).unlink()
+    with pytest.raises(ConfigurationError, match="the data has version 2"):
+        await restore_replica(cluster.configs[0], 1, None)
+    assert (await restore_replica(cluster.configs[0], 2, None)).version == 1
+    assert "versions 2 to 2 are dropped" in caplog.text
+    await cluster.start_replicas(0, 1)
+    await assert_restored(cluster, version=3, source_version=1)
+
+
 async def test_refused_restore_leaves_the_cluster_as_it_was(cluster):
     config, backup_directory = cluster.configs[0], cluster.directory / "backup"
     await cluster.stop_replicas(0)

@@ -22,7 +22,7 @@ from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage, open_member_storage
 from fedspectra.coordinator.storage.disk import DiskStore
-from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.metadata import MetadataStore, read_past_heads
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
@@ -42,6 +42,16 @@ class _RestoreRecord(Message, frozen=True):
     header_digest: Digest
     version_floor: int
     enrollments: dict[ClientId, Enrollment]
+
+
+class _IncompleteVersionError(BlobNotFoundError):
+    def __init__(self, version: int, digest: Digest) -> None:
+        super().__init__(
+            f"blob {digest} is missing or damaged. Copy it from the blobs directory of another "
+            "replica or backup into this replica's."
+        )
+        self.version = version
+        """Neither this version nor a later one can be restored."""
 
 
 async def load_genesis(config: ReplicaConfig, gateway: EtcdGateway) -> Genesis:
@@ -69,22 +79,24 @@ async def restore_replica(
     await _check_replicas_are_stopped(config)
     async with open_member_storage(config.data_directory) as storage:
         if backup_directory is None:
-            backup = await _read_own_state(config, storage)
+            candidates = await _read_own_states(config, storage)
         else:
             backup = read_backup(backup_directory)
             if backup.authority_digest != read_authority_digest(config.kit_directory):
                 raise InputError(f"{backup_directory} is the backup of another consortium.")
             # What the replica still knows must not be undone: a version number, or a revocation.
             with contextlib.suppress(InputError, EtcdError):
-                own_state = await _read_own_state(config, storage)
+                own_state = (await _read_own_states(config, storage))[0]
                 _check_version_floor(version_floor, own_state)
                 if len(own_state.audit_log) > len(backup.audit_log):
                     backup = msgspec.structs.replace(
                         backup, enrollments=own_state.enrollments, audit_log=own_state.audit_log
                     )
-        _check_version_floor(version_floor, backup)
+            candidates = [backup]
+        _check_version_floor(version_floor, candidates[0])
         staleness_limit = read_genesis(config.kit_directory).policy.rounds.staleness_limit
-        _collect_blobs(backup, backup_directory, DiskStore(config.data_directory), staleness_limit)
+        disk = DiskStore(config.data_directory)
+        backup = _select_complete_state(candidates, backup_directory, disk, staleness_limit)
         await _replace_member(config, storage, backup, version_floor)
     return backup
 
@@ -111,7 +123,8 @@ async def _check_replicas_are_stopped(config: ReplicaConfig) -> None:
         )
 
 
-async def _read_own_state(config: ReplicaConfig, storage: MemberStorage) -> Backup:
+async def _read_own_states(config: ReplicaConfig, storage: MemberStorage) -> list[Backup]:
+    """Return the latest enrollments and audit log with each recent version, newest first."""
     if storage.read_log() is None:
         raise InputError(f"{config.data_directory} has no usable etcd data. Pass --backup.")
     with tempfile.TemporaryDirectory(dir=storage.directory) as directory:
@@ -121,19 +134,50 @@ async def _read_own_state(config: ReplicaConfig, storage: MemberStorage) -> Back
                 metadata = MetadataStore(gateway)
                 await metadata.start_incarnation()
                 audit_log = await read_audit_log(gateway)
+                heads = await read_past_heads(gateway)
     if not metadata.is_initialized:
         raise InputError(
             f"{config.data_directory} has no version. After a restore, start the replicas; "
             "otherwise pass --backup."
         )
-    state = metadata.view.state
-    return Backup(
-        authority_digest=read_authority_digest(config.kit_directory),
-        version=state.version,
-        header_digest=state.head.header_digest,
-        enrollments=dict(state.enrollments),
-        audit_log=audit_log,
-    )
+    authority_digest = read_authority_digest(config.kit_directory)
+    enrollments = dict(metadata.view.state.enrollments)
+    return [
+        Backup(
+            authority_digest=authority_digest,
+            version=head.header.version,
+            header_digest=head.header_digest,
+            enrollments=enrollments,
+            audit_log=audit_log,
+        )
+        for head in heads
+    ]
+
+
+def _select_complete_state(
+    candidates: list[Backup], backup_directory: Path | None, disk: DiskStore, staleness_limit: int
+) -> Backup:
+    """Return the first of `candidates` whose blobs exist.
+
+    A version commits once a majority has its blobs, so one replica's etcd can be ahead of its disk.
+    """
+    errors: list[_IncompleteVersionError] = []
+    for candidate in candidates:
+        if errors and candidate.version >= errors[-1].version:
+            continue
+        try:
+            _collect_blobs(candidate, backup_directory, disk, staleness_limit)
+        except _IncompleteVersionError as error:
+            errors.append(error)
+            continue
+        if errors:
+            logger.warning(
+                "versions %d to %d are dropped, because this replica lacks some of their files",
+                candidate.version + 1,
+                candidates[0].version,
+            )
+        return candidate
+    raise errors[0]
 
 
 def _collect_blobs(
@@ -141,7 +185,7 @@ def _collect_blobs(
 ) -> None:
     """Copy the blobs that `disk` lacks. A replica needs every header and the recent versions."""
 
-    def collect_blob(digest: Digest) -> bytes:
+    def collect_blob(digest: Digest, version: int) -> bytes:
         if (content := disk.read_blob(digest)) is not None:
             return content
         if backup_directory is not None:
@@ -149,23 +193,20 @@ def _collect_blobs(
             if path.exists() and compute_digest(copy := path.read_bytes()) == digest:
                 disk.write_blob(digest, [copy])
                 return copy
-        raise BlobNotFoundError(
-            f"blob {digest} is missing or damaged. Copy it from the blobs directory of another "
-            "replica or backup into this replica's."
-        )
+        raise _IncompleteVersionError(version, digest)
 
     header_digest: Digest | None = backup.header_digest
-    depth = 0
+    version, depth = backup.version, 0
     while header_digest is not None:
-        header = decode_message(collect_blob(header_digest), VersionHeader)
+        header = decode_message(collect_blob(header_digest, version), VersionHeader)
         for digest in header.blob_digests:
             try:
-                collect_blob(digest)
+                collect_blob(digest, header.version)
             except BlobNotFoundError as error:
                 if depth <= staleness_limit:
                     raise
                 logger.warning("version %d is restored in part: %s", header.version, error)
-        header_digest, depth = header.parent_header_digest, depth + 1
+        header_digest, version, depth = header.parent_header_digest, header.version - 1, depth + 1
 
 
 async def _replace_member(

@@ -268,6 +268,16 @@ class MetadataStore:
         }
 
 
+async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
+    """Return the values of the head that etcd has not compacted, newest first."""
+    heads, revision = [], 0
+    with contextlib.suppress(EtcdCompactedError):
+        while items := (await gateway.read_range(_HEAD_KEY, revision=revision)).items:
+            heads.append(_decode_head(items[0].value))
+            revision = items[0].mod_revision - 1
+    return heads
+
+
 def _put_json(key: str, value: object) -> Put:
     return Put(key, msgspec.json.encode(value))
 
