@@ -91,7 +91,7 @@ async def run_shard(
     if isinstance(faults, int):
         result["peak_rounds_per_minute"] = count_peak_rates(cluster.record.list_commit_times())
     return result | {
-        "rounds": cluster.record.last_version,
+        "rounds": len(cluster.record.versions) - 1,
         "faults": len(cluster.record.events[Fault]),
         "requests": len(cluster.record.exchanges),
         "violations": [f"{each.promise}: {each.message}" for each in violations],

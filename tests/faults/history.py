@@ -83,6 +83,18 @@ class Rollback(Event):
     version: int
 
 
+class Restore(Event):
+    """An operator restored `source_version` as `version` at `time`, with every replica stopped.
+
+    The versions between the two are lost or skipped. `kept_version` must not be among them.
+    """
+
+    source_version: int
+    version: int
+    kept_version: int
+    time: float
+
+
 class Fault(Event):
     name: str
     start: float
@@ -111,6 +123,7 @@ AnyEvent = (
     | Exchange
     | EnrollmentChange
     | Rollback
+    | Restore
     | Fault
     | Outage
     | FinalRead

@@ -44,7 +44,7 @@ async def run_load(options: argparse.Namespace) -> dict:
     round_times = np.diff(cluster.record.list_commit_times())
     return {
         "clients": len(clients),
-        "rounds": cluster.record.last_version,
+        "rounds": len(cluster.record.versions) - 1,
         "requests": len(cluster.record.exchanges),
         "median_round_seconds": round(float(np.median(round_times)), 2),
         "longest_round_seconds": np.sort(round_times)[:-21:-1].round(1).tolist(),

@@ -7,6 +7,7 @@ import random
 import resource
 import shutil
 import signal
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -27,7 +28,9 @@ class Replica(ControlledProcess):
         self.name = name
         self.data_directory = directory / "data" / name
         self._copy_directory = directory / "copies" / name
-        paths = [directory / "kits" / "replicas" / name, self.data_directory, etcd_binary]
+        self._kit_directory = directory / "kits" / "replicas" / name
+        self._etcd_binary = etcd_binary
+        paths = [self._kit_directory, self.data_directory, etcd_binary]
         arguments = [*map(str, paths), json.dumps([proxy_ports, seeded_bug])]
         super().__init__("tests.faults.replica_process", arguments, directory / f"{name}.log")
 
@@ -53,6 +56,16 @@ class Replica(ControlledProcess):
         """Kill the replica and restore the snapshot that `copy_disk` took."""
         await self.destroy()
         self._copy_directory.rename(self.data_directory)
+
+    async def start_restore(self, *options: str) -> asyncio.subprocess.Process:
+        """Start the operator's `restore` command on this stopped replica."""
+        return await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "fedspectra", "restore", self._kit_directory, *options),
+            f"--data-directory={self.data_directory}",
+            f"--etcd-binary={self._etcd_binary}",
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+        )
 
     def discard_copy(self) -> None:
         shutil.rmtree(self._copy_directory, ignore_errors=True)

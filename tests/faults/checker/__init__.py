@@ -13,10 +13,11 @@ from tests.faults.checker.versions import (
     check_identical_bytes,
     check_order,
     check_outages,
+    check_restores,
 )
 
 PROMISES = {
-    "durable_versions": (check_durability, check_order, check_outages),
+    "durable_versions": (check_durability, check_order, check_outages, check_restores),
     "identical_bytes": (check_identical_bytes,),
     "exactly_once": (check_uniqueness, check_receipts, check_models),
     "quorum": (check_quorum,),

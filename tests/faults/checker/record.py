@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 import re
 import zlib
 from collections import defaultdict
@@ -54,6 +55,7 @@ class Record:
         self.rollbacks = {
             each.version: each.source_version for each in self.events[history.Rollback]
         }
+        self.restores = {each.version: each for each in self.events[history.Restore]}
         self.exchanges: list[Exchange] = sorted(self.events[Exchange], key=lambda each: each.end)
         self.submissions: dict[str, history.Submission] = {}
         """The first submission of each body."""
@@ -89,29 +91,51 @@ class Record:
         )
 
     @functools.cached_property
-    def last_version(self) -> int:
-        """The end of the unbroken sequence of versions whose manifest and model were read."""
-        version = 0
-        while all((version, part) in self.digests for part in ("manifest", "model")):
-            version += 1
-        return version - 1
+    def versions(self) -> list[int]:
+        """The unbroken chain of the versions whose manifest and model were read."""
+        return list(
+            itertools.takewhile(
+                lambda version: all((version, p) in self.digests for p in ("manifest", "model")),
+                itertools.filterfalse(self.is_lost, itertools.count()),
+            )
+        )
+
+    def is_lost(self, version: int, time: float = math.inf) -> bool:
+        """Return whether a restore before `time` has dropped or skipped `version`."""
+        return any(
+            each.source_version < version < each.version and each.time < time
+            for each in self.restores.values()
+        )
+
+    def is_lost_round(self, round_number: int, time: float) -> bool:
+        """Return whether a restore after `time` dropped the round, with its accepted updates."""
+        return any(
+            round_number > self.get_round(each.source_version) and time < each.time
+            for each in self.restores.values()
+        )
+
+    def get_origin(self, version: int) -> str:
+        if version in self.restores:
+            return "restore"
+        return "rollback" if version in self.rollbacks else "training"
 
     def list_commit_times(self) -> list[float]:
         """Return when each version from 1 on, or a later one, was first served under load."""
-        times = [self.first_seen_at[version] for version in range(self.last_version, 0, -1)]
+        times = [self.first_seen_at[version] for version in self.versions[:0:-1]]
         return [time for time in itertools.accumulate(times, min) if time < self.final_read.time][
             ::-1
         ]
 
     def iter_manifests(self) -> Iterator[dict]:
         """Yield the manifests of the trained versions. They are too large to keep."""
-        for version in range(1, self.last_version + 1):
-            if version not in self.rollbacks:
+        for version in self.versions[1:]:
+            if self.get_origin(version) == "training":
                 yield self.read_json(self.digests[version, "manifest"])
 
     def get_round(self, version: int) -> int:
-        """Return the number of rounds up to `version`. A rollback is a version but no round."""
-        return version - sum(rollback <= version for rollback in self.rollbacks)
+        """Return the round of `version`. A rollback is no round; a restore's is its version."""
+        restore = max((each for each in self.restores if each <= version), default=0)
+        return version - sum(restore < rollback <= version for rollback in self.rollbacks)
 
     def _parse_version_read(self, exchange: Exchange) -> VersionRead | None:
         if exchange.status != 200 or not (match := _VERSION_PATH.match(exchange.path)):

@@ -1,11 +1,14 @@
 """Promise 3: each accepted update counts in exactly one round, and in that round's model."""
 
+import itertools
+import json
 from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
 
 from tests.faults.checker.record import Record, flatten_tensors
+from tests.faults.history import Exchange
 
 FINAL_REJECTIONS = ("invalid", "too_large", "stale", "conflict")
 """Any other refusal, like a timeout, says nothing about the other attempts with the same bytes."""
@@ -25,6 +28,8 @@ def check_uniqueness(record: Record) -> Iterator[str]:
                 yield f"update {key} counts in versions {rounds[key]} and {version}"
             if not 0 <= manifest["round"] - 1 - record.get_round(entry["base_version"]) <= limit:
                 yield f"update {key} counts in version {version}; staleness_limit is {limit}"
+            if record.is_lost(entry["base_version"]):
+                yield f"version {version} counts update {key}, whose base a restore had dropped"
             submission = record.submissions.get(entry["update_digest"])
             if submission is None or submission.client != entry["client_id"]:
                 yield f"version {version} counts update {key}, whose bytes the client never sent"
@@ -37,16 +42,18 @@ def check_receipts(record: Record) -> Iterator[str]:
         for manifest in record.iter_manifests()
         for entry in manifest["contributors"]
     }
-    open_round = record.get_round(record.last_version) + 1
+    open_round = record.get_round(record.versions[-1]) + 1
     receipts: dict[str, dict] = {}
     for exchange in record.exchanges:
-        if exchange.model and (entry := record.read_json(exchange.reply)["entry"]):
+        if exchange.model and (entry := _read_kept_entry(record, exchange)):
             _, weight = counted.get(entry["update_digest"], (None, None))
             if (entry["client_id"], entry["weight"]) != (exchange.client, weight):
                 yield f"{exchange.client} was sent an entry of {entry['update_id']} in no manifest"
         if exchange.path != "/v1/updates":
             continue
         reply = record.read_json(exchange.reply)
+        if record.is_lost_round(reply.get("round") or 0, exchange.start):
+            continue
         counted_round, _ = counted.get(exchange.request, (None, None))
         if exchange.status != 200:
             if reply["code"] in FINAL_REJECTIONS and counted_round is not None:
@@ -61,17 +68,28 @@ def check_receipts(record: Record) -> Iterator[str]:
             yield f"the receipt {reply} was issued, but the update counts in round {counted_round}"
 
 
+def _read_kept_entry(record: Record, download: Exchange) -> dict | None:
+    """Return the bank's entry in a download, unless a restore has dropped that version."""
+    notice = record.read_json(download.reply)
+    version = json.loads(notice["signed_header"]["header"])["version"]
+    return None if record.is_lost(version) else notice["entry"]
+
+
 def check_models(record: Record) -> Iterator[str]:
     """Each model is its parent plus the weighted sum of the payloads that the clients sent."""
 
     def read_model(version: int) -> np.ndarray:
         return flatten_tensors(record.read_tensors(record.digests[version, "model"]))
 
-    for manifest in record.iter_manifests():
-        version, training = manifest["version"], manifest["policy"]["training"]
-        parent, model = read_model(version - 1), read_model(version)
-        if version == 1 or version - 1 in record.rollbacks:
+    for parent_version, version in itertools.pairwise(record.versions):
+        parent, model = read_model(parent_version), read_model(version)
+        # A rollback clears the momentum, and a restore keeps it.
+        if parent_version == 0 or parent_version in record.rollbacks:
             momentum, momentum_error = np.zeros_like(parent), np.zeros_like(parent)
+        if record.get_origin(version) != "training":
+            continue
+        manifest = record.read_json(record.digests[version, "manifest"])
+        training = manifest["policy"]["training"]
         momentum *= training["server_momentum"]
         for entry in manifest["contributors"]:
             if entry["update_digest"] in record.submissions:

@@ -19,24 +19,38 @@ def check_durability(record: Record) -> Iterator[str]:
         for _, _, exchange in record.version_reads
         if exchange.start >= final.time
     }
-    for version, part in itertools.product(range(max(seen, default=0) + 1), ("manifest", "model")):
+    expected_versions = itertools.filterfalse(record.is_lost, range(max(seen, default=0) + 1))
+    for version, part in itertools.product(expected_versions, ("manifest", "model")):
         for replica in final.replicas:
             if (replica, f"/v1/versions/{version}/{part}") not in served:
                 yield f"{replica} does not serve the {part} of version {version}"
     if record.digests.get((0, "model")) != record.genesis.model:
         yield "version 0 is not the initial model"
-    for version in range(1, record.last_version + 1):
+    for parent, version in itertools.pairwise(record.versions):
+        source = parent if version in record.restores else record.rollbacks.get(version, version)
         manifest = record.read_json(record.digests[version, "manifest"])
         expected = {
             "version": version,
             "round": record.get_round(version),
-            "origin": "rollback" if version in record.rollbacks else "training",
-            "parent_digest": record.digests[version - 1, "manifest"],
-            "model_digest": record.digests[record.rollbacks.get(version, version), "model"],
+            "origin": record.get_origin(version),
+            "parent_digest": record.digests[parent, "manifest"],
+            "model_digest": record.digests[source, "model"],
         }
         for name, value in expected.items():
             if manifest[name] != value:
                 yield f"version {version}: {name} is {manifest[name]}, expected {value}"
+
+
+def check_restores(record: Record) -> Iterator[str]:
+    """A restore keeps what its source had, and neither serves nor reuses a version that it lost."""
+    for restore in record.restores.values():
+        if restore.source_version < restore.kept_version:
+            yield f"the restore of version {restore.source_version} lost {restore.kept_version}"
+    for version, _, exchange in record.version_reads:
+        if record.is_lost(version, exchange.start):
+            yield f"{exchange.replica} served version {version}, which a restore had dropped"
+        if any(exchange.end < e.time and version >= e.version for e in record.restores.values()):
+            yield f"version {version} was served before a restore that reused its number"
 
 
 def check_order(record: Record) -> Iterator[str]:
@@ -55,7 +69,8 @@ def check_order(record: Record) -> Iterator[str]:
             yield f"{exchange.replica} gave {version} as the latest version after {known} was seen"
     for exchange in record.exchanges:
         match = exchange.status == 404 and re.match(r"/v1/versions/(\d+)/", exchange.path)
-        if match and int(match[1]) <= get_known_version(exchange.start):
+        is_expected = match and not record.is_lost(int(match[1]), exchange.end)
+        if is_expected and int(match[1]) <= get_known_version(exchange.start):
             yield f"{exchange.replica} denied version {match[1]} after it was seen"
         if exchange.status == 409 and record.read_json(exchange.reply)["code"] == "unknown_version":
             yield f"{exchange.replica} did not know the version that {exchange.client} had seen"

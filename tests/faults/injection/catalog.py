@@ -12,7 +12,7 @@ from random import Random
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.failpoints import ACCEPT_STEPS, CLIENT_STEPS, COMMIT_STEPS
-from tests.faults.injection import combinations, crashes, disks, messages
+from tests.faults.injection import combinations, crashes, disks, messages, restores
 
 Fault = Callable[[Cluster, Random], Awaitable[None]]
 
@@ -93,6 +93,10 @@ FAULT_GROUPS = {
     ),
     "overlap": _name_faults(
         combinations.overlap_faults, combinations.change_enrollment, combinations.roll_back_model
+    ),
+    "restore": _name_faults(
+        *((restores.restore_backup, state) for state in ("empty", "intact")),
+        restores.restore_survivor,
     ),
     "client": _name_faults(
         (crashes.crash_clients_at, "save_update", "before", "intact"),

@@ -28,7 +28,15 @@ async def change_enrollment(cluster: Cluster, random: Random) -> None:
 
 async def roll_back_model(cluster: Cluster, random: Random) -> None:
     """Publish an older model in the middle of a round, while etcd's replies are being lost."""
-    source_version = random.randint(0, cluster.observer.latest_version)
+
+    async def choose_version() -> list[int]:
+        """Return a random version, or nothing if a restore has skipped its number."""
+        version = random.randint(0, cluster.observer.latest_version)
+        path = f"/v1/versions/{version}/header"
+        response = await cluster.observer.request(cluster.replicas[0].name, path)
+        return [version] * (response.status == 200)
+
+    (source_version,) = await cluster.wait_until("a version exists", choose_version)
     with impair_transactions(cluster):
         async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
             version = await operator.roll_back(source_version)

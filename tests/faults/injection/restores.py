@@ -1,0 +1,75 @@
+"""Losses that need the operator's `restore`. The banks keep running and must resume."""
+
+import asyncio
+import contextlib
+import re
+import time
+from random import Random
+
+from fedspectra.client.operator import OperatorClient
+from fedspectra.client.operator.backup import write_backup
+from tests.faults import history
+from tests.faults.cluster import Cluster
+from tests.faults.injection.targets import kill_all
+from tests.faults.observer import TIMEOUT
+from tests.faults.replica import Replica
+
+MAX_INTERRUPTION_DELAY = 3.0
+"""Longer than most restores take, so that any step can be the last."""
+
+
+async def restore_backup(disks: str, cluster: Cluster, random: Random) -> None:
+    """Restore a backup taken under load, on `empty` or `intact` disks. The first try is killed."""
+    kept_version, directory = cluster.observer.latest_version, cluster.directory / "backup"
+    async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
+        await write_backup(operator, directory)
+    await cluster.wait_for_commits(random.randint(1, 5))
+    await kill_all(cluster.replicas)
+    for replica in cluster.replicas if disks == "empty" else ():
+        await replica.destroy()
+    replica, floor = random.choice(cluster.replicas), await choose_version_floor(cluster, random)
+    process = await replica.start_restore(f"--backup={directory}", f"--version-floor={floor}")
+    await asyncio.sleep(random.uniform(0, MAX_INTERRUPTION_DELAY))
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.communicate()
+    await run_restore(cluster, replica, floor, kept_version, f"--backup={directory}")
+
+
+async def restore_survivor(cluster: Cluster, random: Random) -> None:
+    """Destroy every replica but one, and restore from that one's own data."""
+    survivor, *destroyed = random.sample(cluster.replicas, len(cluster.replicas))
+    # A replica that has become ready has every version that had committed before its start.
+    kept_version = cluster.observer.latest_version
+    await survivor.kill()
+    await cluster.recover_replicas()
+    await cluster.wait_for_commits(random.randint(1, 5))
+    await asyncio.gather(survivor.kill(), *(replica.destroy() for replica in destroyed))
+    await run_restore(cluster, survivor, await choose_version_floor(cluster, random), kept_version)
+
+
+async def choose_version_floor(cluster: Cluster, random: Random) -> int:
+    """Return a valid floor, which is often too low to make the banks' pending updates stale.
+
+    Two quorums share a bank, so version N commits only after a bank has trained on version N - 1.
+    Every replica must be stopped.
+    """
+
+    def find_highest_base() -> int:
+        events = history.read_events(cluster.directory / "history")
+        return max(each.base_version for each in events if isinstance(each, history.Training))
+
+    return await asyncio.to_thread(find_highest_base) + 1 + random.choice([0, 0, 40])
+
+
+async def run_restore(
+    cluster: Cluster, replica: Replica, floor: int, kept_version: int, *options: str
+) -> None:
+    process = await replica.start_restore(f"--version-floor={floor}", *options)
+    output = (await process.communicate())[0].decode()
+    assert process.returncode == 0, output
+    source_version = int(re.search(r"Restored version (\d+)", output)[1])
+    event = history.Restore(source_version, floor + 1, kept_version, time.monotonic())
+    cluster.history.write_event(event)
+    await cluster.recover_replicas()
+    await cluster.wait_for_contributions()
