@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -89,12 +89,16 @@ async def run_clients(
 
 
 async def wait_for_commit(cluster: Cluster, tasks: dict[str, asyncio.Task]) -> None:
-    """Wait for the next version, or raise the error of a client that has stopped.
+    version = cluster.observer.latest_version
+    await wait_until(tasks, lambda: cluster.observer.latest_version != version)
+
+
+async def wait_until(tasks: dict[str, asyncio.Task], condition: Callable[[], bool]) -> None:
+    """Wait for `condition`, or raise the error of a client that has stopped.
 
     The first training may compile the kernels, so only the test's own timeout bounds this wait.
     """
-    version = cluster.observer.latest_version
-    while cluster.observer.latest_version == version:
+    while not condition():
         done, _ = await asyncio.wait(tasks.values(), timeout=POLL_INTERVAL)
         for task in done:
             task.result()

@@ -82,6 +82,14 @@ def answer_during_outage(editor):
     editor.events.append(history.Outage(0, editor.record.final_read.time))
 
 
+def restore_without_a_backed_up_version(editor):
+    editor.events.append(history.Restore(1, 3, 2, editor.record.final_read.time))
+
+
+def serve_dropped_version(editor):
+    editor.events.append(history.Restore(1, 3, 1, 0))
+
+
 def train_on_other_bytes(editor):
     editor.events.append(replace(editor.record.events[history.Training][0], parameters="other"))
 
@@ -131,6 +139,10 @@ def send_data_in_path(editor):
         (train_on_older_version, "durable_versions", "trained on version 0 after"),
         (answer_during_outage, "durable_versions", "/v1/updates without a majority"),
         (publish_other_trust, "durable_versions", "parent_digest is"),
+        (restore_without_a_backed_up_version, "durable_versions", "of version 1 lost 2"),
+        (restore_without_a_backed_up_version, "durable_versions", "reused its number"),
+        (serve_dropped_version, "durable_versions", "version 2, which a restore had dropped"),
+        (serve_dropped_version, "durable_versions", "origin is training, expected restore"),
         (train_on_other_bytes, "identical_bytes", "the model of version 0"),
         (issue_second_receipt, "exactly_once", "two receipts"),
         (count_refused_update, "exactly_once", "was refused"),

@@ -1,9 +1,11 @@
 import asyncio
 import signal
+from random import Random
 
 import pytest
 
 from tests.faults.cluster import create_account_counts, create_policy, run_cluster
+from tests.faults.history import compute_digest
 from tests.faults.injection.targets import OUTAGE_DURATION, find_aggregator
 from tests.faults.manual_rounds import create_banks, create_settings, read_contributors, run_round
 from tests.faults.recorder import UPDATES_PATH
@@ -52,6 +54,29 @@ async def test_accepted_updates_survive_the_loss_of_every_disk_in_turn(tmp_path,
             await cluster.wait_until_ready(replica)
         await destroyed.destroy()
         assert (await run_round(cluster, [large], 2)).keys() == counts.keys()
+        assert await cluster.check_promises() == []
+
+
+async def test_running_replica_replaces_lost_and_damaged_files_without_a_request(tmp_path):
+    async with run_cluster(tmp_path, create_settings({"bank": 1})) as cluster:
+        banks, replica = create_banks(cluster), cluster.replicas[2]
+        digests = set()
+        for version in range(1, 6):
+            await run_round(cluster, banks, version)
+            header = await cluster.observer.read_json("replica-1", f"/v1/versions/{version}/header")
+            # The observer requests neither of these two files.
+            digests |= {header["detector_state_digest"], header["optimizer_state_digest"]}
+        paths = [replica.data_directory / "blobs" / digest for digest in sorted(digests)]
+
+        def are_files_intact():
+            return all(p.exists() and compute_digest(p.read_bytes()) == p.name for p in paths)
+
+        await cluster.wait_until("the replica has every file", are_files_intact)
+        for path in paths[::2]:
+            path.unlink()
+        for path in paths[1::2]:
+            replica.flip_bits(f"blobs/{path.name}", 1, Random(0))
+        await cluster.wait_until("the files are repaired", are_files_intact)
         assert await cluster.check_promises() == []
 
 

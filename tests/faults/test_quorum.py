@@ -1,4 +1,6 @@
 import asyncio
+import subprocess
+import sys
 
 import pytest
 
@@ -35,6 +37,9 @@ async def test_slow_large_bank_delays_the_round_until_it_reports_or_is_revoked(t
         assert status["missing_clients"] == ["large"]
         assert status["missing_quorum_share"] == pytest.approx(0.01)
         assert "large" in status["reason"]
+        command = [sys.executable, "-m", "fedspectra", "status", tmp_path / "kits" / "operator"]
+        output = await asyncio.to_thread(subprocess.check_output, command, text=True)
+        assert status["reason"] in " ".join(output.split())
         assert (await run_round(cluster, [large], 1)).keys() == {"large", "b", "c"}
 
         for bank in others:

@@ -1,6 +1,7 @@
 """Disks that come back empty, rolled back or damaged, and disks that fill up."""
 
 import asyncio
+import contextlib
 import re
 from random import Random
 
@@ -84,7 +85,8 @@ async def fill_disks(extent: str, cluster: Cluster, random: Random) -> None:
     replicas = cluster.replicas if extent == "all" else split_replicas(cluster, random)[0]
     for replica in replicas:
         replica.set_disk_full(True)
-    await asyncio.sleep(OUTAGE_DURATION)
+    with cluster.expect_outage() if extent == "all" else contextlib.nullcontext():
+        await asyncio.sleep(OUTAGE_DURATION)
     if extent == "minority":
         await cluster.wait_for_commits()
     for replica in replicas:
