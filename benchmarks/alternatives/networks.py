@@ -58,7 +58,6 @@ class TwoHopNetwork(DefaultNetwork):
 
 
 def main() -> None:
-    torch.set_num_threads(1)
     settings = GenerationSettings(bank_count=8, size_ratio=10, snapshot_count=1)
     banks = list(generate_consortium(settings))
     graphs = [

@@ -3,7 +3,6 @@
 from argparse import Namespace
 
 import polars as pl
-import torch
 
 from benchmarks.repair.alternatives import compare_alternatives
 from benchmarks.repair.recovery import measure_recovery
@@ -16,7 +15,6 @@ _QUICK_FAULTS = ("duplicate_new_id", "uniform_phantom", "random_drop")
 
 def run_job(options: Namespace, job: tuple[str, int]) -> pl.DataFrame:
     """Return one record per bank and case."""
-    torch.set_num_threads(1)
     set_thread_count(1)
     dataset, seed = job
     source = create_source(dataset, seed, 6 if options.quick else 12, options.data)

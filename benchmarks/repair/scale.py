@@ -14,7 +14,6 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
-import torch
 
 from benchmarks.bank_scale.dataset import FEATURE_NAMES, Dataset
 from benchmarks.bank_scale.processes import CORE_COUNT, emit_event, limit_cores, run_measured
@@ -40,7 +39,6 @@ def main() -> None:
     parser.add_argument("--child", choices=("prepare", "trusted", "none"), help=argparse.SUPPRESS)
     options = parser.parse_args()
     account_count = 500_000 if options.quick else options.accounts
-    torch.set_num_threads(1)
     if options.child == "prepare":
         prepare_store(options.directory, account_count)
     elif options.child:

@@ -8,7 +8,6 @@ from contextlib import ExitStack
 from functools import cached_property
 from typing import NoReturn
 
-import torch
 import uvloop
 from msgspec.structs import replace
 
@@ -61,8 +60,6 @@ class Client:
 
     async def run(self) -> NoReturn:
         """Take part in every round until cancelled."""
-        # The model's operations are small, and the graph kernels have their own thread pool.
-        torch.set_num_threads(1)
         with ExitStack() as stack:
             if not stack.enter_context(try_lock_state(self.config.state_directory)):
                 raise ConfigurationError(

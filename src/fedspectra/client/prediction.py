@@ -5,8 +5,6 @@ import io
 from pathlib import Path
 
 import polars as pl
-import torch
-from msgspec.structs import replace
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.participant import Participant
@@ -37,15 +35,11 @@ def load_current_graph(config: ClientConfig, model_version: ModelVersion) -> Gra
 
     The graph is repaired if the bank's entry in `model_version` has a diagnosis.
     """
-    torch.set_num_threads(1)  # Repair spreads its chunks over the graph's thread pool.
     with try_lock_state(config.state_directory) as is_owner:
         open_graphs = ScoredGraphs.open_or_reset if is_owner else ScoredGraphs
         graphs = open_graphs(config.state_directory)
         if is_owner:
-            features = model_version.policy.model.feature_names
-            graphs.ingest_snapshot(replace(config.source, features=features))
-            if config.repair and model_version.entry and model_version.entry.diagnosis:
-                graphs.repair_snapshot(model_version.entry.diagnosis, model_version)
+            graphs.ingest_and_repair([config.source], model_version, repair=config.repair)
         if graphs.current is None:
             raise UnavailableError(
                 f"the client that uses {config.state_directory} has not finished its first "
@@ -59,7 +53,6 @@ def score_accounts(graph: Graph, model_version: ModelVersion) -> pl.DataFrame:
 
     With more than two classes, `predicted_label` is the most probable one.
     """
-    torch.set_num_threads(1)  # Inference spreads its chunks over the graph's thread pool.
     probabilities = predict_scores(graph, model_version.parameters, model_version.policy.model)
     scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
     columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}

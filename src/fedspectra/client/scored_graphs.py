@@ -3,6 +3,7 @@
 import logging
 import shutil
 import threading
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Self
@@ -155,6 +156,18 @@ class ScoredGraphs:
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             report = replace(record.report, graph_version=snapshot.version, repaired_scores=None)
             self._publish_graph(snapshot, replace(record, report=report))
+
+    def ingest_and_repair(
+        self, sources: Iterable[BankSource], model_version: ModelVersion, *, repair: bool
+    ) -> None:
+        """Ingest `sources` in order, then match the overlay to the entry in `model_version`."""
+        for source in sources:
+            self.ingest_snapshot(replace(source, features=model_version.policy.model.feature_names))
+        assert self.current is not None
+        if repair and model_version.entry and model_version.entry.diagnosis:
+            self.repair_snapshot(model_version.entry.diagnosis, model_version)
+        elif self.current.report.repaired_scores is not None:
+            self.remove_overlay()
 
     def compact_store(self) -> None:
         """Merge the store's segments, and delete the versions that are no longer needed."""

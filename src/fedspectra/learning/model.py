@@ -116,6 +116,8 @@ def instantiate_model(model: ModelSpec, parameters: Tensors) -> FederatedModel:
 
 def _construct_model(model: ModelSpec, seed: int) -> FederatedModel:
     with _construction_lock, torch.random.fork_rng(devices=[]):
+        # Callers spread chunks over the graph's thread pool, so each operation gets one thread.
+        torch.set_num_threads(1)
         torch.default_generator.manual_seed(seed)
         module = FederatedModel(model)
     for name, layer in module.named_modules():

@@ -66,7 +66,8 @@ class SimulatedClient(Client):
         snapshot_count = len(self._plan.snapshots)
         scheduled_index = model_version.version * snapshot_count // self._plan.round_count
         index = min(scheduled_index, self._count_snapshots(), snapshot_count - 1)
-        return self._create_source(index, model_version)
+        features = model_version.policy.model.feature_names
+        return replace(self._plan.create_source(index), features=features)
 
     def handle_failure(self, step: str, error: FedspectraError | OSError) -> None:
         """Stop the simulation: unlike a bank's files, a dataset is never corrected later."""
@@ -82,14 +83,10 @@ class SimulatedClient(Client):
 
     def write_results(self, model_version: ModelVersion, layout: RunLayout) -> None:
         """Score every account of the last snapshot under `model_version`."""
-        for index in range(self._count_snapshots(), len(self._plan.snapshots)):
-            self.graphs.ingest_snapshot(self._create_source(index, model_version))
-        entry = model_version.entry
+        indices = range(self._count_snapshots(), len(self._plan.snapshots))
+        sources = map(self._plan.create_source, indices)
+        self.graphs.ingest_and_repair(sources, model_version, repair=self.config.repair)
         assert self.graphs.current is not None
-        if self.config.repair and entry and entry.diagnosis:
-            self.graphs.repair_snapshot(entry.diagnosis, model_version)
-        elif self.graphs.current.report.repaired_scores is not None:
-            self.graphs.remove_overlay()
         scores = score_accounts(self.graphs.current.graph, model_version)
         write_scores(scores, layout.get_predictions_path(self.client_id))
         if self.graphs.current.report.repaired_scores is not None:
@@ -99,10 +96,6 @@ class SimulatedClient(Client):
 
     def _count_snapshots(self) -> int:
         return self.graphs.current.report.snapshot if self.graphs.current else 0
-
-    def _create_source(self, index: int, model_version: ModelVersion) -> BankSource:
-        features = model_version.policy.model.feature_names
-        return replace(self._plan.create_source(index), features=features)
 
 
 def run_banks(
