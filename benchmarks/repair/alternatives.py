@@ -181,7 +181,8 @@ def _embed_nodes(graph: Graph, model: GlobalModel) -> np.ndarray:
     builder = InputBuilder(graph, model.spec)
     inputs = builder.allocate_inputs(graph.node_count)
     nodes = np.arange(graph.node_count, dtype=np.uint32)
-    builder.write_node_inputs(nodes, inputs, builder.allocate_label_sets(graph.node_count))
+    label_sets = builder.allocate_label_sets(graph.node_count)
+    builder.write_node_inputs(nodes, builder.sample_transfers(nodes), inputs, label_sets)
     states = instantiate_model(model.spec, model.parameters).network.encode(
         torch.from_numpy(inputs)
     )

@@ -1,7 +1,10 @@
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
 from fedspectra.client import scored_graphs
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.signature import compute_signature
 from fedspectra.protocol.errors import InputError
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
@@ -174,3 +177,24 @@ def test_damaged_record_of_an_earlier_snapshot_does_not_stop_ingest(tmp_path, fi
     restarted.ingest_snapshot(files.source)
 
     assert restarted.current.graph.transfer_count == files.row_count
+
+
+def test_repair_waits_for_inference_and_ingest_does_not(tmp_path, files, graphs):
+    files.append_part(replayed_row_count=200)
+    with ThreadPoolExecutor(1) as pool, lock_whole_graph_work(tmp_path):
+        repair = pool.submit(graphs.repair_snapshot, DUPLICATE_DIAGNOSIS, files.create_version(1))
+        graphs.ingest_snapshot(files.source)
+        assert not wait([repair], timeout=0.5).done
+    repair.result()
+    assert graphs.current.report.repaired_scores is not None
+
+
+def test_overlay_is_removed_once_the_entry_has_no_diagnosis(files, graphs):
+    files.append_part(replayed_row_count=200)
+    graphs.ingest_snapshot(files.source)
+    graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+    assert graphs.current.graph.overlay is not None
+
+    graphs.ingest_and_repair([], files.create_version(2), repair=True)
+
+    assert graphs.current.graph.overlay is None

@@ -1,3 +1,8 @@
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from fedspectra.graph import compute
+
 """The thread pool, the node table, checksums, and offsets past 32 bits."""
 
 import mmap
@@ -65,3 +70,19 @@ def test_gathers_address_elements_past_32_bits(tmp_path):
 def test_kernel_without_a_cache_location_still_compiles():
     # Numba has no cache location for a function without a source file.
     assert compile_kernel(eval("lambda value: value + 1"))(1) == 2
+
+
+def test_background_call_leaves_the_workers_to_other_callers(monkeypatch):
+    monkeypatch.setattr(compute, "_thread_count", 2)
+    for name in ("_pool", "_background_pool"):
+        monkeypatch.setattr(compute, name, ThreadPoolExecutor(1))
+    barrier = threading.Barrier(4, timeout=30)
+
+    def run_in_background():
+        with compute.use_background_pool():
+            return run_concurrently(barrier.wait, barrier.wait)
+
+    with ThreadPoolExecutor(1) as caller:
+        background = caller.submit(run_in_background)
+        indices = run_concurrently(barrier.wait, barrier.wait) + background.result()
+    assert sorted(indices) == [0, 1, 2, 3]

@@ -82,7 +82,8 @@ def predict_accounts(
     client_config.check_outside_input(output, "--output")
     model_version = prediction.fetch_model(client_config, version)
     graph = prediction.load_current_graph(client_config, model_version)
-    prediction.write_scores(prediction.score_accounts(graph, model_version), output)
+    scores = prediction.score_accounts(graph, model_version, client_config.state_directory)
+    prediction.write_scores(scores, output)
     print(
         f"Wrote {graph.account_count:,} scores to {output} "
         f"(model version {model_version.version}, snapshot {graph.snapshot})."

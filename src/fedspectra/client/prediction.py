@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+from contextlib import nullcontext
 from pathlib import Path
 
 import polars as pl
@@ -9,7 +10,7 @@ import polars as pl
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.state_lock import try_lock_state
+from fedspectra.client.state_lock import lock_whole_graph_work, try_lock_state
 from fedspectra.graph.version import Graph
 from fedspectra.learning import predict_scores
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
@@ -48,12 +49,17 @@ def load_current_graph(config: ClientConfig, model_version: ModelVersion) -> Gra
         return graphs.current.graph
 
 
-def score_accounts(graph: Graph, model_version: ModelVersion) -> pl.DataFrame:
+def score_accounts(
+    graph: Graph, model_version: ModelVersion, state_directory: Path | None = None
+) -> pl.DataFrame:
     """Return `account_id` and `score`, the probability of any class but 0, for every account.
 
-    With more than two classes, `predicted_label` is the most probable one.
+    With more than two classes, `predicted_label` is the most probable one. Given the bank's
+    `state_directory`, it waits for a running repair and keeps its temporary file there.
     """
-    probabilities = predict_scores(graph, model_version.parameters, model_version.policy.model)
+    model = model_version.policy.model
+    with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
+        probabilities = predict_scores(graph, model_version.parameters, model, state_directory)
     scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
     columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}
     if probabilities.shape[1] > 2:

@@ -11,6 +11,8 @@ from typing import Literal, Self
 import msgspec
 from msgspec.structs import replace
 
+from fedspectra.client.state_lock import lock_whole_graph_work
+from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
@@ -115,6 +117,10 @@ class ScoredGraphs:
 
     def repair_snapshot(self, diagnosis: Diagnosis, model_version: ModelVersion) -> None:
         """Replace the current overlay with a new repair, unless a later snapshot comes first."""
+        with lock_whole_graph_work(self._record_path.parent), use_background_pool():
+            self._repair_snapshot(diagnosis, model_version)
+
+    def _repair_snapshot(self, diagnosis: Diagnosis, model_version: ModelVersion) -> None:
         with self._lock:
             record = self._record
             assert record is not None and self.current is not None

@@ -1,5 +1,6 @@
-"""Exclusive ownership of a bank's state directory."""
+"""The locks of a bank's state directory."""
 
+import fcntl
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,3 +14,15 @@ def try_lock_state(state_directory: Path) -> Iterator[bool]:
     state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (state_directory / "client.lock").open("a") as file:
         yield try_lock_file(file.fileno())
+
+
+@contextmanager
+def lock_whole_graph_work(state_directory: Path) -> Iterator[None]:
+    """Wait until no repair or inference of this bank runs, in any process.
+
+    Each uses every core, so together they are no faster. Their memory would add up, and displace
+    the graph store from the page cache.
+    """
+    with (state_directory / "whole-graph.lock").open("a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield

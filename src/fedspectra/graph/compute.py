@@ -8,8 +8,9 @@ Python threads at once, and costs nothing on small inputs.
 import itertools
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from functools import cache, partial
 from typing import Any, ParamSpec, TypeVar, cast
 
@@ -29,6 +30,7 @@ PREFETCH_DISTANCE = 32
 _thread_count: int = numba.config.NUMBA_NUM_THREADS  # type: ignore[attr-defined]
 # Each thread keeps a malloc arena, so a larger pool would only hold more memory.
 _pool = ThreadPoolExecutor(_thread_count, thread_name_prefix="kernel")
+_background_pool = ThreadPoolExecutor(_thread_count, thread_name_prefix="background")
 _thread_state = threading.local()
 
 
@@ -96,7 +98,8 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
             results[index] = functions[index]()
 
     worker_count = 0 if _is_parallel() else min(_thread_count, len(functions)) - 1
-    workers = [_pool.submit(run_functions) for _ in range(worker_count)]
+    pool = getattr(_thread_state, "pool", _pool)
+    workers = [pool.submit(run_functions) for _ in range(worker_count)]
     try:
         run_functions()
     finally:
@@ -106,6 +109,16 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
     for worker in started:
         worker.result()
     return [results[index] for index in range(len(functions))]
+
+
+@contextmanager
+def use_background_pool() -> Iterator[None]:
+    """Give this thread's parallel calls their own workers, so that other threads keep theirs."""
+    _thread_state.pool = _background_pool
+    try:
+        yield
+    finally:
+        del _thread_state.pool
 
 
 def _is_parallel() -> bool:

@@ -10,8 +10,21 @@ from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 
 Scalar = TypeVar("Scalar", bound=np.generic)
 
+_LINE_WORD_COUNT = 16
 _MAX_COLUMN_COUNT = 5
+_MIN_GROUPED_ROW_COUNT = 1 << 18
+_MIN_GROUPED_COLUMN_LENGTH = 1 << 27
+_GROUPING_CHUNK_SIZE = 1 << 22
+_BLOCK_BITS = 21
 _NO_WORDS = np.empty(0, np.uint32)
+
+
+def allocate_records(record_count: int, word_count: int) -> NDArray[np.uint32]:
+    """Return zeroed rows of at least `word_count` words, each starting at a cache line."""
+    word_count += -word_count % _LINE_WORD_COUNT
+    words = np.zeros(record_count * word_count + _LINE_WORD_COUNT, np.uint32)
+    start = -words.ctypes.data // words.itemsize % _LINE_WORD_COUNT
+    return words[start : start + record_count * word_count].reshape(record_count, word_count)
 
 
 def gather_values(values: NDArray[Scalar], indices: NDArray[np.uint32]) -> NDArray[Scalar]:
@@ -44,7 +57,52 @@ def _gather_words(
 def gather_columns(
     columns: Sequence[tuple[NDArray[Any], NDArray[Any]]], rows: NDArray[np.uint32]
 ) -> list[NDArray[Any]]:
-    """Return `concatenate(column)[rows]` for each of at most five pairs of contiguous vectors."""
+    """Return `concatenate(column)[rows]` for each of at most five pairs of contiguous vectors.
+
+    Many `rows` of large columns are read in the order of their blocks. That saves most TLB misses,
+    and reads a block that is not in the page cache only once.
+    """
+    row_limit = sum(map(len, columns[0]))
+    is_large = len(rows) >= _MIN_GROUPED_ROW_COUNT and row_limit >= _MIN_GROUPED_COLUMN_LENGTH
+    if not is_large or np.all(rows[1:] >= rows[:-1]):
+        return _gather_in_order(columns, rows)
+    grouped_rows, positions = np.empty_like(rows), np.empty_like(rows)
+    arguments = (rows, row_limit, grouped_rows, positions)
+    run_in_parallel(_group_rows, len(rows), *arguments, chunk_size=_GROUPING_CHUNK_SIZE)
+    results = []
+    for column in columns:  # One at a time, which bounds the temporary memory.
+        (values,) = _gather_in_order([column], grouped_rows)
+        results += _gather_in_order([(values, values[:0])], positions)
+    return results
+
+
+@compile_kernel
+def _group_rows(
+    start: int,
+    stop: int,
+    rows: NDArray[np.uint32],
+    row_limit: int,
+    grouped_rows: NDArray[np.uint32],
+    positions: NDArray[np.uint32],
+) -> None:
+    """Sort `rows[start:stop]` by block, so that `grouped_rows[positions]` equals `rows`."""
+    cursors = np.zeros((row_limit >> _BLOCK_BITS) + 1, np.uint32)
+    for row in rows[start:stop]:
+        cursors[row >> _BLOCK_BITS] += 1
+    position = start
+    for block, count in enumerate(cursors):
+        cursors[block] = position
+        position += int(count)
+    for index in range(start, stop):
+        row = rows[index]
+        cursor = cursors[row >> _BLOCK_BITS]
+        cursors[row >> _BLOCK_BITS] = cursor + 1
+        grouped_rows[cursor], positions[index] = row, cursor
+
+
+def _gather_in_order(
+    columns: Sequence[tuple[NDArray[Any], NDArray[Any]]], rows: NDArray[np.uint32]
+) -> list[NDArray[Any]]:
     results = [np.empty(len(rows), stored.dtype) for stored, _ in columns]
     triples = [
         (stored.view(np.uint32), added.view(np.uint32), result.view(np.uint32))

@@ -1,7 +1,11 @@
 """Class probabilities for all accounts of a graph, or for a few."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import BinaryIO
 
 import numpy as np
 import torch
@@ -9,25 +13,28 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.builder import InputBuilder, Nodes
-from fedspectra.learning.inputs.label_evidence import LabelSets
-from fedspectra.learning.inputs.sampling import FANOUT
+from fedspectra.learning.inputs.sampling import FANOUT, TransferSample
 from fedspectra.learning.inputs.subgraphs import sample_subgraphs
 from fedspectra.learning.intercept import fit_intercept
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.network import Network, NetworkShape
-from fedspectra.learning.states import StateTable
+from fedspectra.learning.states import StateFile, Words
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
-_CHUNK_VALUE_COUNT = 12_000_000
+_CHUNK_VALUE_COUNT = 8_000_000
 """Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
+_MAX_BATCH_SIZE = 1 << 17
+"""Nodes whose transfers one thread reads at once. The more, the closer together their rows are."""
+_MIN_BATCH_COUNT = 256
+
+_Stage = Callable[[Nodes, TransferSample], tuple[Tensor, Words]]
+"""Returns the states and the label sets of some nodes."""
 
 
-@torch.inference_mode()
 def predict_accounts(
     graph: Graph, parameters: Tensors, model: ModelSpec, rows: AccountRows
 ) -> NDArray[np.float32]:
@@ -38,24 +45,29 @@ def predict_accounts(
     module = instantiate_model(model, parameters)
     builder = InputBuilder(graph, model)
     probabilities = np.empty((len(rows), model.class_count), np.float32)
+
+    @torch.inference_mode()
+    def classify_accounts(start: int, stop: int) -> None:
+        (subgraph,) = sample_subgraphs(builder, [rows[start:stop]], module.network.hop_count)
+        probabilities[start:stop] = torch.softmax(module(subgraph), dim=1).numpy()
+
     # Here every partner has node inputs too.
-    chunk_size = _get_chunk_size(builder.shape) // 4
-    for start in range(0, len(rows), chunk_size):
-        chunk = slice(start, start + chunk_size)
-        (subgraph,) = sample_subgraphs(builder, [rows[chunk]], module.network.hop_count)
-        probabilities[chunk] = torch.softmax(module(subgraph), dim=1).numpy()
+    run_in_parallel(classify_accounts, len(rows), chunk_size=_get_chunk_size(builder.shape) // 4)
     return probabilities
 
 
-def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArray[np.float32]:
+def predict_scores(
+    graph: Graph, parameters: Tensors, model: ModelSpec, temporary_directory: Path | None = None
+) -> NDArray[np.float32]:
     """Return [account, class] probabilities.
 
     An account's own label only enters the intercept, which shifts all of the bank's logits alike.
+    The nodes' states are in an unnamed file in `temporary_directory`, by default the system's.
     """
     if graph.account_count == 0:
         return np.empty((0, model.class_count), np.float32)
-    builder = InputBuilder(graph, model).with_cached_sketches()
-    scores = _compute_all_logits(instantiate_model(model, parameters), builder)
+    builder = InputBuilder(graph, model)
+    scores = _compute_all_logits(instantiate_model(model, parameters), builder, temporary_directory)
     intercept = fit_intercept(scores, builder.labels)
 
     def convert_logits(start: int, stop: int) -> None:
@@ -65,68 +77,94 @@ def predict_scores(graph: Graph, parameters: Tensors, model: ModelSpec) -> NDArr
     return scores
 
 
-def _compute_all_logits(module: FederatedModel, builder: InputBuilder) -> NDArray[np.float32]:
-    """Compute each hop once for all nodes, in parallel chunks.
-
-    Between hops only one quantized state per node is kept, and nothing per transfer.
-    """
+def _compute_all_logits(
+    module: FederatedModel, builder: InputBuilder, directory: Path | None
+) -> NDArray[np.float32]:
+    """Compute each hop once for all nodes. Only one table of a cache line per node is in memory."""
     graph, network = builder.graph, module.network
     logits = np.empty((graph.account_count, builder.shape.class_count), np.float32)
-    label_sets = builder.allocate_label_sets(graph.node_count)
+    with ExitStack() as stack:
 
-    def encode_nodes(nodes: Nodes) -> Tensor:
-        inputs = builder.allocate_inputs(len(nodes))
-        builder.write_node_inputs(nodes, inputs, label_sets[nodes[0] : nodes[0] + len(nodes)])
-        return network.encode(torch.from_numpy(inputs))
+        def compute_states(stage: _Stage) -> StateFile:
+            return _compute_states(
+                stage, builder, stack.enter_context(TemporaryFile(dir=directory))
+            )
 
-    states = _compute_states(encode_nodes, builder)
-    last_hop = network.hop_count - 1
-    for hop in range(last_hop):
-        propagate = partial(_propagate_states, network, builder, hop, states, None)
-        states = _compute_states(propagate, builder)
+        states = compute_states(partial(_encode_nodes, network, builder.with_partner_table()))
+        for hop in range(network.hop_count - 1):
+            states = compute_states(_Hop(network, builder, hop, states).propagate_states)
+        last_hop = _Hop(network, builder, network.hop_count - 1, states)
+
+        def classify_accounts(nodes: Nodes, sample: TransferSample) -> None:
+            rows = graph.account_rows[nodes]
+            last_states, _ = last_hop.propagate_states(nodes, sample)
+            label_counts = builder.count_other_labels(rows)
+            logits[rows] = module.compute_logits(last_states, label_counts).numpy()
+
+        _visit_nodes(classify_accounts, builder, graph.account_rows >= 0)
+    return logits
+
+
+def _encode_nodes(
+    network: Network, builder: InputBuilder, nodes: Nodes, sample: TransferSample
+) -> tuple[Tensor, Words]:
+    inputs = builder.allocate_inputs(len(nodes))
+    label_sets = builder.allocate_label_sets(len(nodes))
+    builder.write_node_inputs(nodes, sample, inputs, label_sets)
+    return network.encode(torch.from_numpy(inputs)), label_sets.reshape(len(nodes), -1)
+
+
+class _Hop:
+    """One call of `Network.propagate`, for any chunk of targets."""
+
+    def __init__(
+        self, network: Network, builder: InputBuilder, index: int, states: StateFile
+    ) -> None:
+        self._network, self._builder, self._index, self._states = network, builder, index, states
+        self._sources = states.load_table(network.source_size)
+
+    def propagate_states(self, targets: Nodes, sample: TransferSample) -> tuple[Tensor, Words]:
+        """Return the next states of ascending `targets`, and their label sets."""
+        sources, partner_tags = self._sources.read_states(sample.partners)
+        label_sets = None
+        if self._index == self._network.hop_count - 1:
+            label_sets = partner_tags.reshape(len(sources), 3, self._builder.shape.class_count)
+        block = self._builder.build_block(targets, sample, np.arange(len(sources)), label_sets)
+        states, tags = self._states.read_states(targets)
+        return self._network.propagate(self._index, sources, states, block), tags
+
+
+def _compute_states(stage: _Stage, builder: InputBuilder, file: BinaryIO) -> StateFile:
+    """Return the results of `stage` for all nodes, stored in `file`."""
+    node_count, first_node = builder.graph.node_count, np.zeros(1, np.uint32)
+    with torch.inference_mode():
+        first_state, first_tags = stage(first_node, builder.sample_transfers(first_node))
+    states = StateFile(file, node_count, first_state.shape[1], first_tags.shape[1])
+    _visit_nodes(
+        lambda nodes, sample: states.write_states(int(nodes[0]), *stage(nodes, sample)),
+        builder,
+        np.ones(node_count, np.bool_),
+    )
+    return states
+
+
+def _visit_nodes(
+    visit: Callable[[Nodes, TransferSample], None],
+    builder: InputBuilder,
+    is_selected: NDArray[np.bool_],
+) -> None:
+    """Call `visit` in parallel for ascending chunks of the selected nodes."""
+    chunk_size = _get_chunk_size(builder.shape)
 
     @torch.inference_mode()
-    def classify_accounts(start: int, stop: int) -> None:
-        nodes = graph.account_nodes[start:stop]
-        last_states = _propagate_states(network, builder, last_hop, states, label_sets, nodes)
-        label_counts = builder.count_other_labels(np.arange(start, stop))
-        logits[start:stop] = module.compute_logits(last_states, label_counts).numpy()
+    def visit_batch(start: int, stop: int) -> None:
+        nodes = (start + np.flatnonzero(is_selected[start:stop])).astype(np.uint32)
+        for chunk, sample in builder.sampler.iter_samples(nodes, chunk_size):
+            visit(chunk, sample)
 
-    run_in_parallel(
-        classify_accounts, graph.account_count, chunk_size=_get_chunk_size(builder.shape)
-    )
-    return logits
+    batch_size = min(max(len(is_selected) // _MIN_BATCH_COUNT, chunk_size), _MAX_BATCH_SIZE)
+    run_in_parallel(visit_batch, len(is_selected), chunk_size=batch_size)
 
 
 def _get_chunk_size(shape: NetworkShape) -> int:
     return _CHUNK_VALUE_COUNT // (shape.node_input_size + 2 * FANOUT * shape.edge_input_size)
-
-
-def _propagate_states(
-    network: Network,
-    builder: InputBuilder,
-    hop: int,
-    states: StateTable,
-    label_sets: LabelSets | None,
-    targets: Nodes,
-) -> Tensor:
-    sample = builder.sample_transfers(targets)
-    partners = sample.partners
-    partner_label_sets = None if label_sets is None else gather_values(label_sets, partners)
-    block = builder.build_block(targets, sample, np.arange(len(partners)), partner_label_sets)
-    sources = states.read_states(partners, network.source_size)
-    return network.propagate(hop, sources, states.read_states(targets), block)
-
-
-def _compute_states(compute: Callable[[Nodes], Tensor], builder: InputBuilder) -> StateTable:
-    """Return the states that `compute` gives for all nodes, in chunks of consecutive nodes."""
-    node_count = builder.graph.node_count
-    with torch.inference_mode():
-        states = StateTable(node_count, width=compute(np.zeros(1, np.uint32)).shape[1])
-
-    @torch.inference_mode()
-    def compute_chunk(start: int, stop: int) -> None:
-        states.write_states(start, compute(np.arange(start, stop, dtype=np.uint32)))
-
-    run_in_parallel(compute_chunk, node_count, chunk_size=_get_chunk_size(builder.shape))
-    return states

@@ -5,7 +5,10 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.warm_up import compile_graph_kernels
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.repair import repair_graph
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.signature import Diagnosis
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
 
@@ -13,7 +16,7 @@ def compile_kernels() -> None:
     """Fill Numba's disk cache, so that the banks' processes do not each compile the kernels."""
     compile_graph_kernels()
     settings = GenerationSettings(
-        bank_count=2, min_account_count=300, size_ratio=1, snapshot_count=1
+        bank_count=2, min_account_count=1000, size_ratio=1, snapshot_count=1
     )
     snapshot = next(iter(generate_consortium(settings))).snapshots[0]
     graph = build_graph(snapshot.accounts, snapshot.transfers)
@@ -21,7 +24,12 @@ def compile_kernels() -> None:
     model = ModelSpec(feature_names=graph.feature_names)
     parameters = create_initial_parameters(model, seed=0)
     train_update(graph, parameters, model, TrainingSpec(local_steps=1), seed=0)
+    InputBuilder(graph, model).with_phantoms(0.5).sample_transfers(graph.account_nodes)
     predict_scores(graph, parameters, model)
+    # With a third of the rows as its history, a repair runs every step.
+    trusted = build_graph(snapshot.accounts, snapshot.transfers[: graph.transfer_count // 3])
+    diagnosis = Diagnosis(kind="phantom", rate=0.5, first_snapshot=1, evidence={})
+    repair_graph(graph, trusted, diagnosis, parameters, model)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.compute import get_thread_count, set_thread_count
-from fedspectra.learning.repair import write_repair_report
+from fedspectra.learning.repair import row_analysis, write_repair_report
 from fedspectra.simulation.injection import Fault, inject_fault
 from tests.learning.repair.exports import (
     ACCOUNT_COUNT,
@@ -201,9 +201,8 @@ def test_result_is_independent_of_thread_count_and_chunk_size(monkeypatch):
     try:
         for threads, chunk_size in ((1, 1 << 17), (4, 100)):
             set_thread_count(threads)
-            monkeypatch.setattr(
-                "fedspectra.learning.repair.row_analysis._CHUNK_ROW_COUNT", chunk_size
-            )
+            monkeypatch.setattr(row_analysis, "_CHUNK_ROW_COUNT", chunk_size)
+            monkeypatch.setattr(row_analysis, "_BATCH_ROW_COUNT", 7 * chunk_size)
             overlay = repair_snapshot(snapshot, trusted, "phantom", 0.3).overlay
             versions.add(snapshot.with_overlay(overlay).version)
     finally:

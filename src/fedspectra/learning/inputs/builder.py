@@ -15,7 +15,15 @@ from fedspectra.learning.inputs.label_evidence import (
     get_evidence_size,
     write_label_evidence,
 )
-from fedspectra.learning.inputs.sampling import NodeAttributes, TransferSample, TransferSampler
+from fedspectra.learning.inputs.sampling import (
+    ACCOUNT_ROW,
+    ATTRIBUTE_COUNT,
+    DEGREES,
+    LABEL,
+    NodeAttributes,
+    TransferSample,
+    TransferSampler,
+)
 from fedspectra.learning.inputs.transfer_statistics import (
     EDGE_STATISTIC_COUNT,
     NODE_STATISTIC_COUNT,
@@ -24,7 +32,7 @@ from fedspectra.learning.inputs.transfer_statistics import (
 )
 from fedspectra.learning.labels import resolve_labels
 from fedspectra.learning.network import Block, NetworkShape
-from fedspectra.learning.states import StateTable
+from fedspectra.learning.states import StateTable, encode_records
 from fedspectra.protocol.model import ModelSpec
 
 Nodes = NDArray[np.uint32]
@@ -55,11 +63,11 @@ class InputBuilder:
     def __init__(self, graph: Graph, model: ModelSpec, seed: int = 0) -> None:
         self.graph = graph
         self.labels = resolve_labels(graph, model.class_count)
-        self._sampler = TransferSampler(graph, seed)
+        self.sampler = TransferSampler(graph, seed)
         self._phantom_rate = 0.0
         self.shape = get_network_shape(model)
         self._encoder = FeatureEncoder(graph, model.feature_names)
-        self._average_sketches = self._encoder.average_sketches
+        self._partner_table: StateTable | None = None
         self._sketch_size = get_sketch_size(len(model.feature_names))
         self._encoded_size = get_encoded_size(len(model.feature_names))
         self._tables = (graph.account_rows, self.labels, graph.out_degree, graph.in_degree)
@@ -73,26 +81,26 @@ class InputBuilder:
         builder._phantom_rate = rate
         return builder
 
-    def with_cached_sketches(self) -> "InputBuilder":
-        """Return a builder for a pass over all nodes, which reads each account's features often.
+    def with_partner_table(self) -> "InputBuilder":
+        """Return a builder for a pass over all nodes, which reads each node as a partner often.
 
-        It encodes them once into a table that is a quarter of their size and not file-backed.
+        It first copies what a partner contributes into a table of one cache line per node.
         """
-        table = StateTable(self.graph.account_count, self._sketch_size)
+        table = StateTable(self.graph.node_count, self._sketch_size, ATTRIBUTE_COUNT)
 
-        def write_sketches(start: int, stop: int) -> None:
-            rows = np.arange(start, stop, dtype=np.int32)
-            sketches = self._encoder.average_sketches(rows, np.arange(len(rows) + 1))
-            table.write_states(start, torch.from_numpy(sketches))
+        def write_records(start: int, stop: int) -> None:
+            nodes = np.arange(start, stop, dtype=np.uint32)
+            sketches, attributes = self._describe_nodes(nodes, np.arange(len(nodes) + 1))
+            table.write_records(start, encode_records(sketches, attributes))
 
-        run_in_parallel(write_sketches, self.graph.account_count)
+        run_in_parallel(write_records, self.graph.node_count, chunk_size=1 << 14)
         builder = copy.copy(self)
-        builder._average_sketches = table.average_states
+        builder._partner_table = table
         return builder
 
     def sample_transfers(self, nodes: Nodes) -> TransferSample:
         """Return the sampled transfers and edges of `nodes`."""
-        return self._sampler.sample_transfers(nodes, self._phantom_rate)
+        return self.sampler.sample_transfers(nodes, self._phantom_rate)
 
     def allocate_inputs(self, node_count: int) -> NDArray[np.float32]:
         """Return zeroed storage for `write_node_inputs`."""
@@ -103,20 +111,25 @@ class InputBuilder:
         return np.zeros((node_count, 3, self.shape.class_count), np.uint32)
 
     def write_node_inputs(
-        self, nodes: Nodes, inputs: NDArray[np.float32], label_sets: LabelSets
+        self,
+        nodes: Nodes,
+        sample: TransferSample,
+        inputs: NDArray[np.float32],
+        label_sets: LabelSets,
     ) -> None:
         """Write each node's features, its partners' mean features and its transfer statistics."""
-        sample = self.sample_transfers(nodes)
         own = _gather_attributes(nodes, self._phantom_rate, *self._tables)
-        partners = _gather_attributes(sample.partners, self._phantom_rate, *self._tables)
-        sketches = self._average_sketches(partners.rows, sample.edge_offsets)
+        table = self._partner_table
+        describe_partners = table.average_states if table else self._describe_nodes
+        sketches, partners = describe_partners(sample.partners, sample.edge_offsets)
         start, width = self._encoded_size, 2 * sketches.shape[1]
-        self._encoder.encode_accounts(own.rows, inputs)
+        rows = _get_rows(own)
+        self._encoder.encode_accounts(rows, inputs)
         inputs[:, start : start + width] = sketches.reshape(len(nodes), width)
-        inputs[:, start + width] = own.rows < 0
+        inputs[:, start + width] = rows < 0
         # Amounts are relative to the bank's median; this makes absolute thresholds learnable.
-        inputs[:, start + width + 1] = (np.log2(self._sampler.median_amount) - 6) / 4
-        summarize_nodes(sample, own.degrees, partners.degrees, partners.rows, inputs)
+        inputs[:, start + width + 1] = (np.log2(self.sampler.median_amount) - 6) / 4
+        summarize_nodes(sample, own, partners, inputs)
         collect_label_sets(sample.edge_offsets, own, partners, label_sets)
 
     def build_block(
@@ -143,15 +156,26 @@ class InputBuilder:
 
         They include nothing about its partners: an invented transfer would vouch for itself.
         """
-        rows, _, degrees = _gather_attributes(nodes, 0.0, *self._tables)
-        sketches = self._encoder.average_sketches(rows, np.arange(len(nodes) + 1))
-        log_degrees = np.log1p(degrees, dtype=np.float32) / 2 - 1
-        return torch.from_numpy(np.hstack([sketches, log_degrees, rows[:, None] < 0]))
+        sketches, attributes = self._describe_nodes(nodes, np.arange(len(nodes) + 1))
+        log_degrees = np.log1p(attributes[:, DEGREES:], dtype=np.float32) / 2 - 1
+        is_external = _get_rows(attributes)[:, None] < 0
+        return torch.from_numpy(np.hstack([sketches, log_degrees, is_external]))
 
     def count_other_labels(self, rows: NDArray[np.integer]) -> torch.Tensor:
         """Return, for each account of `rows`, the bank's label counts without its own label."""
         is_own_label = self.labels[rows, None] == np.arange(self.shape.class_count)
         return torch.from_numpy((self._class_counts - is_own_label).astype(np.float32))
+
+    def _describe_nodes(
+        self, nodes: Nodes, offsets: NDArray[np.int64]
+    ) -> tuple[NDArray[np.float32], NodeAttributes]:
+        """Return the mean sketch of each segment of `nodes`, and the attributes of `nodes`."""
+        attributes = _gather_attributes(nodes, self._phantom_rate, *self._tables)
+        return self._encoder.average_sketches(_get_rows(attributes), offsets), attributes
+
+
+def _get_rows(attributes: NodeAttributes) -> NDArray[np.int32]:
+    return attributes[:, ACCOUNT_ROW].astype(np.int32)
 
 
 @compile_kernel
@@ -163,19 +187,18 @@ def _gather_attributes(
     out_degree: NDArray[np.uint32],
     in_degree: NDArray[np.uint32],
 ) -> NodeAttributes:
-    rows = np.empty(len(nodes), np.int32)
-    labels = np.empty(len(nodes), np.int16)
-    degrees = np.empty((len(nodes), 2), np.uint32)
+    attributes = np.empty((len(nodes), ATTRIBUTE_COUNT), np.uint32)
     last = len(nodes) - 1
     for index, node in enumerate(nodes):
         upcoming_node = nodes[min(index + PREFETCH_DISTANCE, last)]
         prefetch(account_rows, upcoming_node)
         prefetch(out_degree, upcoming_node)
         prefetch(in_degree, upcoming_node)
-        rows[index] = account_rows[node]
-        degrees[index, 0] = out_degree[node] * (1 + phantom_rate) + 0.5
-        degrees[index, 1] = in_degree[node] * (1 + phantom_rate) + 0.5
-    for index, row in enumerate(rows):
-        prefetch(account_labels, rows[min(index + PREFETCH_DISTANCE, last)])
-        labels[index] = account_labels[row] if row >= 0 else -1
-    return NodeAttributes(rows, labels, degrees)
+        attributes[index, ACCOUNT_ROW] = account_rows[node]
+        attributes[index, DEGREES] = out_degree[node] * (1 + phantom_rate) + 0.5
+        attributes[index, DEGREES + 1] = in_degree[node] * (1 + phantom_rate) + 0.5
+    for index in range(len(nodes)):
+        prefetch(account_labels, attributes[min(index + PREFETCH_DISTANCE, last), ACCOUNT_ROW])
+        row = np.int32(attributes[index, ACCOUNT_ROW])
+        attributes[index, LABEL] = account_labels[row] if row >= 0 else -1
+    return attributes

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.learning.inputs.sampling import NodeAttributes, TransferSample
+from fedspectra.learning.inputs.sampling import ACCOUNT_ROW, LABEL, NodeAttributes, TransferSample
 from fedspectra.learning.inputs.transfer_statistics import encode_count
 
 LabelSets = NDArray[np.uint32]
@@ -43,15 +43,16 @@ def collect_label_sets(
     label_sets: LabelSets,
 ) -> None:
     """Write the sets of each node of a transfer sample to zeroed `label_sets`."""
-    for index, label in enumerate(nodes.labels):
+    for index in range(len(nodes)):
+        label = np.int32(nodes[index, LABEL])
         if label >= 0:
             label_sets[index, _OWN_LABEL, label] = 1
-    partner_rows, partner_labels = partners.rows, partners.labels
     for segment in range(len(edge_offsets) - 1):
         for edge in range(edge_offsets[segment], edge_offsets[segment + 1]):
-            label = partner_labels[edge]
-            if label >= 0:
-                label_sets[segment // 2, segment % 2, label] |= _get_bit(partner_rows[edge])
+            # No branch, because labels are unpredictable.
+            label = np.int32(partners[edge, LABEL])
+            bit = _get_bit(np.int32(partners[edge, ACCOUNT_ROW])) * np.uint32(label >= 0)
+            label_sets[segment // 2, segment % 2, max(int(label), 0)] |= bit
 
 
 @compile_kernel

@@ -1,5 +1,6 @@
 """Samples the transfers of a batch of nodes, and merges them into one edge per partner."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -36,14 +37,10 @@ class TransferSample(NamedTuple):
     is_reciprocal: NDArray[np.bool_]
 
 
-class NodeAttributes(NamedTuple):
-    """Per-node values that the statistics of a sample need."""
-
-    rows: NDArray[np.int32]
-    """Account row; -1 for an external node."""
-    labels: NDArray[np.int16]
-    degrees: NDArray[np.uint32]
-    """Shape [node, direction]."""
+NodeAttributes = NDArray[np.uint32]
+"""[node, attribute]: the values that the statistics of a sample need."""
+ACCOUNT_ROW, LABEL, DEGREES, ATTRIBUTE_COUNT = 0, 1, 2, 4
+"""The account row and the label are int32, and -1 if absent. Each direction has a degree."""
 
 
 class TransferSampler:
@@ -68,7 +65,23 @@ class TransferSampler:
         batches = self._sample_directions(nodes, self._seed)
         if phantom_rate > 0:
             batches = [_add_phantoms(batch, phantom_rate, self._seed) for batch in batches]
-        outgoing, incoming = batches
+        return self._create_sample(*batches)
+
+    def iter_samples(
+        self, nodes: NDArray[np.uint32], chunk_size: int
+    ) -> Iterator[tuple[NDArray[np.uint32], TransferSample]]:
+        """Yield each chunk of `nodes` with its sample. One large read is faster than many."""
+        batches = self._sample_directions(nodes, self._seed)
+        for start in range(0, len(nodes), chunk_size):
+            chunks = (
+                batch._replace(offsets=batch.offsets[start : start + chunk_size + 1])
+                for batch in batches
+            )
+            yield nodes[start : start + chunk_size], self._create_sample(*chunks)
+
+    def _create_sample(
+        self, outgoing: "_RawTransfers", incoming: "_RawTransfers"
+    ) -> TransferSample:
         offsets, partners, amounts, times = _interleave_directions(
             outgoing, incoming, self.median_amount, *self._window
         )
@@ -130,10 +143,11 @@ def _interleave_directions(
     window_start: float,
     window_length: float,
 ) -> tuple[NDArray[np.int64], NDArray[np.uint32], NDArray[np.float32], NDArray[np.float32]]:
-    transfer_count = len(outgoing.partners) + len(incoming.partners)
     offsets = np.zeros(2 * len(outgoing.offsets) - 1, np.int64)
     offsets[0::2] = outgoing.offsets + incoming.offsets
     offsets[1::2] = outgoing.offsets[1:] + incoming.offsets[:-1]
+    offsets -= offsets[0]
+    transfer_count = offsets[-1]
     partners = np.empty(transfer_count, np.uint32)
     amounts = np.empty(transfer_count, np.float32)
     times = np.empty(transfer_count, np.float32)

@@ -56,7 +56,9 @@ def sample_subgraphs(
     label_sets = builder.allocate_label_sets(len(nodes))
 
     def write_inputs(start: int, stop: int) -> None:
-        builder.write_node_inputs(nodes[start:stop], inputs[start:stop], label_sets[start:stop])
+        chunk = slice(start, stop)
+        sample = builder.sample_transfers(nodes[chunk])
+        builder.write_node_inputs(nodes[chunk], sample, inputs[chunk], label_sets[chunk])
 
     run_in_parallel(write_inputs, len(nodes), chunk_size=_CHUNK_SIZE)
 

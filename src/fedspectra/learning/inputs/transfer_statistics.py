@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.learning.inputs.approximations import approximate_log2
-from fedspectra.learning.inputs.sampling import TransferSample
+from fedspectra.learning.inputs.sampling import ACCOUNT_ROW, DEGREES, NodeAttributes, TransferSample
 
 _PARTNER_STATISTIC_COUNT = 10
 _AMOUNT_STATISTIC_COUNT = 7
@@ -67,15 +67,11 @@ def compare_transfers(sample: TransferSample) -> Floats:
 
 @compile_kernel
 def summarize_nodes(
-    sample: TransferSample,
-    degrees: NDArray[np.uint32],
-    partner_degrees: NDArray[np.uint32],
-    partner_rows: NDArray[np.int32],
-    output: Floats,
+    sample: TransferSample, nodes: NodeAttributes, partners: NodeAttributes, output: Floats
 ) -> None:
     """Write each node's statistics to the last `NODE_STATISTIC_COUNT` columns of zeroed `output`.
 
-    `degrees` is [node, direction], and `partner_degrees` is [edge, direction].
+    `partners` has a row per edge.
     """
     comparisons = compare_transfers(sample)
     offsets, amounts, times = sample.transfer_offsets, sample.amounts, sample.times
@@ -86,7 +82,7 @@ def summarize_nodes(
         if start == end:
             continue
         node, direction = segment // 2, segment % 2
-        transfer_count, degree = end - start, degrees[node, direction]
+        transfer_count, degree = end - start, nodes[node, DEGREES + direction]
         edge_count = edge_offsets[segment + 1] - edge_offsets[segment]
 
         one_off_count = reciprocal_count = external_count = max_repeat_count = 0
@@ -95,11 +91,11 @@ def summarize_nodes(
         for edge in range(edge_offsets[segment], edge_offsets[segment + 1]):
             one_off_count += repeat_counts[edge] == 1
             reciprocal_count += is_reciprocal[edge]
-            external_count += partner_rows[edge] < 0
+            external_count += int(np.int32(partners[edge, ACCOUNT_ROW]) < 0)
             max_repeat_count = max(max_repeat_count, repeat_counts[edge])
-            out_degree_sum += encode_count(partner_degrees[edge, 0])
-            in_degree_sum += encode_count(partner_degrees[edge, 1])
-            max_partner_degree = max(max_partner_degree, partner_degrees[edge, 1 - direction])
+            out_degree_sum += encode_count(partners[edge, DEGREES])
+            in_degree_sum += encode_count(partners[edge, DEGREES + 1])
+            max_partner_degree = max(max_partner_degree, partners[edge, DEGREES + 1 - direction])
 
         amount_sum = amount_square_sum = time_sum = time_square_sum = 0.0
         gap_sum = delay_sum = match_sum = max_gap = max_delay = max_match = 0.0

@@ -52,8 +52,9 @@ class NetworkRatio:
         return ratios
 
     def _compute_logits(self, inputs: torch.Tensor) -> torch.Tensor:
-        hidden = torch.addmm(self._biases[0], inputs, self._weights[0]).relu_()
-        return torch.addmm(self._biases[1], hidden, self._weights[1])
+        # With the rows as columns, the narrow matrices fill the vector registers.
+        hidden = torch.addmm(self._biases[0][:, None], self._weights[0].T, inputs.T).relu_()
+        return torch.addmm(self._biases[1][:, None], self._weights[1].T, hidden).T
 
 
 class LinearRatio:

@@ -5,9 +5,10 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Keys, Mask
-from fedspectra.graph.transfers import Column, Overlay, Transfers
+from fedspectra.graph.transfers import Column, Neighborhoods, Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import DIRECTIONS
 from fedspectra.learning.repair.keys import Nodes, extend_keys, hash_node_pairs, match_keys
@@ -59,17 +60,20 @@ class History:
         src, dst = (gather_values(self.snapshot_nodes, n) for n in (transfers.src, transfers.dst))
         return replace(transfers, src=src, dst=dst)
 
-    def match_rows(
-        self, senders: Nodes, transfers: Transfers, pair_keys: Keys
-    ) -> tuple[RowStatuses, Keys]:
-        """Return the statuses of all `transfers` of `senders`, and the senders' trusted pairs.
+    def gather_transfers(self, senders: Nodes) -> Neighborhoods:
+        """Return the trusted rows of each of the snapshot's `senders`."""
+        nodes = self._trusted_nodes[senders]
+        groups = self.graph.gather_transfers(nodes[nodes >= 0], "outgoing", self._identity_columns)
+        return replace(groups, offsets=groups.offsets[np.append(0, np.cumsum(nodes >= 0))])
 
-        It also records which trusted rows they match. Calls for other senders may run in parallel.
+    def match_rows(
+        self, transfers: Transfers, pair_keys: Keys, candidates: Transfers
+    ) -> tuple[RowStatuses, Keys]:
+        """Return the statuses of all `transfers` of some senders, and the senders' trusted pairs.
+
+        It also records which of the senders' trusted rows, `candidates`, they match. Calls for
+        other senders may run in parallel.
         """
-        trusted_senders = self._trusted_nodes[senders]
-        candidates = self.graph.gather_transfers(
-            trusted_senders[trusted_senders >= 0], "outgoing", self._identity_columns
-        ).transfers
         candidate_pairs = self._hash_trusted_pairs(candidates)
         is_inside = self.overlap.current.contains(transfers)
         # Adding the flag keeps a row of the overlap from matching one of another period.
@@ -101,13 +105,17 @@ class History:
         """Return the status that each trusted row has unless it is matched."""
         statuses = np.empty(self.graph.transfer_count, np.uint8)
         has_closed_accounts = is_closed.any()
-        for chunk in self.graph.iter_transfers(columns=("timestamp",)):
-            output = statuses[chunk.row[0] :][: len(chunk)]
-            output[:] = self.overlap.trusted.contains(chunk)
+
+        def write_statuses(start: int, stop: int) -> None:
+            rows = self.graph.read_transfers(
+                np.arange(start, stop, dtype=np.uint32), ("timestamp",)
+            )
+            output = statuses[start:stop]
+            output[:] = self.overlap.trusted.contains(rows)
             if has_closed_accounts:
-                output[is_closed.take(chunk.src) | is_closed.take(chunk.dst)] = (
-                    RowStatus.CLOSED.value
-                )
+                output[is_closed.take(rows.src) | is_closed.take(rows.dst)] = RowStatus.CLOSED.value
+
+        run_in_parallel(write_statuses, len(statuses), chunk_size=1 << 17)
         return statuses
 
 

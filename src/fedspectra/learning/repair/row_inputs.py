@@ -10,6 +10,7 @@ from fedspectra.graph.compute import (
     prefetch,
     run_in_parallel,
 )
+from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.inputs.sampling import DIRECTIONS
@@ -27,8 +28,14 @@ _ENDPOINT_INPUT_COUNT = 8
 INPUT_COUNT = 2 + 2 * _ENDPOINT_INPUT_COUNT
 _CHUNK_NODE_COUNT = 1 << 14
 _BLOCK_SIZE = 1 << 13
+_INPUT_BLOCK_SIZE = 272
+"""Not a power of two, whose rows would share their cache sets."""
 _CALIBRATION_COUNT = 4096
 _MAX_CODE = 127
+_TOTAL_COUNT = 8
+"""Per direction: rows, one-off rows, and the sum of the encoded amounts of each."""
+_FIRST_CODE = 4 * _TOTAL_COUNT
+"""The embeddings as a payer and as a payee follow. They are zero for an external node."""
 
 
 class RowInputBuilder:
@@ -44,17 +51,16 @@ class RowInputBuilder:
             np.abs(self._scorer.embed_nodes(accounts)).max(initial=1e-6) / _MAX_CODE
         )
 
-        self._totals = np.zeros((snapshot.node_count, len(DIRECTIONS), 4), np.float32)
-        """Rows, one-off rows, and the sum of the encoded amounts of each."""
-        self._embeddings = np.zeros((snapshot.node_count, 2, LINK_EMBEDDING_SIZE), np.int8)
-        """Zero for an external node, which the link head cannot judge."""
+        # A node's totals and embeddings share one cache line.
+        words = allocate_records(snapshot.node_count, _TOTAL_COUNT + 2 * LINK_EMBEDDING_SIZE // 4)
+        self._totals, self._codes = words.view(np.float32), words.view(np.int8)
         for chunk in snapshot.iter_transfers(columns=("amount",)):
             self._sum_rows(chunk, analysis.statuses[chunk.row[0] :])
         run_in_parallel(self._embed_nodes, snapshot.node_count, chunk_size=_CHUNK_NODE_COUNT)
 
     def build_inputs(self, transfers: Transfers, *, is_in_graph: bool) -> Floats:
         """Return [row, input]. A one-off row of the graph is left out of its own inputs."""
-        inputs = np.empty((len(transfers), INPUT_COUNT), np.float32)
+        inputs = np.empty((INPUT_COUNT, len(transfers)), np.float32)
         _write_inputs(
             (transfers.src, transfers.dst),
             _get_amounts(transfers),
@@ -62,11 +68,11 @@ class RowInputBuilder:
             np.float32(is_in_graph),
             self._snapshot.account_rows,
             self._totals,
-            self._embeddings,
+            self._codes,
             np.float32(self._embedding_unit**2),
             inputs,
         )
-        return inputs
+        return inputs.T
 
     def _sum_rows(self, transfers: Transfers, statuses: RowStatuses) -> None:
         """Add consecutive rows to the totals. Each task has one direction and a range of nodes."""
@@ -77,7 +83,7 @@ class RowInputBuilder:
             range_index, side = divmod(task, len(DIRECTIONS))
             nodes = transfers.dst if side else transfers.src
             start, stop = (len(self._totals) * (range_index + end) // range_count for end in (0, 1))
-            totals = self._totals[:, side]
+            totals = self._totals[:, side * _TOTAL_COUNT // 2 :]
             _add_totals(start, stop, nodes, amounts, self._median_amount, statuses, totals)
 
         run_in_parallel(run_task, range_count * len(DIRECTIONS), chunk_size=1)
@@ -86,7 +92,8 @@ class RowInputBuilder:
         nodes = np.arange(start, stop, dtype=np.uint32)
         accounts = nodes[self._snapshot.account_rows[start:stop] >= 0]
         codes = np.rint(self._scorer.embed_nodes(accounts) / self._embedding_unit)
-        self._embeddings[accounts] = codes.clip(-_MAX_CODE, _MAX_CODE)
+        codes = codes.reshape(len(accounts), 2 * LINK_EMBEDDING_SIZE)
+        self._codes[accounts, _FIRST_CODE:] = codes.clip(-_MAX_CODE, _MAX_CODE)
 
 
 def _get_amounts(transfers: Transfers) -> Floats:
@@ -141,38 +148,57 @@ def _write_inputs(
     own_count: np.float32,
     account_rows: NDArray[np.int32],
     totals: Floats,
-    embeddings: NDArray[np.int8],
+    codes: NDArray[np.int8],
     similarity_unit: np.float32,
     inputs: Floats,
 ) -> None:
+    """Write [input, row]. Each block is gathered first, so that the arithmetic vectorizes."""
     payers, payees = endpoints
-    one = np.float32(1)
-    for index in range(len(amounts)):
-        amount = _encode_amount(amounts[index], median_amount)
-        similarity = 0
-        for column in range(LINK_EMBEDDING_SIZE):
-            payer_code = np.int32(embeddings[payers[index], 0, column])
-            similarity += payer_code * embeddings[payees[index], 1, column]
-        inputs[index, 0] = similarity * similarity_unit
-        inputs[index, 1] = amount
-        upcoming = min(index + PREFETCH_DISTANCE // 2, len(amounts) - 1)
+    gathered = np.empty((2, _TOTAL_COUNT, _INPUT_BLOCK_SIZE), np.float32)
+    for start in range(0, len(amounts), _INPUT_BLOCK_SIZE):
+        stop = min(start + _INPUT_BLOCK_SIZE, len(amounts))
+        for index in range(start, stop):
+            upcoming = min(index + PREFETCH_DISTANCE, len(amounts) - 1)
+            for side in range(2):
+                nodes = payees if side else payers
+                prefetch(totals, nodes[upcoming])
+                prefetch(account_rows, nodes[upcoming])
+                node = nodes[index]
+                inputs[2 + side * _ENDPOINT_INPUT_COUNT, index] = account_rows[node] < 0
+                for column in range(_TOTAL_COUNT):
+                    gathered[side, column, index - start] = totals[node, column]
+            payer, payee, similarity = payers[index], payees[index], np.int32(0)
+            for column in range(_FIRST_CODE, _FIRST_CODE + LINK_EMBEDDING_SIZE):
+                product = codes[payer, column] * codes[payee, column + LINK_EMBEDDING_SIZE]
+                similarity = np.int32(similarity + product)
+            inputs[0, index] = np.float32(similarity) * similarity_unit
+            inputs[1, index] = _encode_amount(amounts[index], median_amount)
         for side in range(2):
-            node = payees[index] if side else payers[index]
-            upcoming_node = payees[upcoming] if side else payers[upcoming]
-            prefetch(totals, upcoming_node)
-            prefetch(embeddings, upcoming_node)
-            prefetch(account_rows, upcoming_node)
-            count, one_off_count = totals[node, side, 0], totals[node, side, 1]
-            mean_amount = (totals[node, side, 2] - own_count * amount) / (count - own_count + one)
-            values = (
-                np.float32(account_rows[node] < 0),
-                mean_amount,
-                abs(amount - mean_amount),
-                (totals[node, side, 3] - own_count * amount) / (one_off_count - own_count + one),
-                approximate_log2(one + one_off_count - own_count),
-                approximate_log2(one + count - one_off_count),
-                approximate_log2(one + totals[node, 1 - side, 1]),
-                approximate_log2(one + totals[node, 1 - side, 0] - totals[node, 1 - side, 1]),
-            )
-            for column in range(_ENDPOINT_INPUT_COUNT):
-                inputs[index, 2 + side * _ENDPOINT_INPUT_COUNT + column] = values[column]
+            _write_endpoint_inputs(start, stop, side, gathered[side], own_count, inputs)
+
+
+@compile_kernel
+def _write_endpoint_inputs(
+    start: int, stop: int, side: int, totals: Floats, own_count: np.float32, inputs: Floats
+) -> None:
+    """Write the inputs of rows `start:stop` that follow from one endpoint's `totals`."""
+    one, first = np.float32(1), 2 + side * _ENDPOINT_INPUT_COUNT
+    amounts = inputs[1, start:stop]
+    for kind in range(2):  # All rows, then the one-off rows.
+        counts, sums = totals[4 * side + kind], totals[4 * side + 2 + kind]
+        means = inputs[first + 1 + 2 * kind, start:stop]
+        for index in range(len(means)):
+            others = sums[index] - own_count * amounts[index]
+            means[index] = others / (counts[index] - own_count + one)
+    means, deviations = inputs[first + 1, start:stop], inputs[first + 2, start:stop]
+    for index in range(len(means)):
+        deviations[index] = abs(amounts[index] - means[index])
+    for is_opposite in range(2):
+        counts = totals[4 * (side ^ is_opposite)]
+        one_off_counts = totals[4 * (side ^ is_opposite) + 1]
+        offset = one if is_opposite else one - own_count
+        one_off_inputs = inputs[first + 4 + 2 * is_opposite, start:stop]
+        recurring_inputs = inputs[first + 5 + 2 * is_opposite, start:stop]
+        for index in range(len(one_off_inputs)):
+            one_off_inputs[index] = approximate_log2(offset + one_off_counts[index])
+            recurring_inputs[index] = approximate_log2(one + counts[index] - one_off_counts[index])

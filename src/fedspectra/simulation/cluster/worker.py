@@ -87,7 +87,9 @@ class SimulatedClient(Client):
         sources = map(self._plan.create_source, indices)
         self.graphs.ingest_and_repair(sources, model_version, repair=self.config.repair)
         assert self.graphs.current is not None
-        scores = score_accounts(self.graphs.current.graph, model_version)
+        scores = score_accounts(
+            self.graphs.current.graph, model_version, self.config.state_directory
+        )
         write_scores(scores, layout.get_predictions_path(self.client_id))
         if self.graphs.current.report.repaired_scores is not None:
             destination = layout.directory / "repairs" / f"{self.client_id}.parquet"
