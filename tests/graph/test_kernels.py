@@ -1,17 +1,15 @@
-import threading
-from concurrent.futures import ThreadPoolExecutor
-
-from fedspectra.graph import compute
-
 """The thread pool, the node table, checksums, and offsets past 32 bits."""
 
 import mmap
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedspectra.graph import compute
 from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.gather import gather_columns, gather_values
 from fedspectra.graph.index.node_table import MISSING, NodeTable

@@ -13,7 +13,7 @@ Scalar = TypeVar("Scalar", bound=np.generic)
 _LINE_WORD_COUNT = 16
 _MAX_COLUMN_COUNT = 5
 _MIN_GROUPED_ROW_COUNT = 1 << 18
-_MIN_GROUPED_COLUMN_LENGTH = 1 << 27
+_MIN_GROUPED_COLUMN_LENGTH = 1 << 26
 _GROUPING_CHUNK_SIZE = 1 << 22
 _BLOCK_BITS = 21
 _NO_WORDS = np.empty(0, np.uint32)
