@@ -9,8 +9,8 @@ import asyncio
 import contextlib
 import logging
 import shutil
-import tempfile
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
@@ -123,18 +123,29 @@ async def _check_replicas_are_stopped(config: ReplicaConfig) -> None:
         )
 
 
+@contextlib.asynccontextmanager
+async def _open_scratch_storage(storage: MemberStorage) -> AsyncIterator[MemberStorage]:
+    """Yield an empty member directory on the file system of `storage`, whose lock covers it."""
+    directory = storage.directory / "restore"
+    shutil.rmtree(directory, ignore_errors=True)  # A killed restore leaves it behind.
+    try:
+        async with open_member_storage(directory) as scratch:
+            yield scratch
+    finally:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
 async def _read_own_states(config: ReplicaConfig, storage: MemberStorage) -> list[Backup]:
     """Return the latest enrollments and audit log with each recent version, newest first."""
     if storage.read_log() is None:
         raise InputError(f"{config.data_directory} has no usable etcd data. Pass --backup.")
-    with tempfile.TemporaryDirectory(dir=storage.directory) as directory:
-        async with open_member_storage(Path(directory)) as copy:
-            shutil.copytree(storage.data_directory, copy.data_directory)
-            async with run_standalone_member(config, copy) as gateway:
-                metadata = MetadataStore(gateway)
-                await metadata.start_incarnation()
-                audit_log = await read_audit_log(gateway)
-                heads = await read_past_heads(gateway)
+    async with _open_scratch_storage(storage) as copy:
+        shutil.copytree(storage.data_directory, copy.data_directory)
+        async with run_standalone_member(config, copy) as gateway:
+            metadata = MetadataStore(gateway)
+            await metadata.start_incarnation()
+            audit_log = await read_audit_log(gateway)
+            heads = await read_past_heads(gateway)
     if not metadata.is_initialized:
         raise InputError(
             f"{config.data_directory} has no version. After a restore, start the replicas; "
@@ -228,10 +239,9 @@ async def _replace_member(
     writes.append(Put(_RESTORE_KEY, msgspec.json.encode(record)))
     # The time orders restores on replicas whose disks are empty, which know no earlier epoch.
     epoch = max(storage.read_state().epoch + 1, time.time_ns())
-    with tempfile.TemporaryDirectory(dir=storage.directory) as directory:
-        async with open_member_storage(Path(directory)) as staging:
-            staging.write_state(MemberState(epoch=epoch, is_founder=True))
-            async with run_standalone_member(config, staging) as gateway:
-                for write in writes:
-                    await gateway.transact(success=[write])
-            storage.replace_data(staging)
+    async with _open_scratch_storage(storage) as staging:
+        staging.write_state(MemberState(epoch=epoch, is_founder=True))
+        async with run_standalone_member(config, staging) as gateway:
+            for write in writes:
+                await gateway.transact(success=[write])
+        storage.replace_data(staging)
