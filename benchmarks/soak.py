@@ -63,10 +63,7 @@ async def run_leak_check(cluster: Cluster, random: Random, round_count: int) -> 
 
 
 def count_peak_rates(commit_times: list[float]) -> list[int]:
-    """Return the most commits in 60 s up to the middle of each quarter.
-
-    etcd keeps one minute of revisions and its file never shrinks, so its size follows this rate.
-    """
+    """Return the most commits in 60 s up to the middle of each quarter."""
     counts = [i - bisect.bisect(commit_times, time - 60) for i, time in enumerate(commit_times)]
     return [max(counts[: len(counts) * eighths // 8]) for eighths in (1, 3, 5, 7)]
 

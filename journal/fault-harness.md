@@ -71,31 +71,27 @@ suspicion is now 1e-6, and flags must be equal.
 - The soak exposed how slowly an empty replica caught up: 50 to 70 s for 2,000 versions. With
   batched fetches, on another machine, it took 28 s. It is still linear in the number of versions.
 
-## Open: etcd's file size
+## Restores
 
-The soak bounds a resource's last quarter at 1.15 times its second. etcd's database, summed over
-three members, gave these quarter medians in MiB:
+The checker first knew only an unbroken sequence of versions, so backup and restore were tested
+without load and without it. It now takes each restore as an event with the restored version, the
+new number, and a version that must survive. The floor that the faults pass is often the lowest valid
+one, because a higher floor makes every pending update stale and so hides the hard cases.
 
-| Run | Quarters | Ratio |
-|---|---|---|
-| Early code, alone on 8 cores | 16.1, 28.8, 31.6, 32.3 | 1.12 |
-| Beside six clusters that ended before it | 15.6, 21.1, 21.4, 24.5 | 1.16 |
-| Alone on a shared machine, peak rate 700 then 816 rounds a minute | 16.0, 24.5, 30.4, 32.8 | 1.34 |
-| The full soak at `ae7a51f`, peak rate 616 then 677 | 15.9, 25.8, 26.4, 29.6 | 1.147 |
-| 10,000 rounds at `ae7a51f`, peak rate 629 then 855 | 24.2, 27.3, 33.0, 36.4 | 1.33 |
+The first two runs both failed in the restore from a survivor. A version commits once a majority has
+its files, and etcd's record of it can reach another replica before the files do. `restore` then told
+the operator to copy a file from replicas that no longer existed. It now takes the newest version that
+is complete on the disk.
 
-The guess was that the second failure came from the rate rising once the other clusters ended. The
-third run was made to test that, and the rate explains only half of its growth. The bound was not
-loosened. Two designs remain untried: a run paced at a constant rate, and compaction by revision
-count. The second would make the size independent of the rate, but the state digests of the
-replicas are compared at a past revision, which must then outlast a slow peer.
-
-The fourth run passed narrowly with no relevant change, so it settles nothing. In the fifth, the size
-per unit of peak rate is nearly constant (0.040, 0.043, 0.043 and 0.043 MiB), which supports the guess.
+| Source of the older candidates | Verdict |
+|---|---|
+| Follow the parent digests from the head | Stops at the first missing header, which is the common case |
+| Scan the blobs for headers | A standby's uncommitted header looks the same as the committed one, and would give one version two contents |
+| Past values of the head key in etcd | Chosen. They are committed, and cover 4,000 revisions: about 5 minutes of an idle cluster |
 
 ## Replica memory
 
-The run of 10,000 rounds was made to see whether etcd's file levels off. It showed something else: the
+A run of 10,000 rounds was made to see whether [etcd's file](etcd-compaction.md) levels off. It showed something else: the
 three replicas' memory had quarter medians of 246, 429, 565 and 836 MiB. Runs of 5,000 rounds ended at
 252, 260 and 257 MiB, one of them with the same seed and one at the same commit and time. So the growth
 probably starts with one outcome of a pause or partition. The soak deletes its logs unless a promise is
