@@ -26,6 +26,7 @@ T = TypeVar("T")
 
 PREFETCH_DISTANCE = 32
 """Iterations between a prefetch and its use: about one memory latency for a short loop body."""
+PREFETCH_BURST = 256
 
 _thread_count: int = numba.config.NUMBA_NUM_THREADS  # type: ignore[attr-defined]
 # Each thread keeps a malloc arena, so a larger pool would only hold more memory.
@@ -76,7 +77,7 @@ def run_in_parallel(
         return [function(0, item_count, *arguments)]
 
     def run_chunk(start: int) -> T:
-        was_parallel = _is_parallel()
+        was_parallel = is_parallel()
         _thread_state.is_parallel = True
         try:
             return function(start, min(start + chunk_size, item_count), *arguments)
@@ -97,7 +98,7 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
         while (index := next(counter)) < len(functions):
             results[index] = functions[index]()
 
-    worker_count = 0 if _is_parallel() else min(_thread_count, len(functions)) - 1
+    worker_count = 0 if is_parallel() else min(_thread_count, len(functions)) - 1
     pool = getattr(_thread_state, "pool", _pool)
     workers = [pool.submit(run_functions) for _ in range(worker_count)]
     try:
@@ -121,7 +122,8 @@ def use_background_pool() -> Iterator[None]:
         del _thread_state.pool
 
 
-def _is_parallel() -> bool:
+def is_parallel() -> bool:
+    """Return whether this thread is running a chunk of `run_in_parallel`."""
     return getattr(_thread_state, "is_parallel", False)
 
 
@@ -153,6 +155,17 @@ def _define_pointer_cast(typing_context: Any, address: Any) -> Any:
 
 
 _cast_to_pointer = cast(Callable[[Any], Any], intrinsic(_define_pointer_cast))
+
+
+@compile_kernel
+def prefetch_burst(array: NDArray[Any], indices: NDArray[Any], start: int) -> None:
+    """Start loading `array` at `PREFETCH_BURST` of `indices`, from `start`.
+
+    A prefetch that misses the TLB holds up the instructions behind it. So for a long loop body, a
+    burst keeps more loads in flight than one prefetch per iteration.
+    """
+    for position in range(start, min(start + PREFETCH_BURST, len(indices))):
+        prefetch(array, indices[position])
 
 
 @compile_kernel

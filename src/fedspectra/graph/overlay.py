@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.gather import gather_values
+from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.index.row_index import build_row_index
@@ -65,10 +65,17 @@ class AppliedOverlay:
             index = build_row_index(self.added_columns[name], node_count)
             adjacency = Adjacency([*adjacency.segments, Segment(len(column), index)])
         if len(self.removed_rows):
-            endpoints = gather_values(column, self.removed_rows)
-            index = build_row_index(endpoints, node_count)
-            adjacency = adjacency.hide_rows(self.removed_rows, endpoints, index)
+            is_hidden = _create_bitmap(self.removed_rows, len(column) + self.added_count)
+            adjacency = adjacency.hide_rows(is_hidden, self.node_keys)
         return adjacency
+
+
+@compile_kernel
+def _create_bitmap(rows: NDArray[np.uint32], row_count: int) -> NDArray[np.uint32]:
+    words = np.zeros(row_count // 32 + 1, np.uint32)
+    for row in rows:
+        words[row >> 5] |= 1 << (row & 31)
+    return words
 
 
 def _check_range(name: str, values: NDArray[Any], limit: int) -> None:

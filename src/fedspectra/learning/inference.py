@@ -12,11 +12,11 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.compute import run_concurrently, run_in_parallel
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.builder import InputBuilder, Nodes
 from fedspectra.learning.inputs.sampling import FANOUT, TransferSample
-from fedspectra.learning.inputs.subgraphs import sample_subgraphs
+from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraphs
 from fedspectra.learning.intercept import fit_intercept
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.model import FederatedModel, instantiate_model
@@ -30,6 +30,7 @@ _CHUNK_VALUE_COUNT = 8_000_000
 _MAX_BATCH_SIZE = 1 << 17
 """Nodes whose transfers one thread reads at once. The more, the closer together their rows are."""
 _MIN_BATCH_COUNT = 256
+_SHARED_BATCH_COUNT = 24
 
 _Stage = Callable[[Nodes, TransferSample], tuple[Tensor, Words]]
 """Returns the states and the label sets of some nodes."""
@@ -44,16 +45,19 @@ def predict_accounts(
     """
     module = instantiate_model(model, parameters)
     builder = InputBuilder(graph, model)
-    probabilities = np.empty((len(rows), model.class_count), np.float32)
 
     @torch.inference_mode()
-    def classify_accounts(start: int, stop: int) -> None:
-        (subgraph,) = sample_subgraphs(builder, [rows[start:stop]], module.network.hop_count)
-        probabilities[start:stop] = torch.softmax(module(subgraph), dim=1).numpy()
+    def classify_accounts(subgraph: Subgraph) -> NDArray[np.float32]:
+        return torch.softmax(module(subgraph), dim=1).numpy()
 
-    # Here every partner has node inputs too.
-    run_in_parallel(classify_accounts, len(rows), chunk_size=_get_chunk_size(builder.shape) // 4)
-    return probabilities
+    size = _get_chunk_size(builder.shape) // 8  # Here every partner has node inputs too.
+    batches = np.split(rows, range(size, len(rows), size))
+    probabilities = []
+    for start in range(0, len(batches), _SHARED_BATCH_COUNT):
+        group = batches[start : start + _SHARED_BATCH_COUNT]
+        subgraphs = sample_subgraphs(builder, group, module.network.hop_count)
+        probabilities += run_concurrently(*(partial(classify_accounts, each) for each in subgraphs))
+    return np.concatenate(probabilities)
 
 
 def predict_scores(
@@ -159,8 +163,9 @@ def _visit_nodes(
     @torch.inference_mode()
     def visit_batch(start: int, stop: int) -> None:
         nodes = (start + np.flatnonzero(is_selected[start:stop])).astype(np.uint32)
-        for chunk, sample in builder.sampler.iter_samples(nodes, chunk_size):
-            visit(chunk, sample)
+        batch = builder.read_batch(nodes)
+        for first in range(0, len(nodes), chunk_size):
+            visit(nodes[first : first + chunk_size], batch.create_sample(first, first + chunk_size))
 
     batch_size = min(max(len(is_selected) // _MIN_BATCH_COUNT, chunk_size), _MAX_BATCH_SIZE)
     run_in_parallel(visit_batch, len(is_selected), chunk_size=batch_size)

@@ -12,12 +12,10 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
+from fedspectra.graph.compute import PREFETCH_BURST, compile_kernel, prefetch_burst, run_in_parallel
 from fedspectra.graph.gather import allocate_records
 
 _WORD_SIZE = 4
-_LINE_WORD_COUNT = 16
-_PREFETCH_DISTANCE = 24
 
 Floats = NDArray[np.float32]
 Words = NDArray[np.uint32]
@@ -124,12 +122,11 @@ def _quantize_rows(states: Floats, tags: Words, records: Words) -> None:
 def _gather_rows(records: Words, nodes: Words, width: int, tag_count: int) -> tuple[Floats, Words]:
     states = np.empty((len(nodes), width), np.float32)
     tags = np.empty((len(nodes), tag_count), np.uint32)
-    scales, codes, words = records.view(np.float32), records.view(np.int8), records.reshape(-1)
-    word_count, first_code = records.shape[1], np.uint64(_WORD_SIZE * (tag_count + 1))
+    scales, codes = records.view(np.float32), records.view(np.int8)
+    first_code = np.uint64(_WORD_SIZE * (tag_count + 1))
     for index in range(len(nodes)):
-        upcoming = nodes[min(index + _PREFETCH_DISTANCE, len(nodes) - 1)] * word_count
-        for offset in range(0, word_count, _LINE_WORD_COUNT):
-            prefetch(words, upcoming + offset)
+        if index % PREFETCH_BURST == 0:
+            prefetch_burst(records, nodes, index)
         node = nodes[index]
         for column in range(tag_count):
             tags[index, column] = records[node, column]
@@ -150,7 +147,8 @@ def _average_rows(
     for segment in range(len(means)):
         node_count = 0
         for index in range(offsets[segment], offsets[segment + 1]):
-            prefetch(records, nodes[min(index + _PREFETCH_DISTANCE, len(nodes) - 1)])
+            if index % PREFETCH_BURST == 0:
+                prefetch_burst(records, nodes, index)
             node = nodes[index]
             for column in range(tag_count):
                 tags[index, column] = records[node, column]

@@ -20,11 +20,16 @@ def build_from_rows(rows, account_count):
     return build_graph(accounts, pl.DataFrame(rows, schema, orient="row"))
 
 
+def sample_accounts(graph, phantom_rate=0):
+    batch = TransferSampler(graph, seed=0).read_batch(graph.account_nodes, phantom_rate)
+    return batch.create_sample(0, graph.account_count)
+
+
 @settings(deadline=None, derandomize=True)
 @given(st.lists(st.tuples(ENDPOINTS, ENDPOINTS, st.integers(0, 9), st.just(1)), max_size=FANOUT))
 def test_edges_are_the_distinct_partners_with_their_counts_and_reciprocity(rows):
     graph = build_from_rows(rows, account_count=8)
-    sample = TransferSampler(graph, seed=0).sample_transfers(graph.account_nodes, phantom_rate=0)
+    sample = sample_accounts(graph)
     pairs = Counter((src, dst) for src, dst, _, _ in rows)
     for segment in range(16):
         account, direction = divmod(segment, 2)
@@ -45,21 +50,28 @@ def test_edges_are_the_distinct_partners_with_their_counts_and_reciprocity(rows)
 
 def test_hub_contributes_only_the_fanout():
     graph = build_from_rows([(payer, 0, 0, 1) for payer in range(1, 5000)], account_count=1)
-    sample = TransferSampler(graph, seed=0).sample_transfers(graph.account_nodes, phantom_rate=0)
+    sample = sample_accounts(graph)
     assert sample.transfer_offsets.tolist() == [0, 0, FANOUT]
 
 
 def test_phantoms_add_the_given_rate_of_transfers():
     graph = create_graph(0)
-    sampler = TransferSampler(graph, seed=0)
-    real, noisy = (sampler.sample_transfers(graph.account_nodes, rate) for rate in (0, 0.3))
+    real, noisy = (sample_accounts(graph, rate) for rate in (0, 0.3))
     assert len(noisy.times) / len(real.times) == pytest.approx(1.3, abs=0.03)
     assert (np.diff(noisy.transfer_offsets) >= np.diff(real.transfer_offsets)).all()
 
 
 def test_forwarded_payment_is_closer_to_its_counterpart_than_an_unrelated_one():
     graph = build_from_rows([(1, 0, 10, 500), (0, 2, 11, 495), (0, 3, 900, 20)], account_count=1)
-    sample = TransferSampler(graph, seed=0).sample_transfers(graph.account_nodes, phantom_rate=0)
+    sample = sample_accounts(graph)
     forwarded, unrelated, received = compare_transfers(sample)[:, 1:]
     assert (forwarded > unrelated + 1).all()
     np.testing.assert_array_equal(received, forwarded)
+
+
+def test_sample_of_a_node_is_independent_of_its_batch():
+    graph = create_graph(0)
+    sampler, nodes = TransferSampler(graph, seed=0), graph.account_nodes
+    expected = sampler.read_batch(nodes[7:20], phantom_rate=0).create_sample(0, 13)
+    actual = sampler.read_batch(nodes, phantom_rate=0).create_sample(7, 20)
+    np.testing.assert_equal(actual, expected)

@@ -5,21 +5,23 @@ positions in that list, so their results do not depend on the history of appends
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.compute import is_parallel, run_in_parallel
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.selection import (
+    NO_FANOUT,
     SegmentTable,
     Words,
-    count_earlier_rows,
-    find_ranges,
+    count_kept_rows,
     select_rows,
     write_degrees,
 )
+
+_CHUNK_NODE_COUNT = 1 << 13
 
 
 @dataclass(frozen=True)
@@ -39,20 +41,21 @@ class Adjacency:
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
 
-    def hide_rows(self, rows: Words, endpoints: Words, index: RowIndex) -> "Adjacency":
-        """Return these segments without the ascending `rows`. `index` indexes their `endpoints`."""
-        table = _create_table([Segment(0, index)])
-        kept_counts = np.empty(len(rows), np.uint32)
+    def hide_rows(self, is_hidden: Words, node_keys: NDArray[np.uint64]) -> "Adjacency":
+        """Return these segments without the rows that have a bit in `is_hidden`.
 
-        def count_kept_rows(start: int, stop: int) -> None:
-            positions = index.rows[start:stop]
-            nodes = endpoints[positions]
-            removed_counts = np.arange(start, stop) - find_ranges(nodes, table)[0, :, 0]
-            row_counts = count_earlier_rows(nodes, rows[positions], self._table)
-            kept_counts[start:stop] = row_counts - removed_counts
+        It reads the index once, in order. Only the bits, which fit the cache, are read at random.
+        """
+        offsets = np.zeros(len(node_keys) + 1, np.uint32)
 
-        run_in_parallel(count_kept_rows, len(rows))
-        return Adjacency(self.segments, replace(index, rows=kept_counts))
+        def scan_nodes(start: int, stop: int) -> Words:
+            nodes = np.arange(start, stop, dtype=np.uint32)
+            row_offsets, rows, _ = self.select_rows(nodes, NO_FANOUT, 0, node_keys)
+            return count_kept_rows(row_offsets, rows, is_hidden, offsets[start + 1 : stop + 1])
+
+        kept_counts = run_in_parallel(scan_nodes, len(node_keys), chunk_size=_CHUNK_NODE_COUNT)
+        np.cumsum(offsets, out=offsets)
+        return Adjacency(self.segments, RowIndex(None, offsets, np.concatenate(kept_counts)))
 
     def count_degrees(self, node_count: int) -> Words:
         degrees = np.empty(node_count, np.uint32)
@@ -65,7 +68,17 @@ class Adjacency:
     ) -> tuple[NDArray[np.int64], Words, Words]:
         """Return offsets, at most `fanout` ascending rows per node, and the node of each row."""
         tables = (self._table, self._removal_table)
-        return select_rows(nodes, *tables, int(fanout), np.uint64(int(seed) % 2**64), node_keys)
+        arguments = (*tables, int(fanout), np.uint64(int(seed) % 2**64), node_keys)
+        if len(nodes) <= _CHUNK_NODE_COUNT or is_parallel():
+            return select_rows(nodes, *arguments)
+        chunks = run_in_parallel(
+            lambda start, stop: select_rows(nodes[start:stop], *arguments),
+            len(nodes),
+            chunk_size=_CHUNK_NODE_COUNT // 2,
+        )
+        offsets, rows, owners = zip(*chunks, strict=True)
+        counts = np.concatenate([[0], *map(np.diff, offsets)])
+        return counts.cumsum(), np.concatenate(rows), np.concatenate(owners)
 
 
 def _create_table(segments: Sequence[Segment]) -> SegmentTable:

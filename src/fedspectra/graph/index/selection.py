@@ -85,17 +85,25 @@ def write_degrees(
 
 
 @compile_kernel
-def count_earlier_rows(nodes: Words, rows: Words, segments: SegmentTable) -> Words:
-    """Return, for each `i`, how many rows of `nodes[i]` precede `rows[i]`."""
-    ranges = find_ranges(nodes, segments)
-    counts = np.zeros(len(nodes), np.uint32)
-    for segment in range(len(ranges)):
-        segment_rows = view_words(segments.arrays[segment, 2])
-        for index in range(len(nodes)):
-            start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
-            limit = rows[index] - segments.first_rows[segment]
-            counts[index] += _search_sorted(segment_rows, start, stop, limit) - start
-    return counts
+def count_kept_rows(
+    offsets: NDArray[np.int64], rows: Words, is_hidden: Words, hidden_counts: Words
+) -> Words:
+    """Return, for each of `rows` with a bit in `is_hidden`, its node's kept rows before it.
+
+    It writes each node's number of such rows to `hidden_counts`, and overwrites `rows`.
+    """
+    for index in range(len(rows)):
+        rows[index] = is_hidden[rows[index] >> 5] >> (rows[index] & 31) & 1
+    count = 0
+    for node in range(len(hidden_counts)):
+        first, kept_count = count, 0
+        for index in range(offsets[node], offsets[node + 1]):
+            bit = rows[index]
+            rows[count] = kept_count  # Without a branch: only a hidden row advances `count`.
+            count += bit
+            kept_count += 1 - bit
+        hidden_counts[node] = count - first
+    return rows[:count].copy()
 
 
 @compile_kernel

@@ -21,6 +21,7 @@ from fedspectra.learning.inputs.sampling import (
     DEGREES,
     LABEL,
     NodeAttributes,
+    SampledBatch,
     TransferSample,
     TransferSampler,
 )
@@ -63,7 +64,7 @@ class InputBuilder:
     def __init__(self, graph: Graph, model: ModelSpec, seed: int = 0) -> None:
         self.graph = graph
         self.labels = resolve_labels(graph, model.class_count)
-        self.sampler = TransferSampler(graph, seed)
+        self._sampler = TransferSampler(graph, seed)
         self._phantom_rate = 0.0
         self.shape = get_network_shape(model)
         self._encoder = FeatureEncoder(graph, model.feature_names)
@@ -98,9 +99,13 @@ class InputBuilder:
         builder._partner_table = table
         return builder
 
+    def read_batch(self, nodes: Nodes) -> SampledBatch:
+        """Return the sampled transfers of `nodes`, for use in chunks."""
+        return self._sampler.read_batch(nodes, self._phantom_rate)
+
     def sample_transfers(self, nodes: Nodes) -> TransferSample:
         """Return the sampled transfers and edges of `nodes`."""
-        return self.sampler.sample_transfers(nodes, self._phantom_rate)
+        return self.read_batch(nodes).create_sample(0, len(nodes))
 
     def allocate_inputs(self, node_count: int) -> NDArray[np.float32]:
         """Return zeroed storage for `write_node_inputs`."""
@@ -128,7 +133,7 @@ class InputBuilder:
         inputs[:, start : start + width] = sketches.reshape(len(nodes), width)
         inputs[:, start + width] = rows < 0
         # Amounts are relative to the bank's median; this makes absolute thresholds learnable.
-        inputs[:, start + width + 1] = (np.log2(self.sampler.median_amount) - 6) / 4
+        inputs[:, start + width + 1] = (np.log2(self._sampler.median_amount) - 6) / 4
         summarize_nodes(sample, own, partners, inputs)
         collect_label_sets(sample.edge_offsets, own, partners, label_sets)
 

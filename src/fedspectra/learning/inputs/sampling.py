@@ -1,6 +1,6 @@
 """Samples the transfers of a batch of nodes, and merges them into one edge per partner."""
 
-from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -60,32 +60,15 @@ class TransferSampler:
         start, end = np.quantile(timestamps, [0.01, 0.99]) if len(timestamps) else (0.0, 0.0)
         self._window = (float(start), float(end - start) or 1.0)
 
-    def sample_transfers(self, nodes: NDArray[np.uint32], phantom_rate: float) -> TransferSample:
-        """Return the sample of `nodes`, with `phantom_rate` invented transfers per real one."""
+    def read_batch(self, nodes: NDArray[np.uint32], phantom_rate: float) -> "SampledBatch":
+        """Return the transfers of `nodes`, with `phantom_rate` invented transfers per real one.
+
+        One large batch is faster than many small ones, and reads each page of the store once.
+        """
         batches = self._sample_directions(nodes, self._seed)
         if phantom_rate > 0:
             batches = [_add_phantoms(batch, phantom_rate, self._seed) for batch in batches]
-        return self._create_sample(*batches)
-
-    def iter_samples(
-        self, nodes: NDArray[np.uint32], chunk_size: int
-    ) -> Iterator[tuple[NDArray[np.uint32], TransferSample]]:
-        """Yield each chunk of `nodes` with its sample. One large read is faster than many."""
-        batches = self._sample_directions(nodes, self._seed)
-        for start in range(0, len(nodes), chunk_size):
-            chunks = (
-                batch._replace(offsets=batch.offsets[start : start + chunk_size + 1])
-                for batch in batches
-            )
-            yield nodes[start : start + chunk_size], self._create_sample(*chunks)
-
-    def _create_sample(
-        self, outgoing: "_RawTransfers", incoming: "_RawTransfers"
-    ) -> TransferSample:
-        offsets, partners, amounts, times = _interleave_directions(
-            outgoing, incoming, self.median_amount, *self._window
-        )
-        return TransferSample(offsets, amounts, times, *_merge_partners(offsets, partners))
+        return SampledBatch(batches, self.median_amount, self._window)
 
     def _sample_directions(self, nodes: NDArray[np.uint32], seed: int) -> list["_RawTransfers"]:
         batches = []
@@ -112,6 +95,25 @@ class _RawTransfers(NamedTuple):
     partners: NDArray[np.uint32]
     amounts: NDArray[np.float32]
     timestamps: NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class SampledBatch:
+    """The sampled transfers of many nodes, as they were read."""
+
+    directions: list[_RawTransfers]
+    median_amount: float
+    window: tuple[float, float]
+
+    def create_sample(self, start: int, stop: int) -> TransferSample:
+        """Return the sample of the nodes from index `start` to `stop`."""
+        outgoing, incoming = (
+            raw._replace(offsets=raw.offsets[start : stop + 1]) for raw in self.directions
+        )
+        offsets, partners, amounts, times = _interleave_directions(
+            outgoing, incoming, self.median_amount, *self.window
+        )
+        return TransferSample(offsets, amounts, times, *_merge_partners(offsets, partners))
 
 
 @compile_kernel

@@ -45,19 +45,15 @@ def sample_subgraphs(
 
     The batches of a round overlap heavily, so each node's inputs are built once for all of them.
     """
-
-    def expand_batch(index: int, _: int) -> list[_Hop]:
-        return _expand_hops(builder, builder.graph.account_nodes[batches[index]], hop_count)
-
-    batch_hops = run_in_parallel(expand_batch, len(batches), chunk_size=1)
+    batch_hops = _expand_hops(builder, batches, hop_count)
     nodes = np.sort(np.concatenate([hops[0].sources for hops in batch_hops]))
     nodes = nodes[np.diff(nodes, prepend=-1) > 0]  # np.unique hashes, which is slower here.
     inputs = builder.allocate_inputs(len(nodes))
     label_sets = builder.allocate_label_sets(len(nodes))
+    transfers = builder.read_batch(nodes)
 
     def write_inputs(start: int, stop: int) -> None:
-        chunk = slice(start, stop)
-        sample = builder.sample_transfers(nodes[chunk])
+        chunk, sample = slice(start, stop), transfers.create_sample(start, stop)
         builder.write_node_inputs(nodes[chunk], sample, inputs[chunk], label_sets[chunk])
 
     run_in_parallel(write_inputs, len(nodes), chunk_size=_CHUNK_SIZE)
@@ -80,14 +76,25 @@ def sample_subgraphs(
     return run_in_parallel(build_subgraph, len(batches), chunk_size=1)
 
 
-def _expand_hops(builder: InputBuilder, targets: Nodes, hop_count: int) -> list[_Hop]:
-    """Return the hops that end at `targets`, in the order of their evaluation."""
-    hops = []
+def _expand_hops(
+    builder: InputBuilder, batches: Sequence[AccountRows], hop_count: int
+) -> list[list[_Hop]]:
+    """Return the hops that end at each batch, in the order of their evaluation."""
+    targets = [builder.graph.account_nodes[rows] for rows in batches]
+    levels = []
     for _ in range(hop_count):
-        sample = builder.sample_transfers(targets)
-        sources, indices = np.unique(
-            np.concatenate([targets, sample.partners]), return_inverse=True
-        )
-        hops.append(_Hop(targets, sample, sources, indices))
-        targets = sources
-    return hops[::-1]
+        levels.append(_sample_hop(builder, targets))
+        targets = [hop.sources for hop in levels[-1]]
+    return [list(hops) for hops in zip(*levels[::-1], strict=True)]
+
+
+def _sample_hop(builder: InputBuilder, targets: list[Nodes]) -> list[_Hop]:
+    transfers = builder.read_batch(np.concatenate(targets))
+    offsets = np.cumsum([0, *map(len, targets)])
+
+    def create_hop(index: int, _: int) -> _Hop:
+        sample = transfers.create_sample(offsets[index], offsets[index + 1])
+        nodes = np.concatenate([targets[index], sample.partners])
+        return _Hop(targets[index], sample, *np.unique(nodes, return_inverse=True))
+
+    return run_in_parallel(create_hop, len(targets), chunk_size=1)

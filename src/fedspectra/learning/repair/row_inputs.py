@@ -4,10 +4,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import (
-    PREFETCH_DISTANCE,
+    PREFETCH_BURST,
     compile_kernel,
     get_thread_count,
-    prefetch,
+    prefetch_burst,
     run_in_parallel,
 )
 from fedspectra.graph.gather import allocate_records
@@ -28,8 +28,6 @@ _ENDPOINT_INPUT_COUNT = 8
 INPUT_COUNT = 2 + 2 * _ENDPOINT_INPUT_COUNT
 _CHUNK_NODE_COUNT = 1 << 14
 _BLOCK_SIZE = 1 << 13
-_INPUT_BLOCK_SIZE = 272
-"""Not a power of two, whose rows would share their cache sets."""
 _CALIBRATION_COUNT = 4096
 _MAX_CODE = 127
 _TOTAL_COUNT = 8
@@ -117,12 +115,12 @@ def _add_totals(
     totals: Floats,
 ) -> None:
     """Conflicting rows and repeated ids are left out: there is other evidence against them."""
-    indices = np.zeros(_BLOCK_SIZE + PREFETCH_DISTANCE, np.uint32)
+    indices, selected_nodes = np.empty(_BLOCK_SIZE, np.uint32), np.empty(_BLOCK_SIZE, np.uint32)
     for block_start in range(0, len(nodes), _BLOCK_SIZE):
         # Selecting without a branch first lets the second loop prefetch only what it will use.
         count = 0
         for index in range(block_start, min(block_start + _BLOCK_SIZE, len(nodes))):
-            indices[count] = index
+            indices[count], selected_nodes[count] = index, nodes[index]
             count += (
                 (nodes[index] >= first_node)
                 & (nodes[index] < stop_node)
@@ -130,7 +128,8 @@ def _add_totals(
                 & (statuses[index] != RowStatus.REPEATED_ID.value)
             )
         for position in range(count):
-            prefetch(totals, nodes[indices[position + PREFETCH_DISTANCE]])
+            if position % PREFETCH_BURST == 0:
+                prefetch_burst(totals, selected_nodes[:count], position)
             row = indices[position]
             node, amount = nodes[row], _encode_amount(amounts[row], median_amount)
             is_one_off = np.float32(statuses[row] == RowStatus.ONE_OFF.value)
@@ -154,16 +153,15 @@ def _write_inputs(
 ) -> None:
     """Write [input, row]. Each block is gathered first, so that the arithmetic vectorizes."""
     payers, payees = endpoints
-    gathered = np.empty((2, _TOTAL_COUNT, _INPUT_BLOCK_SIZE), np.float32)
-    for start in range(0, len(amounts), _INPUT_BLOCK_SIZE):
-        stop = min(start + _INPUT_BLOCK_SIZE, len(amounts))
+    gathered = np.empty((2, _TOTAL_COUNT, PREFETCH_BURST), np.float32)
+    for start in range(0, len(amounts), PREFETCH_BURST):
+        stop = min(start + PREFETCH_BURST, len(amounts))
+        for nodes in endpoints:
+            prefetch_burst(totals, nodes, start)
+            prefetch_burst(account_rows, nodes, start)
         for index in range(start, stop):
-            upcoming = min(index + PREFETCH_DISTANCE, len(amounts) - 1)
             for side in range(2):
-                nodes = payees if side else payers
-                prefetch(totals, nodes[upcoming])
-                prefetch(account_rows, nodes[upcoming])
-                node = nodes[index]
+                node = payees[index] if side else payers[index]
                 inputs[2 + side * _ENDPOINT_INPUT_COUNT, index] = account_rows[node] < 0
                 for column in range(_TOTAL_COUNT):
                     gathered[side, column, index - start] = totals[node, column]
