@@ -54,9 +54,9 @@ def test_append_and_expiry_read_only_the_new_part(bank, monkeypatch):
     bank.ingest()
     size = bank.measure_store_bytes()
     read_paths = []
-    iter_transfers = reading.iter_transfers
+    iter_chunks = reading.iter_chunks
     monkeypatch.setattr(
-        reading, "iter_transfers", lambda *args: read_paths.append(args[0]) or iter_transfers(*args)
+        reading, "iter_chunks", lambda *args: read_paths.append(args[0].path) or iter_chunks(*args)
     )
     path = bank.add_transfers(10)
     bank.expire_oldest_part()

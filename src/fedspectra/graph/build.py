@@ -26,7 +26,7 @@ def build_graph(
     builder = SnapshotBuilder(storage, base.layout if base else None)
     builder.accounts = builder.labels = None
     builder.add_accounts(convert_account_batch(accounts, "accounts"))
-    builder.add_transfers(convert_transfer_batch(transfers, "transfers"))
+    builder.add_transfers(convert_transfer_batch(transfers, "transfers", builder.node_table))
     layout = builder.finish_snapshot(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,

@@ -18,7 +18,7 @@ _MAX_DIGIT_COUNT = 19
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
     """Return the code of each id, and 0 for a null."""
     if ids.dtype.is_integer():
-        integers = ids.fill_null(0).cast(pl.Int64, strict=False)
+        integers = (ids.fill_null(0) if ids.has_nulls() else ids).cast(pl.Int64, strict=False)
         if not integers.has_nulls():
             return integers.to_numpy(writable=True).view(np.uint64)
     text = ids.cast(pl.String).fill_null("0").to_arrow(compat_level=pl.CompatLevel.oldest())

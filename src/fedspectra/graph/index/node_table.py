@@ -1,11 +1,10 @@
 """A hash table from node keys to node indices."""
 
-import threading
-
 import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
+from fedspectra.graph.index.atomics import load_acquire, store_release
 
 MISSING = 0xFFFFFFFF
 _INITIAL_LOAD = 0.45
@@ -17,49 +16,42 @@ class NodeTable:
     """Numbers keys in order of first appearance, with linear probing.
 
     A slot is three words (both halves of the key, and the node plus 1), so a lookup is one memory
-    access. Any thread may look keys up while one thread adds keys.
+    access. Any thread may look keys up while one thread adds keys: the node is stored last and
+    loaded first, and a larger table is filled before it replaces the old one.
     """
 
     def __init__(self, keys: NDArray[np.uint64]) -> None:
         """Number `keys`. If they are distinct, `keys[node]` maps to `node`."""
-        self._lock = threading.Lock()
         self._slots = np.zeros((1, 3), np.uint32)
         self.node_count = 0
-        self._insert_keys(keys)
+        self.assign_nodes(keys)
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
         """Return the node of each key, or `MISSING`."""
         nodes = np.empty(len(keys), np.uint32)
-        with self._lock:
-            run_in_parallel(_find_nodes, len(keys), keys, self._slots, nodes, chunk_size=1 << 17)
+        run_in_parallel(_find_nodes, len(keys), keys, self._slots, nodes, chunk_size=1 << 18)
         return nodes
 
     def assign_nodes(
         self, keys: NDArray[np.uint64]
     ) -> tuple[NDArray[np.uint32], NDArray[np.uint64]]:
         """Return the node of each key, and the keys of the nodes that this call added."""
-        nodes = self.find_nodes(keys)
-        missing = np.flatnonzero(nodes == MISSING)
-        nodes[missing], new_keys = self._insert_keys(keys[missing])
-        return nodes, new_keys
+        nodes, new_keys = np.empty(len(keys), np.uint32), np.empty_like(keys)
+        if len(keys) == 0:
+            return nodes, new_keys
+        self.reserve(self.node_count + len(keys))
+        new_count = _insert_keys(keys, self._slots, self.node_count, nodes, new_keys)
+        self.node_count += new_count
+        return nodes, new_keys[:new_count]
 
     def reserve(self, node_count: int) -> None:
         """Grow the table, if necessary, so that it holds `node_count` nodes."""
         if node_count >= _MAX_LOAD * len(self._slots):
             slot_count = min(int(node_count / _INITIAL_LOAD) + 1, _MAX_SLOT_COUNT)
             slots = np.zeros((slot_count, 3), np.uint32)
-            _move_slots(self._slots, slots)
+            if self.node_count:
+                _move_slots(self._slots, slots)
             self._slots = slots
-
-    def _insert_keys(
-        self, keys: NDArray[np.uint64]
-    ) -> tuple[NDArray[np.uint32], NDArray[np.uint64]]:
-        nodes, new_keys = np.empty(len(keys), np.uint32), np.empty_like(keys)
-        self.reserve(self.node_count + len(keys))
-        with self._lock:
-            new_count = _insert_keys(keys, self._slots, self.node_count, nodes, new_keys)
-            self.node_count += new_count
-        return nodes, new_keys[:new_count]
 
 
 @compile_kernel
@@ -68,14 +60,16 @@ def _get_home_slot(key: np.uint64, slots: NDArray[np.uint32]) -> np.uint64:
 
 
 @compile_kernel
-def _find_slot(key: np.uint64, slots: NDArray[np.uint32]) -> np.uint64:
-    """Return the slot that holds `key`, or the empty slot where it belongs."""
+def _find_slot(key: np.uint64, slots: NDArray[np.uint32]) -> tuple[np.uint64, np.uint32]:
+    """Return the slot of `key` and its node plus 1, or the empty slot where it belongs and 0."""
     slot = _get_home_slot(key, slots)
-    while (np.uint64(slots[slot, 1]) << np.uint64(32) | slots[slot, 0]) != key and slots[slot, 2]:
+    while True:
+        value = load_acquire(slots, (slot, np.uint64(2)))
+        if (np.uint64(slots[slot, 1]) << np.uint64(32) | slots[slot, 0]) == key or value == 0:
+            return slot, value
         slot += np.uint64(1)
         if slot == len(slots):
             slot = np.uint64(0)
-    return slot
 
 
 @compile_kernel
@@ -90,7 +84,7 @@ def _find_nodes(
         ahead = _get_home_slot(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
         prefetch(slots, ahead)
         prefetch(slots, ahead + np.uint64(2))
-        nodes[index] = slots[_find_slot(keys[index], slots), 2] - 1
+        nodes[index] = _find_slot(keys[index], slots)[1] - 1
 
 
 @compile_kernel
@@ -107,12 +101,12 @@ def _insert_keys(
         prefetch(slots, ahead)
         prefetch(slots, ahead + np.uint64(2))
         key = keys[index]
-        slot = _find_slot(key, slots)
-        if slots[slot, 2] == 0:
+        slot, value = _find_slot(key, slots)
+        if value == 0:
             new_keys[new_count] = key
             new_count += 1
             slots[slot, 0], slots[slot, 1] = key, key >> np.uint64(32)
-            slots[slot, 2] = node_count + new_count
+            store_release(slots, (slot, np.uint64(2)), np.uint32(node_count + new_count))
         nodes[index] = slots[slot, 2] - 1
     return new_count
 
@@ -122,6 +116,6 @@ def _move_slots(source: NDArray[np.uint32], target: NDArray[np.uint32]) -> None:
     for index in range(len(source)):
         if source[index, 2]:
             key = np.uint64(source[index, 1]) << np.uint64(32) | np.uint64(source[index, 0])
-            slot = _find_slot(key, target)
+            slot, _ = _find_slot(key, target)
             for word in range(3):
                 target[slot, word] = source[index, word]

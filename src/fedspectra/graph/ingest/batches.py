@@ -8,6 +8,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph.ids import compute_node_keys, encode_ids
+from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.protocol.errors import InputError
 
 
@@ -16,7 +17,6 @@ class Batch:
     origin: str
     """The file or table, for error messages."""
     row_count: int
-    value_count: int
 
 
 @dataclass(frozen=True)
@@ -34,9 +34,18 @@ class AccountBatch(LabelBatch):
 
 
 @dataclass(frozen=True)
+class Endpoints:
+    """The nodes of one column, except those that the node table did not have yet."""
+
+    nodes: NDArray[np.uint32]
+    missing_rows: NDArray[np.int64]
+    missing_keys: NDArray[np.uint64]
+
+
+@dataclass(frozen=True)
 class TransferBatch(Batch):
-    src_keys: NDArray[np.uint64]
-    dst_keys: NDArray[np.uint64]
+    src: Endpoints
+    dst: Endpoints
     optional_columns: dict[str, NDArray[Any]]
 
 
@@ -44,13 +53,7 @@ def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
     labels = np.full(len(frame), -1, np.int16)
     if "label" in frame.columns:
         labels = frame["label"].cast(pl.Int16).fill_null(-1).to_numpy()
-    return LabelBatch(
-        origin,
-        len(frame),
-        len(frame) * frame.width,
-        _compute_keys(frame["account_id"], origin),
-        labels,
-    )
+    return LabelBatch(origin, len(frame), _compute_keys(frame["account_id"], origin), labels)
 
 
 def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
@@ -61,7 +64,6 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
     return AccountBatch(
         origin,
         len(frame),
-        labelled.value_count,
         labelled.keys,
         labelled.labels,
         ids,
@@ -71,7 +73,7 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
     )
 
 
-def convert_transfer_batch(frame: pl.DataFrame, origin: str) -> TransferBatch:
+def convert_transfer_batch(frame: pl.DataFrame, origin: str, table: NodeTable) -> TransferBatch:
     columns: dict[str, NDArray[Any]] = {
         name: frame[name].cast(dtype).to_numpy()
         for name, dtype in (("amount", pl.Float32), ("timestamp", pl.Float64))
@@ -79,8 +81,15 @@ def convert_transfer_batch(frame: pl.DataFrame, origin: str) -> TransferBatch:
     }
     if "transfer_id" in frame.columns:
         columns["transfer_key"] = encode_ids(frame["transfer_id"])
-    src_keys, dst_keys = (_compute_keys(frame[name], origin) for name in ("src", "dst"))
-    return TransferBatch(origin, len(frame), len(frame) * frame.width, src_keys, dst_keys, columns)
+    src, dst = (_find_endpoints(frame[name], origin, table) for name in ("src", "dst"))
+    return TransferBatch(origin, len(frame), src, dst, columns)
+
+
+def _find_endpoints(ids: pl.Series, origin: str, table: NodeTable) -> Endpoints:
+    keys = _compute_keys(ids, origin)
+    nodes = table.find_nodes(keys)
+    missing_rows = np.flatnonzero(nodes == MISSING)
+    return Endpoints(nodes, missing_rows, keys[missing_rows])
 
 
 def _compute_keys(ids: pl.Series, origin: str) -> NDArray[np.uint64]:

@@ -86,11 +86,10 @@ class SnapshotBuilder:
 
     def add_transfers(self, batch: TransferBatch) -> None:
         storage = self._storage
-        values = {
-            "src": self._assign_nodes(batch.src_keys, batch.origin),
-            "dst": self._assign_nodes(batch.dst_keys, batch.origin),
-            **batch.optional_columns,
-        }
+        for endpoints in (batch.src, batch.dst):
+            new_nodes = self._assign_nodes(endpoints.missing_keys, batch.origin)
+            endpoints.nodes[endpoints.missing_rows] = new_nodes
+        values = {"src": batch.src.nodes, "dst": batch.dst.nodes, **batch.optional_columns}
         transfers = self.transfers or TransfersLayout(
             {name: storage.create_array(name, column.dtype) for name, column in values.items()},
             expired_count=0,

@@ -3,10 +3,13 @@
 import shutil
 import zlib
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
-import polars as pl
+import pyarrow as pa
+import pyarrow.parquet
 
+from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.tables import Part
 from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC
 from fedspectra.protocol.errors import StorageError
@@ -17,7 +20,7 @@ _GZIP_MAGIC = b"\x1f\x8b"
 
 def estimate_row_count(parts: Iterable[Part]) -> int:
     """Return the rows in `parts`: exact for Parquet, and extrapolated from a sample for text."""
-    return sum(_estimate_part_rows(part) for part in parts)
+    return sum(run_concurrently(*(partial(_estimate_part_rows, part) for part in parts)))
 
 
 def check_free_space(directory: Path, byte_count: int, purpose: str) -> None:
@@ -34,9 +37,9 @@ def _estimate_part_rows(part: Part) -> int:
         with part.path.open("rb") as file:
             sample = file.read(_SAMPLE_BYTES)
         if sample.startswith(PARQUET_MAGIC):
-            return int(pl.scan_parquet(part.path, glob=False).select(pl.len()).collect().item())
+            return int(pyarrow.parquet.read_metadata(part.path).num_rows)
         text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
-    except (OSError, zlib.error, pl.exceptions.PolarsError):
+    except (OSError, zlib.error, pa.ArrowException):
         # The table reader reports what is wrong with the file.
         return 0
     return text.count(b"\n") * part.size // max(len(sample), 1)

@@ -1,16 +1,13 @@
 """Reading of changed part files into the next snapshot."""
 
-from collections import deque
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import repeat
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any
 
 import polars as pl
 from msgspec.structs import replace
 
-from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.ingest.batches import (
     Batch,
     convert_account_batch,
@@ -32,19 +29,15 @@ from fedspectra.graph.ingest.changes import (
     record_part,
 )
 from fedspectra.graph.ingest.progress import ProgressLog
-from fedspectra.graph.tables import (
-    BankSource,
-    Part,
-    iter_account_parts,
-    iter_transfers,
-    read_labels,
-)
+from fedspectra.graph.tables import BankSource, Part, TableOptions
+from fedspectra.graph.tables.chunks import Chunk, iter_chunks
 from fedspectra.graph.tables.parts import check_unchanged
+from fedspectra.graph.tables.read_ahead import ReadAhead
+from fedspectra.graph.tables.reader import create_label_options
+from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 
-BatchType = TypeVar("BatchType", bound=Batch)
+BatchConverter = Callable[[pl.DataFrame, str], Batch]
 
-_MAX_READER_COUNT = 4
-_READ_AHEAD_VALUE_COUNT = 1 << 22
 _ACCOUNT_OVERHEAD_BYTES = 20
 """An account's node, node key and two index offsets."""
 _TRANSFER_OVERHEAD_BYTES = 16
@@ -57,97 +50,85 @@ def apply_change(
     builder: SnapshotBuilder, source: BankSource, change: SourceChange, directory: Path
 ) -> IngestedSource:
     """Apply `change` to `builder`, which writes to `directory`, and return the resulting parts."""
-    account_count = estimate_row_count(change.accounts.added)
-    transfer_count = estimate_row_count(change.transfers.added)
-    if account_count + transfer_count >= _MIN_CHECKED_ROW_COUNT:
-        _check_capacity(source, change, account_count, transfer_count, directory)
-
-    def read_accounts(path: Path) -> Iterator[pl.DataFrame]:
-        # Every part must have the features of the first one that has rows.
-        accounts = builder.accounts
-        features = accounts.feature_names if accounts and accounts.nodes.length else source.features
-        return iter_account_parts([path], replace(source, features=features))
-
-    def read_label_part(path: Path) -> Iterator[pl.DataFrame]:
-        yield read_labels(path, source)
-
-    builder.node_table.reserve(account_count)
     if not change.accounts.kept:
         builder.accounts = None
     if not change.labels.kept:
         builder.labels = None
     if builder.transfers is not None:
         builder.expire_transfers(sum(part.row_count for part in change.transfers.expired))
-    return IngestedSource(
-        change.options,
-        _read_table(
-            change.accounts,
-            read_accounts,
-            convert_account_batch,
-            builder.add_accounts,
-            ProgressLog("Reading accounts", account_count),
-        ),
-        _read_table(
-            change.labels,
-            read_label_part,
-            convert_label_batch,
-            builder.add_labels,
-            ProgressLog("Reading labels", estimate_row_count(change.labels.added)),
-        ),
-        _read_table(
-            change.transfers,
-            lambda path: iter_transfers(path, source),
-            convert_transfer_batch,
-            builder.add_transfers,
-            ProgressLog("Reading transfers", transfer_count),
-        ),
-    )
+
+    account_options = _fix_features(builder, source, change.accounts.added)
+    convert_transfers = partial(convert_transfer_batch, table=builder.node_table)
+    tables: list[tuple[TableChange, Sequence[str], TableOptions, BatchConverter]] = [
+        (change.accounts, ACCOUNT_ROLES, account_options, convert_account_batch),
+        (change.labels, ACCOUNT_ROLES, create_label_options(source), convert_label_batch),
+        (change.transfers, TRANSFER_ROLES, source, convert_transfers),
+    ]
+    streams = [
+        _iter_tasks(part, iter_chunks(part, roles, options), convert)
+        for table, roles, options, convert in tables
+        for part in table.added
+    ]
+    with ReadAhead(streams) as batches:
+        counts = [estimate_row_count(table.added) for table, *_ in tables]
+        account_count, label_count, transfer_count = counts
+        if account_count + transfer_count >= _MIN_CHECKED_ROW_COUNT:
+            _check_capacity(source, change, account_count, transfer_count, directory)
+        builder.node_table.reserve(account_count)
+        add_parts = partial(_add_parts, batches)
+        return IngestedSource(
+            change.options,
+            add_parts(change.accounts, builder.add_accounts, "accounts", account_count),
+            add_parts(change.labels, builder.add_labels, "labels", label_count),
+            add_parts(change.transfers, builder.add_transfers, "transfers", transfer_count),
+        )
 
 
-def _read_table(
+def _fix_features(
+    builder: SnapshotBuilder, source: BankSource, parts: Sequence[Part]
+) -> BankSource:
+    """Return `source` with the features of the first part that has rows, which all must have."""
+    if builder.accounts and builder.accounts.nodes.length:
+        return replace(source, features=builder.accounts.feature_names)
+    if source.features is None and len(parts) > 1:
+        for part in parts:
+            if (batch := _read_first_batch(part, ACCOUNT_ROLES, source)).height:
+                return replace(source, features=tuple(batch.columns[2:]))
+    return source
+
+
+def _read_first_batch(part: Part, roles: Sequence[str], source: BankSource) -> pl.DataFrame:
+    return next(iter_chunks(part, roles, source))()
+
+
+def _iter_tasks(
+    part: Part, chunks: Iterator[Chunk], convert: BatchConverter
+) -> Iterator[Callable[[], Batch]]:
+    def read_batch(chunk: Chunk) -> Batch:
+        return convert(chunk(), str(part.path))
+
+    return (partial(read_batch, chunk) for chunk in chunks)
+
+
+def _add_parts(
+    batches: ReadAhead[Batch],
     change: TableChange,
-    read_frames: Callable[[Path], Iterator[pl.DataFrame]],
-    convert_frame: Callable[[pl.DataFrame, str], BatchType],
-    add_batch: Callable[[BatchType], None],
-    progress: ProgressLog,
+    add_batch: Callable[[Any], None],
+    table_name: str,
+    estimated_row_count: int,
 ) -> tuple[IngestedPart, ...]:
-    """Add the batches in order, while other threads decode the following ones."""
+    """Add the batches of one table's new parts in order, and return all of its parts."""
+    progress = ProgressLog(f"Reading {table_name}", estimated_row_count)
     parts = list(change.kept)
-    waiting = deque(change.added)
-    reading: deque[tuple[Part, Iterator[BatchType], Future[list[BatchType]]]] = deque()
-    reader_count = min(_MAX_READER_COUNT, get_thread_count())
-    with ThreadPoolExecutor(reader_count + 1, "reader") as pool:
-
-        def start_readers(count: int) -> None:
-            while waiting and len(reading) < count:
-                part = waiting.popleft()
-                batches = map(convert_frame, read_frames(part.path), repeat(str(part.path)))
-                reading.append((part, batches, pool.submit(_read_ahead, batches)))
-
-        start_readers(1)  # The first batch determines how the other parts are read.
-        while reading:
-            part, batches, future = reading.popleft()
-            row_count = 0
-            while group := future.result():
-                future = pool.submit(_read_ahead, batches)
-                for batch in group:
-                    add_batch(batch)
-                    start_readers(reader_count)
-                    row_count += batch.row_count
-                    progress.add_items(batch.row_count)
-            check_unchanged(part)
-            parts.append(record_part(part, row_count))
+    for part in change.added:
+        row_count = 0
+        for batch in batches.iter_next_stream():
+            add_batch(batch)
+            row_count += batch.row_count
+            progress.add_items(batch.row_count)
+        check_unchanged(part)
+        parts.append(record_part(part, row_count))
     return tuple(parts)
-
-
-def _read_ahead(batches: Iterator[BatchType]) -> list[BatchType]:
-    """Return the next batches, up to a size that bounds the memory of each reader."""
-    group: list[BatchType] = []
-    for batch in batches:
-        group.append(batch)
-        if sum(member.value_count for member in group) >= _READ_AHEAD_VALUE_COUNT:
-            break
-    return group
 
 
 def _check_capacity(
@@ -159,15 +140,15 @@ def _check_capacity(
 ) -> None:
     byte_count = 0.0
     if change.accounts.added:
-        path = change.accounts.added[0].path
-        check_limit(str(path), "accounts", account_count, MAX_NODE_COUNT)
-        batch = next(iter_account_parts([path], source))
+        part = change.accounts.added[0]
+        check_limit(str(part.path), "accounts", account_count, MAX_NODE_COUNT)
+        batch = _read_first_batch(part, ACCOUNT_ROLES, source)
         byte_count += account_count * (_measure_row_bytes(batch) + _ACCOUNT_OVERHEAD_BYTES)
     if change.transfers.added:
-        path = change.transfers.added[0].path
+        part = change.transfers.added[0]
         kept_count = sum(part.row_count for part in change.transfers.kept)
-        check_limit(str(path), "transfers", kept_count + transfer_count, MAX_TRANSFER_COUNT)
-        batch = next(iter_transfers(path, source))
+        check_limit(str(part.path), "transfers", kept_count + transfer_count, MAX_TRANSFER_COUNT)
+        batch = _read_first_batch(part, TRANSFER_ROLES, source)
         row_bytes = _measure_row_bytes(batch.drop("src", "dst", "transfer_id", strict=False))
         row_bytes += 8 * ("transfer_id" in batch.columns) + _TRANSFER_OVERHEAD_BYTES
         byte_count += transfer_count * row_bytes

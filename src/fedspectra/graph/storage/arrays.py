@@ -1,13 +1,11 @@
 """Append-only arrays, in memory or in memory-mapped files."""
 
 import mmap
-import os
 import secrets
 import sys
 from abc import ABC, abstractmethod
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -17,6 +15,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, compute_checksum
 from fedspectra.graph.storage.layout import ArrayReference
+from fedspectra.graph.storage.writer import ArrayWriter
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
 
@@ -24,10 +23,6 @@ Arrays = Mapping[ArrayReference, NDArray[Any]]
 
 # A mapping holds a file descriptor, which hundreds of small graphs in one process cannot afford.
 _MIN_MAPPED_BYTES = 1 << 20
-_MIN_BACKGROUND_BYTES = 1 << 20
-_MAX_PENDING_BYTES = 1 << 27
-_MIN_EARLY_SYNC_BYTES = 1 << 25
-_WRITER_COUNT = 12
 
 
 class ArrayStorage(ABC):
@@ -75,73 +70,43 @@ class MemoryStorage(ArrayStorage):
 
 
 class FileStorage(ArrayStorage):
-    """One file of raw values per array.
-
-    Copying into the page cache is the slowest step of an ingest, so large writes run in other
-    threads. The caller must not modify values after appending them.
-    """
+    """One file of raw values per array. The caller must not modify values after appending them."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._original_sizes: dict[Path, int] = {}
-        self._pool = ThreadPoolExecutor(_WRITER_COUNT, "writer")
-        self._writes: deque[tuple[Path, Future[None], int]] = deque()
-        self._checksum_terms: list[tuple[str, int]] = []
-        self._syncs: dict[Path, Future[None]] = {}
+        self._writers: dict[str, ArrayWriter] = {}
 
     def sync_writes(self) -> None:
         """Make everything that was written through this object durable."""
-        for future in (*(write for _, write, _ in self._writes), *self._syncs.values()):
-            future.result()
-        list(self._pool.map(_sync_file, self._original_sizes))
-        self._pool.shutdown()
+        for writer in self._writers.values():
+            writer.wait_until_written()
+            writer.start_sync()
+        for writer in self._writers.values():
+            writer.close_file()
         sync_directory(self.directory)
 
     def extend_checksums(self, checksums: Mapping[str, int]) -> dict[str, int]:
         """Return the arrays' `checksums` with the synced writes of this object added."""
         extended = dict(checksums)
-        for name, term in self._checksum_terms:
-            extended[name] = (extended.get(name, 0) + term) % CHECKSUM_MODULUS
+        for name, writer in self._writers.items():
+            extended[name] = (extended.get(name, 0) + writer.checksum) % CHECKSUM_MODULUS
         return extended
 
     def discard_writes(self) -> None:
         """Free the space of everything that was written through this object."""
-        self._pool.shutdown(cancel_futures=True)
-        for path, size in self._original_sizes.items():
-            if size:
-                os.truncate(path, size)
-            else:
-                path.unlink(missing_ok=True)
+        for writer in self._writers.values():
+            writer.discard_values()
 
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None:
-        path = self.directory / array.name
-        offset = array.length * values.itemsize
-        self._original_sizes.setdefault(path, offset)
-
-        def write_values() -> None:
-            self._checksum_terms.append((array.name, compute_checksum(values, array.length)))
-            _write_bytes(path, offset, values.data)
-
-        if values.nbytes < _MIN_BACKGROUND_BYTES:
-            write_values()
-            return
-        while sum(size for _, _, size in self._writes) > _MAX_PENDING_BYTES:
-            self._writes.popleft()[1].result()
-        write = self._pool.submit(write_values)
-        self._writes.append((path, write, values.nbytes))
-        # Keep the disk busy from the start, so that the final fsync has little left to do.
-        if offset >= _MIN_EARLY_SYNC_BYTES and (
-            path not in self._syncs or self._syncs[path].done()
-        ):
-            if path in self._syncs:
-                self._syncs[path].result()
-            self._syncs[path] = self._pool.submit(_sync_file, path)
+        if array.name not in self._writers:
+            offset = array.length * values.itemsize
+            self._writers[array.name] = ArrayWriter(self.directory / array.name, offset)
+        self._writers[array.name].append_values(values)
 
     def _read_values(self, array: ArrayReference) -> NDArray[Any]:
         path = self.directory / array.name
-        for written_path, write, _ in self._writes:
-            if written_path == path:
-                write.result()
+        if writer := self._writers.get(array.name):
+            writer.wait_until_written()
         byte_count = array.length * np.dtype(array.dtype).itemsize
         if not path.is_file() or path.stat().st_size < byte_count:
             raise create_damage_error(path, f"is missing or shorter than {byte_count} bytes")
@@ -181,18 +146,6 @@ class ArrayVerifier:
     def accept_arrays(self, arrays: Iterable[ArrayReference], checksums: Mapping[str, int]) -> None:
         """Trust `arrays`, which this process has just written, and forget all others."""
         self._prefixes = {array.name: (array.length, checksums[array.name]) for array in arrays}
-
-
-def _write_bytes(path: Path, offset: int, content: memoryview) -> None:
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-        # Any bytes past the offset are left from an ingest that was killed.
-        file.seek(offset)
-        file.write(content)
-
-
-def _sync_file(path: Path) -> None:
-    with path.open("rb") as file:
-        os.fsync(file.fileno())
 
 
 def create_damage_error(path: Path, problem: str) -> StorageError:

@@ -1,5 +1,6 @@
 """The state that the conversions of one file's batches share."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import polars as pl
@@ -21,12 +22,21 @@ class FileContext:
     """The field separator of a CSV file."""
     row_offset: int = 0
     """Number of data rows before the current batch."""
+    record_offset: int = 0
+    """The same for a CSV file's records, which include the header and rows of empty cells."""
     decimal_separator: DecimalSeparator | None = field(init=False)
     date_order: DateOrder | None = field(init=False)
 
     def __post_init__(self) -> None:
         self.decimal_separator = self.options.decimal_separator
         self.date_order = self.options.date_order
+
+    def rebase_onto(self, assumed: "FileContext", actual: "FileContext") -> bool:
+        """Continue `actual` with the rows that followed `assumed`, unless their formats differ."""
+        self.row_offset += actual.row_offset - assumed.row_offset
+        self.record_offset += actual.record_offset - assumed.record_offset
+        is_same_separator = actual.decimal_separator in (None, self.decimal_separator)
+        return is_same_separator and actual.date_order in (None, self.date_order)
 
     def reject_values(self, values: pl.Series, is_invalid: pl.Series, problem: str) -> None:
         """Raise an `InputError` that names the first of `values` for which `is_invalid` is true."""
@@ -47,6 +57,10 @@ class FileContext:
             f'{self.origin}: column "{values.name}" has type {values.dtype}. '
             f"Export it as {expected}."
         )
+
+
+Decoder = Callable[[FileContext], pl.DataFrame]
+"""Returns one batch of a file's columns. Any thread may call it, also repeatedly."""
 
 
 def is_text(values: pl.Series) -> bool:

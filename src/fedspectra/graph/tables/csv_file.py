@@ -4,8 +4,8 @@ import csv
 import io
 import itertools
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,8 @@ import pyarrow as pa
 import pyarrow.csv
 
 from fedspectra.graph.tables.columns import normalize_name
+from fedspectra.graph.tables.context import Decoder, FileContext
+from fedspectra.graph.tables.csv_blocks import split_blocks
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _SEPARATORS = ",;\t|"
@@ -33,73 +35,73 @@ class CsvFile:
     def __init__(self, path: Path, required_names: set[str], encoding: str) -> None:
         self._path = path
         self._encoding = encoding
-        self._invalid_row: Any = None
         with (
             self._translate_errors(),
-            io.TextIOWrapper(pa.input_stream(path), encoding=encoding) as text,
+            io.TextIOWrapper(pa.input_stream(path), encoding=encoding, newline="") as text,
         ):
-            lines = iter(lambda: text.readline(_LINE_LENGTH_LIMIT).lstrip("\ufeff"), "")
+            lines, copies = itertools.tee(iter(lambda: text.readline(_LINE_LENGTH_LIMIT), ""))
             self._header_index, self.separator, self.names = _find_header(lines, required_names)
-        if not self.names:
-            raise IncompleteFileError(f"{path}: the file is empty. It needs at least a header.")
+            if not self.names:
+                raise IncompleteFileError(f"{path}: the file is empty. It needs at least a header.")
+            *titles, header = itertools.islice(copies, self._header_index + 1)
+        self._prefix = "".join([*titles, "\ufeff" * header.startswith("\ufeff")]).encode()
 
-    def iter_batches(self, columns: Sequence[str]) -> Iterator[pl.DataFrame]:
-        """Yield `columns` in row order, in at least one batch, with null for an empty cell."""
-        selection = {column: pl.col(str(self.names.index(column))) for column in columns}
-        has_rows = False
-        with self._translate_errors(), self._open_reader() as reader, ThreadPoolExecutor(1) as pool:
-            batches = (self._remove_non_data_rows(pl.DataFrame(block)) for block in reader)
-            # The next block is parsed while the caller converts this one.
-            future = pool.submit(next, batches, None)
-            while (batch := future.result()) is not None:
-                future = pool.submit(next, batches, None)
-                if batch.height:
-                    has_rows = True
-                    yield batch.select(**selection)
-        if not has_rows:
-            yield pl.DataFrame(schema=dict.fromkeys(columns, pl.String))
+    def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
+        """Yield the decoders of `columns` in row order, at least one. An empty cell is null."""
+        with self._translate_errors(), pa.input_stream(self._path) as source:
+            stream = pa.transcoding_input_stream(source, self._encoding, "utf-8")
+            stream.read(len(self._prefix))
+            for block in split_blocks(stream, self.separator, _BLOCK_SIZE):
+                yield partial(self._parse_block, block, columns)
 
-    def _open_reader(self) -> Any:
+    def _parse_block(
+        self, block: pa.Buffer, columns: Sequence[str], context: FileContext
+    ) -> pl.DataFrame:
+        skipped_rows, invalid_rows = [], []
+
+        def handle_invalid_row(row: Any) -> str:
+            is_blank = not row.text.strip(_PADDING + self.separator)
+            (skipped_rows if is_blank else invalid_rows).append(row)
+            return "skip" if is_blank else "error"
+
         # The header is read as a row, so that a file without data rows is not an error.
         positions = [str(index) for index in range(len(self.names))]
-        return pyarrow.csv.open_csv(
-            pa.input_stream(self._path),
-            pyarrow.csv.ReadOptions(
-                column_names=positions,
-                skip_rows=self._header_index,
-                block_size=_BLOCK_SIZE,
-                encoding=self._encoding,
-                use_threads=False,
-            ),
-            pyarrow.csv.ParseOptions(
-                delimiter=self.separator,
-                newlines_in_values=True,
-                invalid_row_handler=self._handle_invalid_row,
-            ),
-            pyarrow.csv.ConvertOptions(
-                column_types=dict.fromkeys(positions, pa.string()),
-                null_values=[""],
-                strings_can_be_null=True,
-            ),
-        )
-
-    def _handle_invalid_row(self, row: Any) -> str:
-        if not row.text.strip(_PADDING + self.separator):
-            return "skip"
-        self._invalid_row = row
-        return "error"
+        with self._translate_errors():
+            try:
+                table = pyarrow.csv.read_csv(
+                    pa.BufferReader(block),
+                    pyarrow.csv.ReadOptions(
+                        column_names=positions, block_size=block.size + 1, use_threads=False
+                    ),
+                    pyarrow.csv.ParseOptions(
+                        delimiter=self.separator, invalid_row_handler=handle_invalid_row
+                    ),
+                    pyarrow.csv.ConvertOptions(
+                        column_types=dict.fromkeys(positions, pa.string()),
+                        null_values=[""],
+                        strings_can_be_null=True,
+                    ),
+                )
+            except pa.ArrowInvalid as error:
+                if invalid_rows:
+                    raise self._create_row_error(invalid_rows[0], context) from error
+                raise
+        context.record_offset += table.num_rows + len(skipped_rows)
+        batch = self._remove_non_data_rows(pl.DataFrame(table))
+        return pl.DataFrame([batch.to_series(self.names.index(c)).alias(c) for c in columns])
 
     def _remove_non_data_rows(self, batch: pl.DataFrame) -> pl.DataFrame:
         """Remove blank rows and the header, which concatenated files repeat."""
+        is_candidate = batch.to_series().str.strip_chars(_PADDING).is_in(["", self.names[0]])
+        if is_candidate.not_().all(ignore_nulls=False):
+            return batch
         cells = [pl.col(name).str.strip_chars(_PADDING).fill_null("") for name in batch.columns]
-        candidates = batch.with_row_index().filter(cells[0].is_in(["", self.names[0]]))
+        candidates = batch.with_row_index().filter(is_candidate.fill_null(True))
         is_blank = pl.all_horizontal(cell == "" for cell in cells)
         is_header = pl.all_horizontal(
             cell == name for cell, name in zip(cells, self.names, strict=True)
         )
         removed = candidates.filter(is_blank | is_header)["index"]
-        if removed.is_empty():
-            return batch
         return batch.filter(~pl.row_index().is_in(removed.implode()))
 
     @contextmanager
@@ -113,13 +115,15 @@ class CsvFile:
                 f"{self._path}: cannot read the file to its end ({error}). Export it again."
             ) from error
 
+    def _create_row_error(self, row: Any, context: FileContext) -> InputError:
+        return InputError(
+            f"{self._path}: row {self._header_index + context.record_offset + row.number} has "
+            f"{row.actual_columns} fields but the header has {row.expected_columns}: "
+            f"{row.text[:80]!r}. Complete or remove the row, and quote values that contain "
+            f"{self.separator!r}."
+        )
+
     def _describe_error(self, error: Exception) -> str:
-        if row := self._invalid_row:
-            return (
-                f"row {row.number} has {row.actual_columns} fields but the header has "
-                f"{row.expected_columns}: {row.text[:80]!r}. Complete or remove the row, and "
-                f"quote values that contain {self.separator!r}."
-            )
         if isinstance(error, UnicodeError) or "UTF8" in str(error):
             return (
                 f"the file is not {self._encoding} text ({error}). Save it as UTF-8 CSV or "
@@ -133,7 +137,8 @@ def _find_header(lines: Iterator[str], required_names: set[str]) -> tuple[int, s
     widest: tuple[int, str, list[str]] = (0, ",", [])
     for index, line in enumerate(itertools.islice(lines, _HEADER_LINE_LIMIT)):
         for separator in _SEPARATORS:
-            fields = next(csv.reader([line], delimiter=separator, skipinitialspace=True), [])
+            rows = csv.reader([line.lstrip("\ufeff")], delimiter=separator, skipinitialspace=True)
+            fields = next(rows, [])
             names = [field.strip(_PADDING) for field in fields]
             if required_names <= {normalize_name(name) for name in names}:
                 return index, separator, names

@@ -14,7 +14,7 @@ import polars as pl
 
 from fedspectra.graph.tables.columns import Header, normalize_name
 from fedspectra.graph.tables.context import FileContext, clean_text, is_text
-from fedspectra.graph.tables.numbers import BOOLEAN_VALUES, convert_numbers
+from fedspectra.graph.tables.numbers import BOOLEAN_VALUES, convert_numbers, parse_plain_numbers
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import DATE_PREFIX, convert_timestamps
 from fedspectra.protocol.errors import InputError
@@ -83,7 +83,7 @@ def convert_features(
 ) -> list[pl.Series]:
     """Return one Float32 column for each of `features`."""
     columns = batch.to_dict()
-    finite_columns = _convert_finite_columns(batch, features)
+    finite_columns = _convert_finite_columns(columns, features, context)
     codes: dict[str, pl.Series] = {}
     converted = []
     for feature in features:
@@ -100,12 +100,24 @@ def convert_features(
     return converted
 
 
-def _convert_finite_columns(batch: pl.DataFrame, features: list[Feature]) -> dict[str, pl.Series]:
-    """Convert the numeric columns in one parallel query; leave out those with an invalid value."""
-    schema = batch.schema
-    names = dict.fromkeys(f.column for f in features if schema[f.column].is_numeric())
-    numbers = batch.select(pl.selectors.by_name(*names).cast(pl.Float32).fill_null(np.nan))
-    return {column.name: column for column in numbers if not np.isinf(column.to_numpy()).any()}
+def _convert_finite_columns(
+    columns: dict[str, pl.Series], features: list[Feature], context: FileContext
+) -> dict[str, pl.Series]:
+    """Convert the columns of plain, finite numbers in one query, and leave out the others."""
+    scalars = {f.column: columns[f.column] for f in features if f.category_bit is None}
+    batch = pl.DataFrame(
+        [c for c in scalars.values() if c.dtype.is_numeric() or c.dtype == pl.String]
+    )
+    numbers = batch.lazy().with_columns(parse_plain_numbers(pl.col(pl.String), context))
+    finite_columns = {}
+    for column in numbers.cast(pl.Float32).collect().rechunk():
+        null_count = column.null_count()
+        if (
+            null_count == scalars[column.name].null_count()
+            and not np.isinf(column.to_numpy()).any()
+        ):
+            finite_columns[column.name] = column.fill_null(np.nan) if null_count else column
+    return finite_columns
 
 
 def _match_schema(header: Header, options: TableOptions) -> list[Feature]:

@@ -82,4 +82,11 @@ def _parse_canonical_integers(text: pl.Series) -> pl.Series | None:
     if text.head(64).cast(pl.Int64, strict=False).null_count() > text.head(64).null_count():
         return None
     integers = text.cast(pl.Int64, strict=False)
-    return integers if integers.cast(pl.String).eq_missing(text).all() else None
+    if integers.null_count() > text.null_count():
+        return None
+    # The cast accepts only a sign and digits, so these prefixes are all the other spellings.
+    has_prefix = pl.any_horizontal(
+        pl.first().str.starts_with(prefix) for prefix in ("0", "+", "-0")
+    )
+    is_changed = text.to_frame().select((has_prefix & (pl.first() != "0")).any()).item()
+    return None if is_changed else integers

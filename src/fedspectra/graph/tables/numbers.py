@@ -60,22 +60,33 @@ def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
 
 def learn_decimal_separator(values: pl.Series, context: FileContext) -> None:
     """Set the file's decimal separator if `values` is valid with exactly one of the two."""
-    if context.decimal_separator is None:
+    if context.decimal_separator is None and is_text(values):
         text = _remove_decoration(clean_text(values))
         valid = [mark for mark, form in _NUMBER_PATTERNS.items() if text.str.contains(form).all()]
         if len(valid) == 1:
             context.decimal_separator = valid[0]
 
 
-def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
+def parse_plain_numbers(text: pl.Expr, context: FileContext) -> pl.Expr:
+    """Return Float64 for each of `text` that is unambiguous and has no decoration, else null."""
+    if not _is_point_certain(context):
+        text = text.str.replace(".", "?", literal=True)
+    if context.decimal_separator == ",":
+        text = text.str.replace(",", ".", literal=True)
+    return text.cast(pl.Float64, strict=False)
+
+
+def _is_point_certain(context: FileContext) -> bool:
     # In a file separated by semicolons, "1.234" can be 1234.
-    is_point_certain = context.decimal_separator == "." or (
+    return context.decimal_separator == "." or (
         context.decimal_separator is None and context.separator != ";"
     )
-    if is_point_certain or not values.str.contains(".", literal=True).any():
-        numbers = values.cast(pl.Float64, strict=False)
-        if numbers.null_count() == values.null_count():
-            return numbers
+
+
+def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
+    numbers = values.to_frame().select(parse_plain_numbers(pl.first(), context)).to_series()
+    if numbers.null_count() == values.null_count():
+        return numbers
 
     text = _remove_decoration(clean_text(values))
     learn_decimal_separator(text, context)
@@ -87,7 +98,7 @@ def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
         if comma_numbers.null_count() < numbers.null_count():
             numbers = comma_numbers
         elif numbers.null_count() == text.null_count() and (
-            not is_point_certain or text.str.contains(",", literal=True).any()
+            not _is_point_certain(context) or text.str.contains(",", literal=True).any()
         ):
             context.reject_values(
                 values,

@@ -2,14 +2,19 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import polars as pl
+import pyarrow as pa
+import pyarrow.parquet
 
+from fedspectra.graph.tables.context import Decoder, FileContext
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 PARQUET_MAGIC = b"PAR1"
-_BATCH_CELL_COUNT = 1 << 23
+_BATCH_CELL_COUNT = 3 << 18
+_MAX_GROUP_CELL_COUNT = 1 << 23
 _MIN_BATCH_SIZE = 1 << 15
 
 
@@ -31,22 +36,36 @@ class ParquetFile:
             self._scan = pl.scan_parquet(path, glob=False, hive_partitioning=False)
             self.names = self._scan.collect_schema().names()
 
-    def iter_batches(self, columns: Sequence[str]) -> Iterator[pl.DataFrame]:
-        """Yield `columns` in row order, in at least one batch."""
+    def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
+        """Yield the decoders of `columns` in row order, at least one."""
         indices = {name: index for index, name in enumerate(self.names)}
         scan = self._scan.select(pl.nth([indices[column] for column in columns]))
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
         with self._translate_errors():
-            if self._scan.select(pl.len()).collect().item() <= batch_size:
-                yield scan.collect()
-            else:
-                yield from scan.collect_batches(chunk_size=batch_size)
+            metadata = pyarrow.parquet.read_metadata(self._path)
+            sizes = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+            if max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT:
+                # A row group is decoded whole, and one this large per thread would not fit.
+                for batch in scan.collect_batches(chunk_size=batch_size):
+                    yield partial(self._collect_rows, batch.lazy())
+                return
+        start = stop = 0
+        for size in sizes:
+            if stop - start >= batch_size:
+                yield partial(self._collect_rows, scan.slice(start, stop - start))
+                start = stop
+            stop += size
+        yield partial(self._collect_rows, scan.slice(start, stop - start))
+
+    def _collect_rows(self, rows: pl.LazyFrame, context: FileContext) -> pl.DataFrame:
+        with self._translate_errors():
+            return rows.collect()
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
+        except (pl.exceptions.PolarsError, pl.exceptions.PanicException, pa.ArrowInvalid) as error:
             raise InputError(
                 f"{self._path}: invalid Parquet data ({str(error).splitlines()[0]}). "
                 "Export the file again."

@@ -1,0 +1,110 @@
+"""Runs the chunks of several files on all cores, and returns their results in order."""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Generic, Self, TypeVar
+
+from fedspectra.graph.compute import get_thread_count
+
+T = TypeVar("T")
+
+_RESULTS_PER_THREAD = 3
+
+
+@dataclass
+class _Stream(Generic[T]):
+    tasks: Iterator[Callable[[], T]]
+    results: deque[Future[T]] = field(default_factory=deque)
+    is_busy: bool = False
+    """Whether a thread is taking the next task."""
+    is_exhausted: bool = False
+
+
+class ReadAhead(Generic[T]):
+    """Runs the tasks of `streams` ahead of a consumer, with a bounded number of results.
+
+    Taking a task from a stream is serial and can be slow, as in a compressed file. A thread
+    therefore takes one from the earliest stream that no other thread is in. A task starts before
+    the later tasks of its stream, so those may wait for it.
+    """
+
+    def __init__(self, streams: Iterable[Iterator[Callable[[], T]]]) -> None:
+        self._streams = deque(map(_Stream, streams))
+        self._thread_count = get_thread_count()
+        self._condition = threading.Condition()
+        self._pool = ThreadPoolExecutor(self._thread_count, "reader")
+        self._worker_count = 0
+
+    def __enter__(self) -> Self:
+        with self._condition:
+            self._add_worker()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        with self._condition:
+            self._streams.clear()
+            self._condition.notify_all()
+        self._pool.shutdown()
+
+    def iter_next_stream(self) -> Iterator[T]:
+        """Yield the results of the first stream that has not been consumed, or raise its error."""
+        stream = self._streams[0]
+        while True:
+            with self._condition:
+                self._condition.wait_for(lambda: stream.results or stream.is_exhausted)
+                self._condition.notify_all()
+                if not stream.results:
+                    self._streams.popleft()
+                    return
+                result = stream.results.popleft()
+            yield result.result()
+
+    def _add_worker(self) -> None:
+        # Workers are added one per task, so that a small file does not start them all.
+        if self._streams and self._worker_count < self._thread_count:
+            self._worker_count += 1
+            self._pool.submit(self._run_tasks)
+
+    def _select_stream(self) -> _Stream[T] | None:
+        limit = _RESULTS_PER_THREAD * self._thread_count
+        streams = list(islice(self._streams, limit))
+        has_room = sum(len(stream.results) + stream.is_busy for stream in streams) < limit
+        for stream in streams:
+            # The results of later streams must not starve the one that the consumer waits for.
+            is_awaited = stream is streams[0] and len(stream.results) < self._thread_count
+            if not stream.is_busy and not stream.is_exhausted and (has_room or is_awaited):
+                return stream
+        return None
+
+    def _run_tasks(self) -> None:
+        while True:
+            with self._condition:
+                while (stream := self._select_stream()) is None:
+                    if not self._streams:
+                        return
+                    self._condition.wait()
+                stream.is_busy = True
+            self._run_next_task(stream)
+
+    def _run_next_task(self, stream: _Stream[T]) -> None:
+        result: Future[T] = Future()
+        task = None
+        try:
+            task = next(stream.tasks, None)
+        except BaseException as error:
+            result.set_exception(error)
+        with self._condition:
+            stream.is_busy, stream.is_exhausted = False, task is None
+            if task or result.done():
+                stream.results.append(result)
+                self._add_worker()
+            self._condition.notify_all()
+        if task:
+            try:
+                result.set_result(task())
+            except BaseException as error:
+                result.set_exception(error)
