@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.ids import compute_node_keys, encode_ids
 from fedspectra.graph.index.node_table import MISSING, NodeTable
+from fedspectra.graph.tables.source import ACCOUNT_ROLES
 from fedspectra.protocol.errors import InputError
 
 
@@ -60,7 +61,9 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
     labelled = convert_label_batch(frame, origin)
     ids = frame["account_id"]
     id_file = ids.to_frame().write_ipc(None, compat_level=pl.CompatLevel.oldest()).getbuffer()
-    features = frame.drop("account_id", "label", strict=False).cast(pl.Float32)
+    features = pl.DataFrame(
+        [column.cast(pl.Float32) for column in frame if column.name not in ACCOUNT_ROLES]
+    )
     return AccountBatch(
         origin,
         len(frame),

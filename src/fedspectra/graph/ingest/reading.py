@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import polars as pl
+import pyarrow as pa
 from msgspec.structs import replace
 
 from fedspectra.graph.ingest.batches import (
@@ -76,12 +77,14 @@ def apply_change(
             _check_capacity(source, change, account_count, transfer_count, directory)
         builder.node_table.reserve(account_count)
         add_parts = partial(_add_parts, batches)
-        return IngestedSource(
+        ingested = IngestedSource(
             change.options,
             add_parts(change.accounts, builder.add_accounts, "accounts", account_count),
             add_parts(change.labels, builder.add_labels, "labels", label_count),
             add_parts(change.transfers, builder.add_transfers, "transfers", transfer_count),
         )
+    pa.default_memory_pool().release_unused()  # The indexes need that memory next.
+    return ingested
 
 
 def _fix_features(

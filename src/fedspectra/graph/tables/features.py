@@ -14,7 +14,12 @@ import polars as pl
 
 from fedspectra.graph.tables.columns import Header, normalize_name
 from fedspectra.graph.tables.context import FileContext, clean_text, is_text
-from fedspectra.graph.tables.numbers import BOOLEAN_VALUES, convert_numbers, parse_plain_numbers
+from fedspectra.graph.tables.numbers import (
+    BOOLEAN_VALUES,
+    convert_numbers,
+    has_infinity,
+    parse_plain_numbers,
+)
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import DATE_PREFIX, convert_timestamps
 from fedspectra.protocol.errors import InputError
@@ -110,12 +115,9 @@ def _convert_finite_columns(
     )
     numbers = batch.lazy().with_columns(parse_plain_numbers(pl.col(pl.String), context))
     finite_columns = {}
-    for column in numbers.cast(pl.Float32).collect().rechunk():
+    for column in numbers.cast(pl.Float32).collect(engine="in-memory"):
         null_count = column.null_count()
-        if (
-            null_count == scalars[column.name].null_count()
-            and not np.isinf(column.to_numpy()).any()
-        ):
+        if null_count == scalars[column.name].null_count() and not has_infinity(column):
             finite_columns[column.name] = column.fill_null(np.nan) if null_count else column
     return finite_columns
 

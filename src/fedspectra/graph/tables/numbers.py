@@ -1,5 +1,6 @@
 """Converts numbers and labels, with either decimal separator."""
 
+import numpy as np
 import polars as pl
 
 from fedspectra.graph.tables.context import FileContext, clean_text, is_text
@@ -26,10 +27,16 @@ def convert_numbers(values: pl.Series, context: FileContext, dtype: pl.DataType)
         numbers = values.cast(dtype)
     else:
         raise context.create_type_error(values, "numbers")
-    context.reject_values(
-        values, numbers.is_infinite(), f"is not finite in type {dtype}. Correct or empty the cell."
-    )
-    return numbers.fill_null(float("nan")) if numbers.has_nulls() else numbers
+    numbers = numbers.fill_null(np.nan) if numbers.has_nulls() else numbers
+    if has_infinity(numbers):
+        problem = f"is not finite in type {dtype}. Correct or empty the cell."
+        context.reject_values(values, numbers.is_infinite(), problem)
+    return numbers
+
+
+def has_infinity(numbers: pl.Series) -> bool:
+    """Return whether a float column has an infinite value, without the cost of a query."""
+    return bool(np.isinf(numbers.to_numpy()).any())
 
 
 def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:

@@ -12,7 +12,7 @@ from fedspectra.graph.compute import get_thread_count
 
 T = TypeVar("T")
 
-_RESULTS_PER_THREAD = 3
+_RESULTS_PER_THREAD = 2
 
 
 @dataclass

@@ -4,7 +4,9 @@ import re
 from contextlib import suppress
 from datetime import UTC, datetime
 
+import numpy as np
 import polars as pl
+import pyarrow as pa
 
 from fedspectra.graph.tables.context import FileContext, clean_text, is_text
 from fedspectra.graph.tables.numbers import convert_numbers
@@ -37,7 +39,7 @@ def convert_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
         seconds = _parse_timestamps(values.cast(pl.String), context)
     else:
         return convert_numbers(values, context, pl.Float64())
-    return seconds.fill_null(float("nan")).alias(values.name)
+    return (seconds.fill_null(np.nan) if seconds.has_nulls() else seconds).alias(values.name)
 
 
 def _has_dates(values: pl.Series) -> bool:
@@ -45,12 +47,11 @@ def _has_dates(values: pl.Series) -> bool:
 
 
 def _convert_datetimes(values: pl.Series) -> pl.Series:
-    return values.dt.epoch("us") / 1e6
+    microseconds = values if values.dtype == pl.Datetime("us") else values.dt.epoch("us")
+    return pl.Series(microseconds.to_physical().to_numpy() / 1e6)
 
 
 def _parse_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
-    import pyarrow as pa
-
     # Arrow parses ISO 8601 about 30 times faster than the general pattern below.
     for time_zone in (None, "UTC"):
         with suppress(pa.ArrowInvalid):
