@@ -18,6 +18,8 @@ import numba
 import numpy as np
 from llvmlite import ir
 from numba.core import cgutils, types
+from numba.core.caching import FunctionCache
+from numba.core.runtime.nrt import rtsys
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
@@ -37,12 +39,20 @@ _thread_state = threading.local()
 
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
     """Compile `function` on its first call, cache it on disk and run it without the GIL."""
-    compile_function = partial(numba.njit, nogil=True, error_model="numpy")
+    kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
     try:
-        return cast(Callable[P, T], compile_function(cache=True)(function))
+        kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
     except RuntimeError:
         _warn_without_cache()
-        return cast(Callable[P, T], compile_function()(function))
+    return cast(Callable[P, T], kernel)
+
+
+class _KernelCache(FunctionCache):
+    """The cache of `cache=True`, except that a hit does not import Numba's compiler (0.3 s)."""
+
+    def load_overload(self, signature: Any, target_context: Any) -> Any:
+        rtsys.initialize(target_context)
+        return self._load_overload(signature, target_context)  # type: ignore[no-untyped-call]
 
 
 @cache

@@ -6,13 +6,10 @@ from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 
-import pyarrow as pa
-import pyarrow.parquet
-
 from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC
-from fedspectra.protocol.errors import StorageError
+from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC, ParquetFile
+from fedspectra.protocol.errors import InputError, StorageError
 
 _SAMPLE_BYTES = 1 << 16
 _GZIP_MAGIC = b"\x1f\x8b"
@@ -37,9 +34,9 @@ def _estimate_part_rows(part: Part) -> int:
         with part.path.open("rb") as file:
             sample = file.read(_SAMPLE_BYTES)
         if sample.startswith(PARQUET_MAGIC):
-            return int(pyarrow.parquet.read_metadata(part.path).num_rows)
+            return ParquetFile(part.path).count_rows()
         text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
-    except (OSError, zlib.error, pa.ArrowException):
+    except (OSError, zlib.error, InputError):
         # The table reader reports what is wrong with the file.
         return 0
     return text.count(b"\n") * part.size // max(len(sample), 1)

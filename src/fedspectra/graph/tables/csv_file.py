@@ -57,7 +57,8 @@ class CsvFile:
     def _parse_block(
         self, block: pa.Buffer, columns: Sequence[str], context: FileContext
     ) -> pl.DataFrame:
-        skipped_rows, invalid_rows = [], []
+        skipped_rows: list[Any] = []
+        invalid_rows: list[Any] = []
 
         def handle_invalid_row(row: Any) -> str:
             is_blank = not row.text.strip(_PADDING + self.separator)

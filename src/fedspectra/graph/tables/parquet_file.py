@@ -1,10 +1,9 @@
-"""Splits a Parquet file at its row groups."""
+"""Streams a Parquet file."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import polars as pl
 import pyarrow as pa
@@ -17,7 +16,6 @@ PARQUET_MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
 _MAX_GROUP_CELL_COUNT = 1 << 23
 _MIN_BATCH_SIZE = 1 << 15
-_STREAM_BUFFER_BYTES = 1 << 20
 
 
 class ParquetFile:
@@ -34,57 +32,52 @@ class ParquetFile:
                     f"{path}: the Parquet file has no footer, so it is truncated or still being "
                     "written. Write it under a name that ends in .tmp, then rename it."
                 )
-        self._metadata = None
-        with self._open_file() as file:
-            self._metadata = file.metadata
-            self.names = file.schema_arrow.names
+        with self._translate_errors():
+            self._scan = pl.scan_parquet(path, glob=False, hive_partitioning=False)
+            self.names = self._scan.collect_schema().names()
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one."""
+        indices = {name: index for index, name in enumerate(self.names)}
+        scan = self._scan.select(pl.nth([indices[column] for column in columns]))
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
-        metadata: Any = self._metadata
-        sizes = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
-        if max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT:
-            # One such row group per thread would not fit in memory.
-            with self._open_file() as file:
-                for batch in file.iter_batches(batch_size, columns=list(columns)):
-                    yield partial(self._convert_table, batch)
+        sizes = self._list_group_sizes(batch_size)
+        if max(sizes) * len(columns) > _MAX_GROUP_CELL_COUNT:
+            # A row group is decoded whole, and one this large per thread would not fit.
+            with self._translate_errors():
+                for batch in scan.collect_batches(chunk_size=batch_size):
+                    yield partial(self._collect_rows, batch.lazy())
             return
-        start = row_count = 0
-        for index, size in enumerate(sizes):
-            if row_count >= batch_size:
-                yield partial(self._read_groups, range(start, index), columns)
-                start, row_count = index, 0
-            row_count += size
-        yield partial(self._read_groups, range(start, len(sizes)), columns)
+        start = stop = 0
+        for size in sizes:
+            if stop - start >= batch_size:
+                yield partial(self._collect_rows, scan.slice(start, stop - start))
+                start = stop
+            stop += size
+        yield partial(self._collect_rows, scan.slice(start, stop - start))
 
-    def _read_groups(
-        self, groups: range, columns: Sequence[str], context: FileContext
-    ) -> pl.DataFrame:
-        with self._open_file() as file:
-            table = file.read_row_groups(groups, list(columns), use_threads=False)
-        return self._convert_table(table, context)
-
-    def _convert_table(self, table: Any, context: FileContext) -> pl.DataFrame:
+    def count_rows(self) -> int:
         with self._translate_errors():
-            return pl.DataFrame(table)
+            return int(self._scan.select(pl.len()).collect().item())
 
-    @contextmanager
-    def _open_file(self) -> Iterator[Any]:
-        with self._translate_errors(), pa.OSFile(str(self._path)) as file:
-            yield pyarrow.parquet.ParquetFile(
-                file, metadata=self._metadata, buffer_size=_STREAM_BUFFER_BYTES, pre_buffer=False
-            )
+    def _list_group_sizes(self, batch_size: int) -> list[int]:
+        """Return the row groups' sizes, or their sum if the file is one batch."""
+        if (row_count := self.count_rows()) > batch_size:
+            # Polars does not expose row groups, and PyArrow refuses its 128-bit integers.
+            with suppress(pa.ArrowException):
+                metadata = pyarrow.parquet.read_metadata(self._path)
+                return [metadata.row_group(i).num_rows for i in range(metadata.num_row_groups)]
+        return [row_count]
+
+    def _collect_rows(self, rows: pl.LazyFrame, context: FileContext) -> pl.DataFrame:
+        with self._translate_errors():
+            return rows.collect()
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (
-            pa.ArrowException,
-            pl.exceptions.PolarsError,
-            pl.exceptions.PanicException,
-        ) as error:
+        except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
             raise InputError(
                 f"{self._path}: invalid Parquet data ({str(error).splitlines()[0]}). "
                 "Export the file again."
