@@ -65,7 +65,6 @@ def test_formats_of_the_first_block_apply_to_ambiguous_blocks(read_in_blocks):
         ("1;2;0,5;\n", "1;2;0.5;\n", r"data row 301.*'0\.5' is not a number"),
         ("1;2;;13/01/1970\n", "1;2;;01/13/1970\n", r"data row 301.*is not a valid date"),
         ("1;2;;\n;;;\n", "1;2\n", r"row 603 has 2 fields"),
-        ("1;2;;\n", '1;2;;"open\n', r"does not end.*unclosed quote"),
     ],
 )
 def test_error_in_a_later_block_is_that_of_a_serial_reader(
@@ -73,6 +72,11 @@ def test_error_in_a_later_block_is_that_of_a_serial_reader(
 ):
     with pytest.raises(InputError, match=message):
         read_in_blocks("Title\nsrc;dst;amount;timestamp\n" + first_row * 300 + later_row * 299)
+
+
+def test_unclosed_quote_in_an_unread_column_does_not_swallow_rows(read_in_blocks):
+    with pytest.raises(InputError, match=r"'3,4,.open.*does not end.*unclosed quote"):
+        read_in_blocks('src,dst,note\n3,4,"open\n' + "1,2,\n" * 300)
 
 
 def test_first_block_determines_the_features(tmp_path, monkeypatch):
