@@ -8,7 +8,7 @@ from pathlib import Path
 
 from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC, ParquetFile
+from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC, list_group_sizes
 from fedspectra.protocol.errors import InputError, StorageError
 
 _SAMPLE_BYTES = 1 << 16
@@ -34,7 +34,7 @@ def _estimate_part_rows(part: Part) -> int:
         with part.path.open("rb") as file:
             sample = file.read(_SAMPLE_BYTES)
         if sample.startswith(PARQUET_MAGIC):
-            return ParquetFile(part.path).count_rows()
+            return sum(list_group_sizes(part.path))
         text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
     except (OSError, zlib.error, InputError):
         # The table reader reports what is wrong with the file.

@@ -2,20 +2,20 @@
 
 import mmap
 import secrets
-import sys
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, compute_checksum
 from fedspectra.graph.storage.layout import ArrayReference
-from fedspectra.graph.storage.writer import ArrayWriter
+from fedspectra.graph.storage.writer import ArrayWriter, request_huge_pages
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
 
@@ -74,6 +74,7 @@ class FileStorage(ArrayStorage):
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self._pool = ThreadPoolExecutor(get_thread_count(), "writer")
         self._writers: dict[str, ArrayWriter] = {}
 
     def sync_writes(self) -> None:
@@ -82,7 +83,8 @@ class FileStorage(ArrayStorage):
             writer.wait_until_written()
             writer.start_sync()
         for writer in self._writers.values():
-            writer.close_file()
+            writer.finish_sync()
+        self._pool.shutdown()
         sync_directory(self.directory)
 
     def extend_checksums(self, checksums: Mapping[str, int]) -> dict[str, int]:
@@ -94,13 +96,14 @@ class FileStorage(ArrayStorage):
 
     def discard_writes(self) -> None:
         """Free the space of everything that was written through this object."""
+        self._pool.shutdown(cancel_futures=True)
         for writer in self._writers.values():
             writer.discard_values()
 
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None:
         if array.name not in self._writers:
             offset = array.length * values.itemsize
-            self._writers[array.name] = ArrayWriter(self.directory / array.name, offset)
+            self._writers[array.name] = ArrayWriter(self.directory / array.name, offset, self._pool)
         self._writers[array.name].append_values(values)
 
     def _read_values(self, array: ArrayReference) -> NDArray[Any]:
@@ -116,9 +119,7 @@ class FileStorage(ArrayStorage):
         # array. A read-only one would make Numba compile each kernel a second time.
         with path.open("rb") as file:
             mapping = mmap.mmap(file.fileno(), byte_count, access=mmap.ACCESS_COPY)
-        if sys.platform == "linux":
-            with suppress(OSError):  # The kernel may be built without huge pages.
-                mapping.madvise(mmap.MADV_HUGEPAGE)
+        request_huge_pages(mapping)
         return np.frombuffer(mapping, array.dtype)
 
 

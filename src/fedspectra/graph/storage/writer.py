@@ -1,99 +1,124 @@
 """Appends to one array's file in the background."""
 
+import mmap
 import os
+import sys
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.storage.checksums import compute_checksum
 
-_HUGE_PAGE_BYTES = 1 << 21
-_WRITE_BYTES = 2 * _HUGE_PAGE_BYTES
-_MAX_PENDING_BYTES = 1 << 25
+_BLOCK_BYTES = 1 << 22
+"""A multiple of the huge page size, so that the page cache holds the file in huge pages."""
+_MAX_PENDING_BLOCK_COUNT = 6
 _SYNC_INTERVAL_BYTES = 1 << 24
 
 
 class ArrayWriter:
     """Writes values from byte `offset` of `path`. Any later bytes are from a killed process.
 
-    Copying into the page cache is the slowest step of an ingest. The kernel serializes the writes
-    to a file, so one thread writes and another keeps the disk busy with fsync. Writes end at
-    multiples of the huge page size, which lets the page cache hold the file in huge pages.
+    Filling the page cache is the slowest step of an ingest, so the threads of `pool` write the
+    blocks, and one more thread keeps the disk busy with fsync.
     """
 
-    def __init__(self, path: Path, offset: int) -> None:
+    def __init__(self, path: Path, offset: int, pool: ThreadPoolExecutor) -> None:
         self.checksum = 0
         """What the written values add to the array's checksum."""
         self._path = path
+        self._pool = pool
         self._original_size = self._submitted_size = self._size = self._synced_size = offset
-        self._buffered: list[NDArray[Any]] = []
-        self._writer, self._syncer = (ThreadPoolExecutor(1, name) for name in ("write", "sync"))
-        self._writes: deque[tuple[Future[None], int]] = deque()
+        self._pieces: list[NDArray[Any]] = []
+        self._writes: deque[Future[int]] = deque()
+        self._syncer = ThreadPoolExecutor(1, "sync")
         self._sync: Future[None] | None = None
 
     def append_values(self, values: NDArray[Any]) -> None:
-        """Append the contiguous vector `values`, and block if the writes have fallen behind."""
-        while self._writes and self._size - self._writes[0][1] > _MAX_PENDING_BYTES:
-            self._writes.popleft()[0].result()
+        """Append the contiguous vector `values`, and block while the writes are far behind."""
         while len(values):
-            count = (_WRITE_BYTES - self._size % _WRITE_BYTES) // values.itemsize
-            head, values = values[:count], values[count:]
-            self._buffered.append(head)
-            self._size += head.nbytes
-            if self._size % _WRITE_BYTES == 0:
-                write = self._writer.submit(self._write_pieces, *self._take_buffered())
-                self._writes.append((write, self._size))
+            count = (_BLOCK_BYTES - self._size % _BLOCK_BYTES) // values.itemsize
+            self._pieces.append(values[:count])
+            self._size += self._pieces[-1].nbytes
+            values = values[count:]
+            if self._size % _BLOCK_BYTES == 0:
+                self._writes.append(
+                    self._pool.submit(_write_block, self._path, *self._take_pieces())
+                )
+                self._wait_for_writes(_MAX_PENDING_BLOCK_COUNT)
+                is_due = self._size - self._synced_size >= _SYNC_INTERVAL_BYTES
+                if is_due and (self._sync is None or self._sync.done()):
+                    self.start_sync()
 
     def wait_until_written(self) -> None:
         """Return once the file has all appended values."""
-        while self._writes:
-            self._writes.popleft()[0].result()
-        if self._buffered:
-            self._write_pieces(*self._take_buffered())
+        self._wait_for_writes(0)
+        if self._pieces:
+            self.checksum += _write_block(self._path, *self._take_pieces())
 
     def start_sync(self) -> None:
-        """Start making the written values durable. `close_file` waits for that."""
+        """Start making the written values durable. `finish_sync` waits for that."""
         if self._sync:
             self._sync.result()
+        self._synced_size = self._size
         self._sync = self._syncer.submit(_sync_file, self._path)
 
-    def close_file(self) -> None:
-        """Wait for the last `start_sync`, and end the threads."""
+    def finish_sync(self) -> None:
+        self._syncer.shutdown()
         if self._sync:
             self._sync.result()
-        self._writer.shutdown()
-        self._syncer.shutdown()
 
     def discard_values(self) -> None:
-        """Return the file to its original size."""
-        self._writer.shutdown(cancel_futures=True)
-        self._syncer.shutdown(cancel_futures=True)
+        """Return the file to its original size. The caller has shut the pool down."""
+        self._syncer.shutdown()
         if self._original_size:
             os.truncate(self._path, self._original_size)
         else:
             self._path.unlink(missing_ok=True)
 
-    def _take_buffered(self) -> tuple[int, list[NDArray[Any]]]:
-        offset, pieces = self._submitted_size, self._buffered
-        self._submitted_size, self._buffered = self._size, []
+    def _take_pieces(self) -> tuple[int, list[NDArray[Any]]]:
+        offset, pieces = self._submitted_size, self._pieces
+        self._submitted_size, self._pieces = self._size, []
         return offset, pieces
 
-    def _write_pieces(self, offset: int, pieces: list[NDArray[Any]]) -> None:
-        values = pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
-        self.checksum += compute_checksum(values, offset // values.itemsize)
-        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+    def _wait_for_writes(self, pending_count: int) -> None:
+        while len(self._writes) > pending_count:
+            self.checksum += self._writes.popleft().result()
+
+
+def _write_block(path: Path, offset: int, pieces: list[NDArray[Any]]) -> int:
+    """Write `pieces` at `offset`, and return what they add to the checksum."""
+    with _open_file(path) as file:
+        if sys.platform == "linux" and sum(piece.nbytes for piece in pieces) == _BLOCK_BYTES:
+            # The kernel serializes the `write` calls of a file, but not its page faults. A full
+            # disk must fail the allocation, because it would make a page fault end the process.
+            os.posix_fallocate(file.fileno(), offset, _BLOCK_BYTES)
+            mapping = mmap.mmap(file.fileno(), _BLOCK_BYTES, offset=offset)
+            mapping.madvise(mmap.MADV_RANDOM)
+            request_huge_pages(mapping)
+            values = np.concatenate(pieces, out=np.frombuffer(mapping, pieces[0].dtype))
+        else:
+            values = np.concatenate(pieces)
             file.seek(offset)
             file.write(values.data)
-        is_due = offset - self._synced_size >= _SYNC_INTERVAL_BYTES
-        if is_due and (self._sync is None or self._sync.done()):
-            self._synced_size = offset
-            self.start_sync()
+    return compute_checksum(values, offset // values.itemsize)
+
+
+def request_huge_pages(mapping: mmap.mmap) -> None:
+    """Have the kernel load and map the file of `mapping` in huge pages, where it can."""
+    if sys.platform == "linux":
+        with suppress(OSError):  # The kernel may be built without huge pages.
+            mapping.madvise(mmap.MADV_HUGEPAGE)
 
 
 def _sync_file(path: Path) -> None:
-    with path.open("rb") as file:
+    with _open_file(path) as file:
         os.fsync(file.fileno())
+
+
+def _open_file(path: Path) -> BinaryIO:
+    return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b")

@@ -1,7 +1,7 @@
 """Streams a Parquet file."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -32,7 +32,7 @@ class ParquetFile:
                     f"{path}: the Parquet file has no footer, so it is truncated or still being "
                     "written. Write it under a name that ends in .tmp, then rename it."
                 )
-        with self._translate_errors():
+        with _translate_errors(self._path):
             self._scan = pl.scan_parquet(path, glob=False, hive_partitioning=False)
             self.names = self._scan.collect_schema().names()
 
@@ -41,10 +41,10 @@ class ParquetFile:
         indices = {name: index for index, name in enumerate(self.names)}
         scan = self._scan.select(pl.nth([indices[column] for column in columns]))
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
-        sizes = self._list_group_sizes(batch_size)
-        if max(sizes) * len(columns) > _MAX_GROUP_CELL_COUNT:
+        sizes = list_group_sizes(self._path)
+        if max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT:
             # A row group is decoded whole, and one this large per thread would not fit.
-            with self._translate_errors():
+            with _translate_errors(self._path):
                 for batch in scan.collect_batches(chunk_size=batch_size):
                     yield partial(self._collect_rows, batch.lazy())
             return
@@ -56,29 +56,27 @@ class ParquetFile:
             stop += size
         yield partial(self._collect_rows, scan.slice(start, stop - start))
 
-    def count_rows(self) -> int:
-        with self._translate_errors():
-            return int(self._scan.select(pl.len()).collect().item())
-
-    def _list_group_sizes(self, batch_size: int) -> list[int]:
-        """Return the row groups' sizes, or their sum if the file is one batch."""
-        if (row_count := self.count_rows()) > batch_size:
-            # Polars does not expose row groups, and PyArrow refuses its 128-bit integers.
-            with suppress(pa.ArrowException):
-                metadata = pyarrow.parquet.read_metadata(self._path)
-                return [metadata.row_group(i).num_rows for i in range(metadata.num_row_groups)]
-        return [row_count]
-
     def _collect_rows(self, rows: pl.LazyFrame, context: FileContext) -> pl.DataFrame:
-        with self._translate_errors():
+        with _translate_errors(self._path):
             return rows.collect()
 
-    @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
-            raise InputError(
-                f"{self._path}: invalid Parquet data ({str(error).splitlines()[0]}). "
-                "Export the file again."
-            ) from error
+
+def list_group_sizes(path: Path) -> list[int]:
+    """Return the row count of each row group."""
+    try:
+        metadata = pyarrow.parquet.read_metadata(path)
+    except (pa.ArrowException, OSError):
+        # Polars does not expose row groups, but only it reads the 128-bit integers that it writes.
+        with _translate_errors(path):
+            return [pl.scan_parquet(path, glob=False).select(pl.len()).collect().item()]
+    return [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+
+
+@contextmanager
+def _translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
+        raise InputError(
+            f"{path}: invalid Parquet data ({str(error).splitlines()[0]}). Export the file again."
+        ) from error
