@@ -13,6 +13,7 @@ from fedspectra.graph import compute
 from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.gather import gather_columns, gather_values
 from fedspectra.graph.index.node_table import MISSING, NodeTable
+from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.storage.checksums import compute_checksum
 
 # Small keys share a home slot, and the largest ones wrap around the end of the table.
@@ -84,3 +85,30 @@ def test_background_call_leaves_the_workers_to_other_callers(monkeypatch):
         background = caller.submit(run_in_background)
         indices = run_concurrently(barrier.wait, barrier.wait) + background.result()
     assert sorted(indices) == [0, 1, 2, 3]
+
+
+def test_lookups_during_insertion_and_growth_never_give_a_wrong_node():
+    keys = np.random.default_rng(0).integers(2**64, size=400_000, dtype=np.uint64)
+    table = NodeTable(keys[:0])
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(lambda: [table.assign_nodes(part) for part in np.split(keys, 400)])
+        while not writer.done():
+            known_count, nodes = table.node_count, table.find_nodes(keys)
+            assert (nodes[:known_count] != MISSING).all()
+            assert ((nodes == np.arange(len(keys))) | (nodes == MISSING)).all()
+    assert (table.find_nodes(keys) == np.arange(len(keys))).all()
+
+
+@pytest.mark.parametrize(
+    ("row_count", "node_count"),
+    [(0, 0), (0, 5), (3, 100), (2**18, 2**14), (2**18 + 1, 2**14 + 1), (900_000, 1_000_000)],
+)
+def test_row_index_is_a_stable_sort(row_count, node_count, monkeypatch):
+    monkeypatch.setattr("fedspectra.graph.index.row_index._PIECE_ROW_COUNT", 100_000)
+    # The last nodes are hubs, and a range of the first ones has no rows.
+    shares = 1 - 0.9 * np.random.default_rng(0).random(row_count) ** 8
+    endpoints = np.ceil(shares * node_count - 1).astype(np.uint32)
+    index = build_row_index(endpoints, node_count)
+    nodes = np.arange(node_count) if index.nodes is None else index.nodes
+    assert np.array_equal(index.rows, endpoints.argsort(kind="stable"))
+    assert np.array_equal(nodes.repeat(np.diff(index.offsets)), endpoints[index.rows])

@@ -61,9 +61,9 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
     labelled = convert_label_batch(frame, origin)
     ids = frame["account_id"]
     id_file = ids.to_frame().write_ipc(None, compat_level=pl.CompatLevel.oldest()).getbuffer()
-    features = pl.DataFrame(
-        [column.cast(pl.Float32) for column in frame if column.name not in ACCOUNT_ROLES]
-    )
+    features = pl.DataFrame([column for column in frame if column.name not in ACCOUNT_ROLES])
+    if set(features.dtypes) != {pl.Float32}:
+        features = features.cast(pl.Float32)
     return AccountBatch(
         origin,
         len(frame),

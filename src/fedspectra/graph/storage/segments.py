@@ -1,9 +1,11 @@
 """Adjacency segments of the transfer log: indexing of appended rows, and compaction."""
 
+from functools import reduce
+
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.graph.index.row_index import build_row_index
+from fedspectra.graph.index.row_index import stream_row_index
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import IndexLayout, SegmentLayout, TransfersLayout
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS
@@ -24,13 +26,16 @@ def index_new_rows(
         return transfers
     indexes = {}
     for direction, name in ENDPOINT_COLUMNS.items():
-        index = build_row_index(storage.load_array(transfers.columns[name])[start:], node_count)
-        indexes[direction] = IndexLayout(
-            None if index.nodes is None else storage.save_array(f"{name}_nodes", index.nodes),
-            storage.save_array(f"{name}_offsets", index.offsets),
-            storage.save_array(f"{name}_rows", index.rows),
+        endpoints = storage.load_array(transfers.columns[name])[start:]
+        nodes, offsets, pieces = stream_row_index(endpoints, node_count)
+        rows = reduce(
+            storage.append_values, pieces, storage.create_array(f"{name}_rows", np.uint32)
         )
-        del index  # Otherwise both directions' rows would be in memory at once.
+        indexes[direction] = IndexLayout(
+            None if nodes is None else storage.save_array(f"{name}_nodes", nodes),
+            storage.save_array(f"{name}_offsets", offsets),
+            rows,
+        )
     return replace(transfers, segments=(*transfers.segments, SegmentLayout(start, stop, indexes)))
 
 

@@ -17,7 +17,6 @@ from fedspectra.graph.tables.context import FileContext, clean_text, is_text
 from fedspectra.graph.tables.numbers import (
     BOOLEAN_VALUES,
     convert_numbers,
-    has_infinity,
     parse_plain_numbers,
 )
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
@@ -113,13 +112,15 @@ def _convert_finite_columns(
     batch = pl.DataFrame(
         [c for c in scalars.values() if c.dtype.is_numeric() or c.dtype == pl.String]
     )
-    numbers = batch.lazy().with_columns(parse_plain_numbers(pl.col(pl.String), context))
-    finite_columns = {}
-    for column in numbers.cast(pl.Float32).collect(engine="in-memory"):
-        null_count = column.null_count()
-        if null_count == scalars[column.name].null_count() and not has_infinity(column):
-            finite_columns[column.name] = column.fill_null(np.nan) if null_count else column
-    return finite_columns
+    query = batch.lazy().with_columns(parse_plain_numbers(pl.col(pl.String), context))
+    numbers = query.cast(pl.Float32).collect(engine="in-memory")
+    # Each call on a column would hand the GIL over, which the other readers compete for.
+    is_infinite = numbers.select(pl.all().is_infinite().any()).row(0) if numbers.width else ()
+    return {
+        column.name: column.fill_null(np.nan) if column.has_nulls() else column
+        for column, is_invalid in zip(numbers, is_infinite, strict=True)
+        if not is_invalid and column.null_count() == scalars[column.name].null_count()
+    }
 
 
 def _match_schema(header: Header, options: TableOptions) -> list[Feature]:

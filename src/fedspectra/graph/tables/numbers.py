@@ -28,15 +28,10 @@ def convert_numbers(values: pl.Series, context: FileContext, dtype: pl.DataType)
     else:
         raise context.create_type_error(values, "numbers")
     numbers = numbers.fill_null(np.nan) if numbers.has_nulls() else numbers
-    if has_infinity(numbers):
+    if np.isinf(numbers.to_numpy()).any():
         problem = f"is not finite in type {dtype}. Correct or empty the cell."
         context.reject_values(values, numbers.is_infinite(), problem)
     return numbers
-
-
-def has_infinity(numbers: pl.Series) -> bool:
-    """Return whether a float column has an infinite value, without the cost of a query."""
-    return bool(np.isinf(numbers.to_numpy()).any())
 
 
 def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
