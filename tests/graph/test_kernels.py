@@ -14,7 +14,7 @@ from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_pa
 from fedspectra.graph.gather import gather_columns, gather_values
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import build_row_index
-from fedspectra.graph.storage.checksums import compute_checksum
+from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
 
 # Small keys share a home slot, and the largest ones wrap around the end of the table.
 KEYS = st.integers(0, 20) | st.integers(2**64 - 20, 2**64 - 1) | st.integers(0, 2**64 - 1)
@@ -30,12 +30,14 @@ def test_node_table_agrees_with_a_dictionary(batches, probe):
         assert nodes.tolist() == [expected.setdefault(key, len(expected)) for key in batch]
         assert new_keys.tolist() == list(expected)[old_count:]
     assert table.find_nodes(np.array([probe], np.uint64))[0] == expected.get(probe, MISSING)
+    keys = np.array(list(expected), np.uint64)
+    assert NodeTable.from_distinct_keys(keys).find_nodes(keys).tolist() == list(expected.values())
 
 
 @pytest.mark.parametrize("dtype", [np.uint8, np.int16, np.float32, np.uint64])
 def test_checksum_of_an_append_adds_up_and_depends_on_order(dtype):
     values = np.random.default_rng(0).integers(200, size=4_200_001).astype(dtype)
-    head, tail = compute_checksum(values[:77]), compute_checksum(values[77:], 77)
+    head, tail = compute_checksum(values[:77]), read_checksum(values, 77)
     assert (
         (head + tail) % 2**64 == compute_checksum(values) != compute_checksum(values[::-1].copy())
     )
@@ -96,7 +98,8 @@ def test_lookups_during_insertion_and_growth_never_give_a_wrong_node():
             known_count, nodes = table.node_count, table.find_nodes(keys)
             assert (nodes[:known_count] != MISSING).all()
             assert ((nodes == np.arange(len(keys))) | (nodes == MISSING)).all()
-    assert (table.find_nodes(keys) == np.arange(len(keys))).all()
+    for complete_table in (table, NodeTable.from_distinct_keys(keys)):
+        assert (complete_table.find_nodes(keys) == np.arange(len(keys))).all()
 
 
 @pytest.mark.parametrize(

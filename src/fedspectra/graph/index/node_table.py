@@ -1,10 +1,12 @@
 """A hash table from node keys to node indices."""
 
+from typing import Self
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
-from fedspectra.graph.index.atomics import load_acquire, store_release
+from fedspectra.graph.index.atomics import load_acquire, store_if_zero, store_release
 
 MISSING = 0xFFFFFFFF
 _INITIAL_LOAD = 0.45
@@ -25,6 +27,18 @@ class NodeTable:
         self._slots = np.zeros((1, 3), np.uint32)
         self.node_count = 0
         self.assign_nodes(keys)
+
+    @classmethod
+    def from_distinct_keys(cls, keys: NDArray[np.uint64]) -> Self:
+        """Return the table in which `keys[node]` maps to `node`, built on all threads."""
+        table = cls(keys[:0])
+        if len(keys):
+            table.reserve(len(keys))
+            run_in_parallel(
+                _insert_distinct_keys, len(keys), keys, table._slots, chunk_size=1 << 18
+            )
+            table.node_count = len(keys)
+        return table
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
         """Return the node of each key, or `MISSING`."""
@@ -60,6 +74,13 @@ def _get_home_slot(key: np.uint64, slots: NDArray[np.uint32]) -> np.uint64:
 
 
 @compile_kernel
+def _prefetch_slots(key: np.uint64, slots: NDArray[np.uint32]) -> None:
+    slot = _get_home_slot(key, slots)
+    prefetch(slots, slot)
+    prefetch(slots, slot + np.uint64(2))
+
+
+@compile_kernel
 def _find_slot(key: np.uint64, slots: NDArray[np.uint32]) -> tuple[np.uint64, np.uint32]:
     """Return the slot of `key` and its node plus 1, or the empty slot where it belongs and 0."""
     slot = _get_home_slot(key, slots)
@@ -81,9 +102,7 @@ def _find_nodes(
     nodes: NDArray[np.uint32],
 ) -> None:
     for index in range(start, stop):
-        ahead = _get_home_slot(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
-        prefetch(slots, ahead)
-        prefetch(slots, ahead + np.uint64(2))
+        _prefetch_slots(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
         nodes[index] = _find_slot(keys[index], slots)[1] - 1
 
 
@@ -97,9 +116,7 @@ def _insert_keys(
 ) -> int:
     new_count = 0
     for index in range(len(keys)):
-        ahead = _get_home_slot(keys[min(index + PREFETCH_DISTANCE, len(keys) - 1)], slots)
-        prefetch(slots, ahead)
-        prefetch(slots, ahead + np.uint64(2))
+        _prefetch_slots(keys[min(index + PREFETCH_DISTANCE, len(keys) - 1)], slots)
         key = keys[index]
         slot, value = _find_slot(key, slots)
         if value == 0:
@@ -109,6 +126,19 @@ def _insert_keys(
             store_release(slots, (slot, np.uint64(2)), np.uint32(node_count + new_count))
         nodes[index] = slots[slot, 2] - 1
     return new_count
+
+
+@compile_kernel
+def _insert_distinct_keys(
+    start: int, stop: int, keys: NDArray[np.uint64], slots: NDArray[np.uint32]
+) -> None:
+    for index in range(start, stop):
+        _prefetch_slots(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
+        key = keys[index]
+        slot = _get_home_slot(key, slots)
+        while not store_if_zero(slots, (slot, np.uint64(2)), np.uint32(index + 1)):
+            slot = (slot + np.uint64(1)) % np.uint64(len(slots))
+        slots[slot, 0], slots[slot, 1] = key, key >> np.uint64(32)
 
 
 @compile_kernel

@@ -32,7 +32,7 @@ from fedspectra.graph.ingest.changes import (
 from fedspectra.graph.ingest.progress import ProgressLog
 from fedspectra.graph.tables import BankSource, Part, TableOptions
 from fedspectra.graph.tables.chunks import Chunk, iter_chunks
-from fedspectra.graph.tables.parts import check_unchanged
+from fedspectra.graph.tables.parts import check_unchanged, release_cached_pages
 from fedspectra.graph.tables.read_ahead import ReadAhead
 from fedspectra.graph.tables.reader import create_label_options
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
@@ -130,6 +130,7 @@ def _add_parts(
             row_count += batch.row_count
             progress.add_items(batch.row_count)
         check_unchanged(part)
+        release_cached_pages(part)
         parts.append(record_part(part, row_count))
     return tuple(parts)
 

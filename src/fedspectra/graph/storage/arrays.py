@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from fedspectra.graph.compute import get_thread_count
-from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, compute_checksum
+from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, read_checksum
 from fedspectra.graph.storage.layout import ArrayReference
 from fedspectra.graph.storage.writer import ArrayWriter, request_huge_pages
 from fedspectra.protocol.errors import StorageError
@@ -137,7 +137,7 @@ class ArrayVerifier:
             length, checksum = self._prefixes.get(array.name, (0, 0))
             if array.length < length:
                 continue
-            checksum = (checksum + compute_checksum(values[length:], length)) % CHECKSUM_MODULUS
+            checksum = (checksum + read_checksum(values, length)) % CHECKSUM_MODULUS
             if checksum != checksums.get(array.name, 0):
                 raise create_damage_error(
                     self._directory / array.name, "does not match its checksum"

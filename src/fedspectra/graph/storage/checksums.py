@@ -5,31 +5,38 @@ every change of one word. Being a sum, it is computed in parallel and extended b
 without reading the earlier values. It guards against a failing disk, not against an attacker.
 """
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
+from fedspectra.graph.compute import compile_kernel
 
 CHECKSUM_MODULUS = 2**64
 _CHUNK_BYTES = 1 << 24
+_READER_COUNT = 32
+"""Each thread has one page fault in flight, and a disk needs more of them than there are cores."""
 
 
 def compute_checksum(values: NDArray[Any], first_index: int = 0) -> int:
     """Return what `values` add to the checksum of an array that holds them from `first_index`."""
+    words = values.view(np.uint32) if values.itemsize >= 4 else values.astype(np.uint32)
+    words.flags.writeable = False  # One kernel then serves read-only values too.
+    return int(_sum_words(words, first_index * max(values.itemsize // 4, 1)))
 
-    def sum_chunk(start: int, stop: int) -> int:
-        chunk = values[start:stop]
-        words = chunk.view(np.uint32) if values.itemsize >= 4 else chunk.astype(np.uint32)
-        first_word = (first_index + start) * max(values.itemsize // 4, 1)
-        words.flags.writeable = False  # One kernel then serves read-only values too.
-        return int(_sum_words(words, first_word))
 
-    sums = run_in_parallel(
-        sum_chunk, len(values), chunk_size=_CHUNK_BYTES // max(values.itemsize, 4)
-    )
-    return sum(sums) % CHECKSUM_MODULUS
+def read_checksum(values: NDArray[Any], start: int) -> int:
+    """Return what `values[start:]` add to the checksum, at the speed of the disk that has them."""
+    chunk_size = _CHUNK_BYTES // max(values.itemsize, 4)
+    if len(values) - start <= chunk_size:
+        return compute_checksum(values[start:], start)
+    with ThreadPoolExecutor(_READER_COUNT, "checksum") as pool:
+        sums = pool.map(
+            lambda first: compute_checksum(values[first : first + chunk_size], first),
+            range(start, len(values), chunk_size),
+        )
+        return sum(sums) % CHECKSUM_MODULUS
 
 
 @compile_kernel

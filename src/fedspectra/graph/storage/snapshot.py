@@ -39,7 +39,7 @@ class LoadedSnapshot:
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1."""
         if self.node_table is None:
-            self.node_table = NodeTable(self.node_keys)
+            self.node_table = NodeTable.from_distinct_keys(self.node_keys)
         nodes = self.node_table.find_nodes(keys)
         # Later snapshots share the table and add to it.
         nodes[nodes >= len(self.node_keys)] = MISSING
