@@ -2,9 +2,10 @@ from random import Random
 
 import pytest
 
-from tests.faults.cluster import ClusterSettings, create_policy, run_cluster
+from tests.faults.cluster import ClusterSettings, create_account_counts, create_policy, run_cluster
 from tests.faults.injection.catalog import FAULT_GROUPS, inject_fault
 from tests.faults.load import Workload
+from tests.faults.workload import create_parameters
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
@@ -28,6 +29,29 @@ async def test_promises_hold_in_paced_rounds(tmp_path):
     async with run_cluster(tmp_path, settings) as cluster:
         await cluster.start_load(Workload())
         for name in ("skew_clocks", "crash_at commit_version after", "kill_all_replicas"):
+            await inject_fault(cluster, name, random)
+        await cluster.wait_for_contributions()
+        assert await cluster.check_promises() == []
+
+
+async def test_promises_hold_when_faults_interrupt_large_transfers(tmp_path):
+    """A model of 1 MiB spans many TLS records, and is validated and summed in threads."""
+    settings = ClusterSettings(
+        account_counts=create_account_counts(4),
+        parameters=create_parameters(1 << 18),
+        uses_proxies=True,
+    )
+    random = Random(0)
+    async with run_cluster(tmp_path, settings) as cluster:
+        await cluster.start_load(Workload(training_time=0.2))
+        for name in (
+            "reset_connections",
+            "pause_minority",
+            "partition_minority outbound",
+            "lose_and_duplicate_messages",
+            "crash_at write_segment after",
+            "destroy_minority",
+        ):
             await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
         assert await cluster.check_promises() == []
