@@ -8,7 +8,14 @@ def list_appends(dataset_directory: Path) -> list[Path]:
 
 
 def publish_append(append_directory: Path) -> dict[str, Path]:
-    """Link one append's files into the bank's tables, and return the file of each table."""
+    """Link one append's files into the bank's tables, and return the file of each table.
+
+    A file `expired` holds the number of the oldest transfer parts that are deleted with it.
+    """
+    if (path := append_directory / "expired").exists():
+        parts = sorted((append_directory.parent.parent / "transfers").iterdir())
+        for part in parts[: int(path.read_text())]:
+            part.unlink()
     paths = {path.parent.name: path for path in append_directory.glob("*/*")}
     for table, path in paths.items():
         (append_directory.parent.parent / table / path.name).hardlink_to(path)

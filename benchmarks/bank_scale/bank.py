@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import sys
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import polars as pl
@@ -35,6 +37,9 @@ class MeasuredClient(Client):
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         is_first_round = self.started_at is None
+        if is_first_round:
+            emit_event("ready")
+            self.graphs.compact_store = partial(self._time_compaction, self.graphs.compact_store)
         self.started_at = time.monotonic()
         self.expected_snapshot = self.graphs.current.report.snapshot if self.graphs.current else 1
         if not is_first_round and self.appends:
@@ -52,6 +57,11 @@ class MeasuredClient(Client):
         if self.remaining_count == 0:
             self.last_version = model_version
             raise asyncio.CancelledError
+
+    def _time_compaction(self, compact_store: Callable[[], None]) -> None:
+        started_at = time.monotonic()
+        compact_store()
+        emit_event("compaction", seconds=time.monotonic() - started_at)
 
 
 def main() -> None:

@@ -53,7 +53,14 @@ def compare_with_peer(dataset: Dataset) -> dict:
             runs["fedspectra"].append(own)
             runs["pyg"].append(peer)
 
-    names = ("import_s", "first_update_s", "steady_round_s", "peak_anonymous_gib", "auprc")
+    names = (
+        "import_s",
+        "start_to_first_update_s",
+        "first_update_s",
+        "steady_round_s",
+        "peak_anonymous_gib",
+        "auprc",
+    )
     figures = {
         system: {name: sorted(run[name] for run in system_runs) for name in names}
         for system, system_runs in runs.items()
@@ -73,6 +80,7 @@ def compare_with_peer(dataset: Dataset) -> dict:
         "account_count": dataset.account_count,
         **figures,
         **speedups,
+        "first_update_speedup_with_imports": compute_ratio("start_to_first_update_s"),
         "speedup": min(speedups.values()),
         "memory_ratio": 1 / compute_ratio("peak_anonymous_gib"),
     }

@@ -34,6 +34,8 @@ class Dataset:
     account_count: int
     has_text_ids: bool = False
     is_csv: bool = False
+    is_single_file: bool = False
+    """Whether the initial window is one file per table."""
     hub_transfer_count: int = 0
     phantom_share: float = 0.0
     """The share of transfers whose payee is replaced by a uniformly random account."""
@@ -43,11 +45,15 @@ class Dataset:
     def transfer_count(self) -> int:
         return self.account_count * TRANSFERS_PER_ACCOUNT
 
+    @property
+    def part_count(self) -> int:
+        return min(_PART_COUNT, self.transfer_count // 1_000_000 + 1)
+
     def write_window(self, thread_count: int = 8) -> None:
         """Write the initial part files."""
         for table in ("accounts", "transfers", "labels"):
             (self.directory / table).mkdir(parents=True)
-        part_count = min(_PART_COUNT, self.transfer_count // 1_000_000 + 1)
+        part_count = 1 if self.is_single_file else self.part_count
 
         def write_parts(part: int) -> None:
             start, stop = (self.account_count * index // part_count for index in (part, part + 1))

@@ -19,7 +19,7 @@ _SAMPLE_SECONDS = 0.01
 
 def emit_event(name: str, **values: object) -> None:
     """In a child process, send an event to `run_measured`."""
-    print(json.dumps({"name": name, **values}), flush=True)
+    print(json.dumps({"name": name, **values}) + "\n", end="", flush=True)
 
 
 def limit_cores() -> None:
@@ -49,6 +49,10 @@ def evict_files(directory: Path) -> None:
         with path.open("rb") as file:
             os.fsync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def select_events(events: list[dict], name: str) -> list[dict]:
+    return [event for event in events if event["name"] == name]
 
 
 def run_measured(*arguments: object, python: Path | str = sys.executable) -> list[dict]:

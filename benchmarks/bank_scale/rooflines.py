@@ -83,8 +83,8 @@ def compute_bounds(
     trained_node_count = trained_account_count * (1 + sampled_count / node_count)
     return {
         "id_mapping": 2 * transfer_count * access_seconds,
-        # Per direction: count the node, advance its cursor, write the row.
-        "adjacency": 6 * transfer_count * access_seconds,
+        # Per direction, each of two passes reads and writes a word per row.
+        "adjacency": 32 * transfer_count / machine["memory_bytes_per_s"],
         "ingest": store_bytes / machine["disk_bytes_per_s"],
         # Both directions' offsets once. The sampled statistics do not grow with the graph.
         "signature": 8 * node_count / machine["memory_bytes_per_s"],

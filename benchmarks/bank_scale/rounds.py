@@ -11,7 +11,7 @@ from sklearn.metrics import average_precision_score
 
 from benchmarks.bank_scale.appends import list_appends, withdraw_appends
 from benchmarks.bank_scale.dataset import APPEND_SHARE, Dataset
-from benchmarks.bank_scale.processes import evict_files, run_measured
+from benchmarks.bank_scale.processes import evict_files, run_measured, select_events
 
 ROUND_COUNT = 30
 STEADY_ROUND_COUNT = 5
@@ -38,15 +38,16 @@ def measure_rounds(dataset: Dataset, *arguments: object, **options: Path) -> dic
     withdraw_appends(dataset.directory)
     evict_files(dataset.directory)
     events = run_measured("-m", *arguments, **options)
-    rounds = [event for event in events if event["name"] == "round"]
+    rounds = select_events(events, "round")
     steady_seconds = [event["seconds"] for event in rounds[1:]][
         : len(list_appends(dataset.directory))
     ]
     labels = pl.read_parquet(dataset.directory / "test.parquet")["label"]
     scores = pl.read_parquet(dataset.directory / "scores.parquet")["score"]
-    graph = next(event for event in events if event["name"] == "graph")
+    (graph,) = select_events(events, "graph")
     return {
         "import_s": events[0]["elapsed_s"],
+        "start_to_first_update_s": rounds[0]["elapsed_s"],
         "first_update_s": rounds[0]["elapsed_s"] - events[0]["elapsed_s"],
         "steady_round_s": statistics.median(steady_seconds[:STEADY_ROUND_COUNT]),
         "steady_rounds_s": steady_seconds,

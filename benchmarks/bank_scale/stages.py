@@ -11,46 +11,33 @@ from benchmarks.bank_scale import rooflines
 from benchmarks.bank_scale.cluster import POLICY
 from benchmarks.bank_scale.processes import emit_event
 from benchmarks.bank_scale.rooflines import time_call
+from benchmarks.repair.scale import time_repair
 from fedspectra.client.config import ClientConfig, load_client_config
+from fedspectra.graph.allocator import share_malloc_arena
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts
-from fedspectra.graph.transfers import Overlay
-from fedspectra.graph.version import Graph
 from fedspectra.learning import predict_scores, train_update
-from fedspectra.learning.repair import repair_graph
-from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import Tensors, decode_tensors
 
 PHANTOM_SHARE = 0.1
 
 
 def measure_background(store: GraphStore, parameters: Tensors) -> None:
-    """Time the signature of a newly opened graph, then inference, then a repair."""
+    """Time the signature of a newly opened graph, then inference, then an applied repair."""
     graph = store.get_latest()
     stages = {
         "signature": lambda: compute_signature(graph),
-        "inference": lambda: predict_scores(graph, parameters, POLICY.model),
-        "repair": lambda: repair_phantoms(store, graph, parameters),
+        "inference": lambda: predict_scores(
+            graph, parameters, POLICY.model, store.directory.parent
+        ),
+        "repair": lambda: time_repair(store, None, parameters),
     }
     for name, stage in stages.items():
         emit_event(name, seconds=time_call(stage))
-
-
-def repair_phantoms(store: GraphStore, graph: Graph, parameters: Tensors) -> None:
-    """Do what the client does when it is flagged: repair, publish, and score the result.
-
-    If the guard rejects the repair, an overlay of the diagnosed size is published in its place, so
-    that the time is always that of an applied repair.
-    """
-    rate = PHANTOM_SHARE / (1 - PHANTOM_SHARE)
-    diagnosis = Diagnosis(kind="phantom", rate=rate, first_snapshot=1, evidence={})
-    overlay = repair_graph(graph, None, diagnosis, parameters, POLICY.model).overlay
-    rows = np.arange(0, graph.transfer_count, round(1 / PHANTOM_SHARE), dtype=np.uint32)
-    compute_signature(store.publish_overlay(graph, overlay or Overlay(rows)))
 
 
 def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tensors) -> None:
@@ -84,10 +71,7 @@ def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tenso
         "decode": lambda: run_in_parallel(decode_part, len(readers), chunk_size=1),
         "adjacency": build_adjacency,
         "sampling": lambda: run_in_parallel(sample_chunk, graph.node_count, chunk_size=4096),
-        "signature": lambda: compute_signature(graph),
         "training": lambda: train_update(graph, parameters, POLICY.model, POLICY.training, 0),
-        "inference": lambda: predict_scores(graph, parameters, POLICY.model),
-        "repair": lambda: repair_phantoms(store, graph, parameters),
     }
     measured = {name: time_call(stage) for name, stage in stages.items()}
     machine = rooflines.measure_machine(config.state_directory)
@@ -106,6 +90,7 @@ def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tenso
 
 
 def main() -> None:
+    share_malloc_arena()
     torch.set_num_threads(1)
     config_path = Path(sys.argv[1])
     config = load_client_config(config_path)

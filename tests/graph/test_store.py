@@ -3,10 +3,12 @@
 import polars as pl
 import pytest
 
+from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import reading
+from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.storage import arrays
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
+from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 from tests.graph.banks import describe_graph
 
@@ -47,6 +49,29 @@ def test_sliding_window_equals_a_rebuild_and_uses_bounded_space(bank, monkeypatc
     assert max(sizes[35:]) < 1.5 * max(sizes[10:25])
     reopened = GraphStore(bank.store.directory).open_version(pinned.version)
     assert describe_graph(pinned) == describe_graph(reopened) == pinned_description
+
+
+def test_appended_expired_and_compacted_graph_has_the_signature_of_a_rebuild(bank):
+    bank.add_accounts(2000)
+    bank.add_transfers(9000)
+    bank.ingest()
+    for step in range(4):
+        bank.add_accounts(30)
+        bank.add_transfers(5000, first_dst=100 * step)
+        bank.expire_oldest_part()
+        graph = bank.ingest()
+        accounts, transfers = read_tables(bank.source)
+        older = build_graph(accounts, transfers[: graph.new_row_start])
+        expected = compute_signature(
+            build_graph(accounts, transfers[graph.new_row_start :], older, True)
+        )
+        assert compute_signature(graph) == pytest.approx(expected, rel=1e-9)
+        bank.store.compact()
+        assert compute_signature(bank.store.get_latest()) == pytest.approx(expected, rel=1e-9)
+        full_window = compute_signature(build_graph(accounts, transfers))
+        assert {name: expected[name] for name in full_window} == pytest.approx(
+            full_window, rel=1e-9
+        )
 
 
 def test_append_and_expiry_read_only_the_new_part(bank, monkeypatch):

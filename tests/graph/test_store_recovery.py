@@ -11,25 +11,27 @@ import numpy as np
 import pytest
 
 from fedspectra.graph.ingest import reading
-from fedspectra.graph.storage import arrays
+from fedspectra.graph.storage import arrays, writer
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.errors import InputError, StorageError
 from tests.graph.banks import describe_graph
 
 
-def test_full_disk_is_reported_and_recovers(bank, monkeypatch):
-    def fail_sync(descriptor):
+@pytest.mark.parametrize("function_name", ["fsync", "posix_fallocate"])
+def test_full_disk_is_reported_and_recovers(bank, monkeypatch, function_name):
+    def fail_call(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     bank.ingest()
     files = bank.list_store_files()
-    bank.add_transfers(10)
+    bank.add_transfers(50_000)
+    monkeypatch.setattr(writer, "_BLOCK_BYTES", 1 << 16)
     with monkeypatch.context() as patch, pytest.raises(StorageError, match="No space left"):
-        patch.setattr(os, "fsync", fail_sync)
+        patch.setattr(os, function_name, fail_call)
         bank.ingest()
     assert bank.list_store_files() == files
-    assert bank.ingest().transfer_count == 310
+    assert describe_graph(bank.ingest()) == bank.describe_rebuild()
 
 
 def test_ingest_past_the_disk_or_the_row_limit_is_refused_before_writing(bank, monkeypatch):

@@ -29,7 +29,7 @@ from fedspectra.graph.ingest.changes import (
     TableChange,
     record_part,
 )
-from fedspectra.graph.ingest.progress import ProgressLog
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.tables import BankSource, Part, TableOptions
 from fedspectra.graph.tables.chunks import Chunk, iter_chunks
 from fedspectra.graph.tables.parts import check_unchanged, release_cached_pages

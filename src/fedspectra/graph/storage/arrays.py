@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from fedspectra.graph.compute import get_thread_count
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, read_checksum
 from fedspectra.graph.storage.layout import ArrayReference
 from fedspectra.graph.storage.writer import ArrayWriter, request_huge_pages
@@ -133,6 +134,9 @@ class ArrayVerifier:
 
     def verify_arrays(self, arrays: Arrays, checksums: Mapping[str, int]) -> None:
         """Raise `StorageError` unless each array has its checksum."""
+        progress = ProgressLog(
+            "Verifying stored bytes", sum(values.nbytes for values in arrays.values())
+        )
         for array, values in arrays.items():
             length, checksum = self._prefixes.get(array.name, (0, 0))
             if array.length < length:
@@ -143,6 +147,7 @@ class ArrayVerifier:
                     self._directory / array.name, "does not match its checksum"
                 )
             self._prefixes[array.name] = (array.length, checksum)
+            progress.add_items(values.nbytes)
 
     def accept_arrays(self, arrays: Iterable[ArrayReference], checksums: Mapping[str, int]) -> None:
         """Trust `arrays`, which this process has just written, and forget all others."""

@@ -1,11 +1,10 @@
 """Adjacency segments of the transfer log: indexing of appended rows, and compaction."""
 
-from functools import reduce
-
 import numpy as np
 from msgspec.structs import replace
 
 from fedspectra.graph.index.row_index import stream_row_index
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import IndexLayout, SegmentLayout, TransfersLayout
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS
@@ -25,12 +24,14 @@ def index_new_rows(
     if start == stop:
         return transfers
     indexes = {}
+    progress = ProgressLog("Indexing transfer endpoints", len(ENDPOINT_COLUMNS) * (stop - start))
     for direction, name in ENDPOINT_COLUMNS.items():
         endpoints = storage.load_array(transfers.columns[name])[start:]
         nodes, offsets, pieces = stream_row_index(endpoints, node_count)
-        rows = reduce(
-            storage.append_values, pieces, storage.create_array(f"{name}_rows", np.uint32)
-        )
+        rows = storage.create_array(f"{name}_rows", np.uint32)
+        for piece in pieces:
+            rows = storage.append_values(rows, piece)
+            progress.add_items(len(piece))
         indexes[direction] = IndexLayout(
             None if nodes is None else storage.save_array(f"{name}_nodes", nodes),
             storage.save_array(f"{name}_offsets", offsets),
