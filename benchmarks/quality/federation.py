@@ -8,12 +8,23 @@ from benchmarks.quality.robust_rules import ROBUST_RULES
 from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_block
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.version import Graph
-from fedspectra.learning import create_initial_parameters, train_update
+from fedspectra.learning import (
+    adapt_parameters,
+    create_initial_parameters,
+    predict_scores,
+    train_update,
+)
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
 from fedspectra.weighting import create_initial_state, weigh_round
+
+
+def predict_fraud(graph: Graph, parameters: Tensors, model: ModelSpec) -> np.ndarray:
+    """Return the scores that `predict` gives: those of the model after adaptation to `graph`."""
+    adapted = adapt_parameters(graph, parameters, model, TrainingSpec())
+    return predict_scores(graph, adapted, model)[:, 1]
 
 
 class Federation:

@@ -7,7 +7,7 @@ import numpy as np
 from sklearn.metrics import average_precision_score
 
 from benchmarks.quality.consortia import Bank, Case, load_banks
-from benchmarks.quality.federation import Federation
+from benchmarks.quality.federation import Federation, predict_fraud
 from benchmarks.quality.robust_rules import ROBUST_RULES
 from benchmarks.quality.trees import predict_with_trees
 from fedspectra.learning import predict_scores
@@ -53,8 +53,11 @@ def measure_fraud_method(
     federation.run_rounds(_FIRST_SNAPSHOT_ROUND_COUNT)
     federation.ingest_snapshots([bank.graphs[1] for bank in members])
     federation.run_rounds(CONVERGENCE_ROUND_COUNT - _FIRST_SNAPSHOT_ROUND_COUNT)
-    scores = [predict_scores(bank.graphs[-1], federation.parameters, model)[:, 1] for bank in banks]
-    figures = _evaluate_scores(banks, scores)
+    graphs, parameters = [bank.graphs[-1] for bank in banks], federation.parameters
+    figures = _evaluate_scores(banks, [predict_fraud(graph, parameters, model) for graph in graphs])
+    shared_scores = [predict_scores(graph, parameters, model)[:, 1] for graph in graphs]
+    for name, value in _evaluate_scores(banks, shared_scores).items():
+        figures[f"unadapted_{name}"] = value
     if case.fault and method not in ROBUST_RULES:
         contributors = zip(members, federation.contributors, strict=True)
         figures["corrupted_weight"] = sum(

@@ -10,8 +10,8 @@ from benchmarks.quality.gcn_baselines import train_gcn
 from benchmarks.quality.node_clients import TRAINING, Client, create_clients, measure_accuracies
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
-from fedspectra.learning import predict_scores
-from fedspectra.protocol.model import ModelSpec
+from fedspectra.learning import adapt_parameters, predict_scores
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.simulation.settings import CONVERGENCE_ROUND_COUNT
 
 NODE_METHODS = ("fidelity", "fidelity_without_edges", "fedsdr_gcn", "fedavg_gcn")
@@ -38,7 +38,17 @@ def measure_node_method(
         predictions = [predict_scores(graph, parameters, model).argmax(axis=1) for graph in graphs]
         accuracies.append(measure_accuracies(clients, predictions))
     best_accuracy = max(accuracies, key=lambda pair: pair[0])[1]
-    return {"accuracy": best_accuracy, "last_accuracy": accuracies[-1][1]}
+    predictions = [
+        predict_scores(
+            graph, adapt_parameters(graph, parameters, model, TrainingSpec()), model
+        ).argmax(axis=1)
+        for graph in graphs
+    ]
+    return {
+        "accuracy": best_accuracy,
+        "last_accuracy": accuracies[-1][1],
+        "adapted_last_accuracy": measure_accuracies(clients, predictions)[1],
+    }
 
 
 def _convert_client(client: Client, has_edges: bool) -> Graph:

@@ -54,7 +54,7 @@ def main(arguments: Sequence[str] | None = None) -> dict:
 def summarize_records(records: pl.DataFrame, keys: list[str]) -> pl.DataFrame:
     """Return means over the seeds, with the half-widths of their 95% intervals."""
     by_seed = records.group_by(*keys, "seed", maintain_order=True).agg(
-        pl.mean("clean", "before", "after")
+        pl.mean("clean", "before", "after", "^unadapted_.*$")
     )
     seed_count = records["seed"].n_unique()
     margin_factor = scipy.stats.t.ppf(0.975, seed_count - 1) / seed_count**0.5
@@ -64,7 +64,7 @@ def summarize_records(records: pl.DataFrame, keys: list[str]) -> pl.DataFrame:
     return (
         by_seed.group_by(keys, maintain_order=True)
         .agg(
-            pl.mean("clean", "before", "after"),
+            pl.mean("clean", "before", "after", "^unadapted_.*$"),
             gain=gain.mean(),
             gain_margin=gain.std() * margin_factor,
             recovered=pl.when(has_loss).then(recovered),

@@ -48,6 +48,8 @@ def _repair_corrupted_bank(
     auprcs = {
         "clean": trial.compute_auprc(model.predict_fraud(clean)),
         "before": trial.compute_auprc(model.predict_fraud(corrupted)),
+        "unadapted_clean": trial.compute_auprc(model.predict_without_adaptation(clean)),
+        "unadapted_before": trial.compute_auprc(model.predict_without_adaptation(corrupted)),
     }
     for history, arguments in histories.items():
         yield _repair_snapshot(trial, model, corrupted, arguments, auprcs) | {"history": history}

@@ -33,7 +33,12 @@ from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, list_parts
 from fedspectra.graph.version import Graph
-from fedspectra.learning import create_initial_parameters, predict_scores, train_update
+from fedspectra.learning import (
+    adapt_parameters,
+    create_initial_parameters,
+    predict_scores,
+    train_update,
+)
 from fedspectra.learning.repair import procedure, repair_graph, write_repair_report
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.signature import Diagnosis
@@ -179,7 +184,8 @@ def time_inference(directory: Path) -> None:
     snapshot = store.get_latest()
     with lock_whole_graph_work(directory):
         started_at = time.monotonic()
-        predict_scores(snapshot, parameters, MODEL, directory)
+        adapted = adapt_parameters(snapshot, parameters, MODEL, TrainingSpec())
+        predict_scores(snapshot, adapted, MODEL, directory)
     emit_event("inference", figures={"inference_s": round(time.monotonic() - started_at, 1)})
 
 

@@ -10,7 +10,7 @@ from sklearn.metrics import average_precision_score
 
 from benchmarks.detection.generators import economy
 from benchmarks.quality.consortia import read_public_tables
-from benchmarks.quality.federation import Federation
+from benchmarks.quality.federation import Federation, predict_fraud
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
 from fedspectra.learning import predict_scores
@@ -87,6 +87,9 @@ class GlobalModel:
         self.parameters = federation.parameters
 
     def predict_fraud(self, graph: Graph) -> np.ndarray:
+        return predict_fraud(graph, self.parameters, self.spec)
+
+    def predict_without_adaptation(self, graph: Graph) -> np.ndarray:
         return predict_scores(graph, self.parameters, self.spec)[:, 1]
 
     def repair_snapshot(

@@ -7,7 +7,13 @@ import torch
 from sklearn.metrics import average_precision_score, roc_auc_score
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning import LinkScorer, create_initial_parameters, predict_scores, train_update
+from fedspectra.learning import (
+    LinkScorer,
+    adapt_parameters,
+    create_initial_parameters,
+    predict_scores,
+    train_update,
+)
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.tensors import encode_tensors
@@ -178,3 +184,27 @@ def test_parameters_of_another_shape_are_refused():
     parameters = create_initial_parameters(ModelSpec(feature_names=("risk",)), 0)
     with pytest.raises(ConfigurationError, match=r"has shape .* in the model version"):
         train_update(create_graph(0), parameters, MODEL, TrainingSpec(), 0)
+
+
+def test_adaptation_learns_a_signal_that_only_this_bank_has():
+    parameters = train_federated([create_graph(0)], round_count=3)
+    accounts, transfers = create_frames(1, account_count=2000)
+    is_fraud = accounts["risk"].to_numpy() < -1
+    labels = pl.when(pl.col("account_id") < 1500).then(pl.Series(is_fraud).cast(pl.Int16))
+    graph = build_graph(accounts.with_columns(label=labels), transfers)
+    adapted = adapt_parameters(graph, parameters, MODEL, TrainingSpec())
+    before, after = (
+        roc_auc_score(is_fraud[1500:], predict_scores(graph, each, MODEL)[1500:, 1])
+        for each in (parameters, adapted)
+    )
+    assert after > before + 0.1
+
+
+def test_adaptation_shrinks_with_the_number_of_fraud_labels():
+    parameters = create_initial_parameters(MODEL, seed=0)
+    distances = []
+    for fraud_share in (0, 0.005, 0.2):
+        graph = create_graph(1, fraud_share=fraud_share)
+        adapted = adapt_parameters(graph, parameters, MODEL, TrainingSpec())
+        distances.append(sum(np.abs(adapted[name] - parameters[name]).sum() for name in adapted))
+    assert distances[0] == 0 < 4 * distances[1] < distances[2]

@@ -12,7 +12,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work, try_lock_state
 from fedspectra.graph.version import Graph
-from fedspectra.learning import predict_scores
+from fedspectra.learning import adapt_parameters, predict_scores
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.update import ModelVersion
@@ -57,9 +57,10 @@ def score_accounts(
     With more than two classes, `predicted_label` is the most probable one. Given the bank's
     `state_directory`, it waits for a running repair and keeps its temporary file there.
     """
-    model = model_version.policy.model
+    model, training = model_version.policy.model, model_version.policy.training
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
-        probabilities = predict_scores(graph, model_version.parameters, model, state_directory)
+        parameters = adapt_parameters(graph, model_version.parameters, model, training)
+        probabilities = predict_scores(graph, parameters, model, state_directory)
     scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
     columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}
     if probabilities.shape[1] > 2:

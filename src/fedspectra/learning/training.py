@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from fedspectra.graph.version import Graph
@@ -14,6 +15,7 @@ from fedspectra.learning.labels import (
     BalancedSample,
     draw_balanced_sample,
     group_labelled_accounts,
+    resolve_labels,
 )
 from fedspectra.learning.links import train_link_head
 from fedspectra.learning.model import FederatedModel, instantiate_model
@@ -27,6 +29,10 @@ VALIDATION_SAMPLE_SIZE = 512
 _DAMPING = 6.0
 _CALIBRATION_LEARNING_RATE = 2.0
 _NOISY_ROUND_SHARE = 0.25
+_ADAPTATION_ROUND_COUNT = 3
+_ADAPTATION_RATE_SHARE = 0.15
+_ADAPTATION_PRIOR_COUNT = 50
+"""A bank with this many labels outside its largest class keeps half of its adaptation."""
 
 
 @dataclass(frozen=True)
@@ -52,7 +58,9 @@ def train_update(
         validation = _validate_and_calibrate(module, builder, held_out_rows)
     module.train()
     if any(map(len, training_rows)):
-        _train_classifier(module, builder, training_rows, training, generator)
+        is_noisy = generator.random() < _NOISY_ROUND_SHARE
+        noisy_builder = builder.with_phantoms(training.phantom_rate * is_noisy)
+        _train_classifier(module, noisy_builder, training_rows, training, generator)
     train_link_head(module.link_head, builder, training.local_steps, generator)
 
     delta = {
@@ -60,6 +68,32 @@ def train_update(
         for name, tensor in module.named_parameters()
     }
     return TrainingResult(delta, validation)
+
+
+def adapt_parameters(
+    graph: Graph, parameters: Tensors, model: ModelSpec, training: TrainingSpec
+) -> Tensors:
+    """Return `parameters` fine-tuned on `graph`, for the bank's own scores. They are never sent.
+
+    The shared model fits the average bank, and not at all a downweighted one. A bank with few
+    fraud labels would overfit, so the change shrinks with their number.
+    """
+    generator = np.random.default_rng(0)
+    labels = resolve_labels(graph, model.class_count)
+    class_rows, _ = group_labelled_accounts(graph, labels, model.class_count)
+    minority_count = sum(map(len, class_rows)) - max(map(len, class_rows))
+    if minority_count == 0:
+        return parameters
+    module = instantiate_model(model, parameters).train()
+    training = replace(training, learning_rate=_ADAPTATION_RATE_SHARE * training.learning_rate)
+    for _ in range(_ADAPTATION_ROUND_COUNT):
+        builder = InputBuilder(graph, model, seed=int(generator.integers(2**31)))
+        _train_classifier(module, builder, class_rows, training, generator)
+    share = minority_count / (minority_count + _ADAPTATION_PRIOR_COUNT)
+    return {
+        name: parameters[name] + share * (tensor.detach().numpy() - parameters[name])
+        for name, tensor in module.named_parameters()
+    }
 
 
 @torch.no_grad()
@@ -90,8 +124,6 @@ def _train_classifier(
     training: TrainingSpec,
     generator: np.random.Generator,
 ) -> None:
-    if generator.random() < _NOISY_ROUND_SHARE:
-        builder = builder.with_phantoms(training.phantom_rate)
     batches = [
         draw_balanced_sample(class_rows, training.batch_size, generator)
         for _ in range(training.local_steps)
