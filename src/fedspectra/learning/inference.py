@@ -25,12 +25,13 @@ from fedspectra.learning.states import StateFile, Words
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
-_CHUNK_VALUE_COUNT = 8_000_000
+_CHUNK_VALUE_COUNT = 12_000_000
 """Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
 _MAX_BATCH_SIZE = 1 << 17
 """Nodes whose transfers one thread reads at once. The more, the closer together their rows are."""
 _MIN_BATCH_COUNT = 256
-_SHARED_BATCH_COUNT = 24
+_SHARED_BATCH_COUNT = 16
+"""Mini-batches that read the store together, which is one pass over it at worst."""
 
 _Stage = Callable[[Nodes, TransferSample], tuple[Tensor, Words]]
 """Returns the states and the label sets of some nodes."""

@@ -80,7 +80,7 @@ class Guard:
         weights = weights * probabilities[:, 1:].max(axis=1) ** 2
         suspects = np.argsort(-weights)[:_SUSPECT_COUNT]
         total_weight = max(weights[suspects].sum(), 1e-30)
-        nodes = earlier.find_nodes(snapshot.node_keys[snapshot.account_nodes[rows[suspects]]])
+        nodes = history.trusted_nodes[snapshot.account_nodes[rows[suspects]]]
         earlier_rows = np.where(nodes >= 0, earlier.account_rows[nodes], -1)
         suspects, earlier_rows = suspects[earlier_rows >= 0], earlier_rows[earlier_rows >= 0]
         earlier = history.hide_shared_rows(earlier.account_nodes[earlier_rows])

@@ -33,9 +33,10 @@ class History:
         nodes[self.absent_nodes] = snapshot.node_count + np.arange(len(self.absent_nodes))
         self.snapshot_nodes = nodes.view(np.uint32)
         """Each trusted node's index in the snapshot. `absent_nodes` follow the snapshot's."""
-        self._trusted_nodes = np.full(snapshot.node_count, -1, np.int32)
-        self._trusted_nodes[nodes[is_present]] = np.flatnonzero(is_present)
-        self._is_new_account = _find_own_accounts(snapshot, trusted, self._trusted_nodes)
+        self.trusted_nodes = np.full(snapshot.node_count, -1, np.int32)
+        """Each snapshot node's index in the trusted snapshot, or -1."""
+        self.trusted_nodes[nodes[is_present]] = np.flatnonzero(is_present)
+        self._is_new_account = _find_own_accounts(snapshot, trusted, self.trusted_nodes)
 
         # An export can renumber its rows, so ids identify a row only if there are no timestamps.
         shared = [name for name in snapshot.columns if name in trusted.columns]
@@ -62,7 +63,7 @@ class History:
 
     def gather_transfers(self, senders: Nodes) -> Neighborhoods:
         """Return the trusted rows of each of the snapshot's `senders`."""
-        nodes = self._trusted_nodes[senders]
+        nodes = self.trusted_nodes[senders]
         groups = self.graph.gather_transfers(nodes[nodes >= 0], "outgoing", self._identity_columns)
         return replace(groups, offsets=groups.offsets[np.append(0, np.cumsum(nodes >= 0))])
 
