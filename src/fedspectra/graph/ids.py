@@ -21,13 +21,18 @@ def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
         integers = (ids.fill_null(0) if ids.has_nulls() else ids).cast(pl.Int64, strict=False)
         if not integers.has_nulls():
             return integers.to_numpy(writable=True).view(np.uint64)
-    text = ids.cast(pl.String).fill_null("0").to_arrow(compat_level=pl.CompatLevel.oldest())
-    _, offset_buffer, character_buffer = text.buffers()
-    offsets = np.frombuffer(offset_buffer, np.int64)[text.offset :]
-    characters = np.frombuffer(character_buffer, np.uint8)
+    text = ids.cast(pl.String)
+    offsets, characters = export_text(text.fill_null("0") if text.has_nulls() else text)
     codes = np.empty(len(ids), np.uint64)
-    run_in_parallel(_encode_text, len(ids), offsets, characters, codes)
+    run_in_parallel(_encode_text, len(ids), offsets, characters, codes, chunk_size=1 << 18)
     return codes
+
+
+def export_text(text: pl.Series) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+    """Return `offsets` and the UTF-8 `characters[offsets[i]:offsets[i + 1]]` of each value."""
+    array = text.to_arrow(compat_level=pl.CompatLevel.oldest())
+    _, offsets, characters = array.buffers()
+    return np.frombuffer(offsets, np.int64)[array.offset :], np.frombuffer(characters, np.uint8)
 
 
 def compute_node_keys(ids: pl.Series) -> NDArray[np.uint64]:
@@ -41,6 +46,15 @@ def compute_node_keys(ids: pl.Series) -> NDArray[np.uint64]:
 def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64]) -> None:
     for index in range(start, stop):
         codes[index] = mix_bits(codes[index])
+
+
+@compile_kernel
+def _read_word(characters: NDArray[np.uint8], start: int, size: int) -> np.uint64:
+    """Return `size` bytes as a big-endian integer. With a constant 8, this is one load."""
+    word = np.uint64(0)
+    for offset in range(size):
+        word = word << np.uint64(8) | np.uint64(characters[np.uint64(start) + np.uint64(offset)])
+    return word
 
 
 @compile_kernel
@@ -68,9 +82,9 @@ def _encode_text(
             codes[index] = np.uint64(0) - code if is_negative else code
             continue
         code = mix_bits(np.uint64(end - first))
-        for word_start in range(first, end, 8):
-            word = np.uint64(0)
-            for position in range(word_start, min(word_start + 8, end)):
-                word = (word << np.uint64(8)) | np.uint64(characters[position])
-            code = mix_bits(code ^ word)
+        for word_start in range(first, end - 7, 8):
+            code = mix_bits(code ^ _read_word(characters, word_start, 8))
+        tail_size = (end - first) & 7
+        if tail_size:
+            code = mix_bits(code ^ _read_word(characters, end - tail_size, tail_size))
         codes[index] = code

@@ -62,7 +62,11 @@ class NodeTable:
         """Grow the table, if necessary, so that it holds `node_count` nodes."""
         if node_count >= _MAX_LOAD * len(self._slots):
             slot_count = min(int(node_count / _INITIAL_LOAD) + 1, _MAX_SLOT_COUNT)
-            slots = np.zeros((slot_count, 3), np.uint32)
+            slots = np.empty((slot_count, 3), np.uint32)
+            # With `zeros`, the one thread that inserts would take all the page faults.
+            run_in_parallel(
+                lambda start, stop: slots[start:stop].fill(0), slot_count, chunk_size=1 << 19
+            )
             if self.node_count:
                 _move_slots(self._slots, slots)
             self._slots = slots

@@ -1,6 +1,7 @@
 """Reading of changed part files into the next snapshot."""
 
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -43,6 +44,8 @@ _ACCOUNT_OVERHEAD_BYTES = 20
 """An account's node, node key and two index offsets."""
 _TRANSFER_OVERHEAD_BYTES = 16
 """A transfer's two nodes and two index entries."""
+_MIN_RELEASED_INPUT_BYTES = 1 << 32
+"""Smaller files displace little, and releasing one takes up to 10 ms."""
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
 
@@ -70,13 +73,19 @@ def apply_change(
         for table, roles, options, convert in tables
         for part in table.added
     ]
-    with ReadAhead(streams) as batches:
+    input_bytes = sum(part.size for table, *_ in tables for part in table.added)
+    with ReadAhead(streams) as batches, ThreadPoolExecutor(1, "release") as releaser:
+
+        def release_part(part: Part) -> None:
+            if input_bytes >= _MIN_RELEASED_INPUT_BYTES:
+                releaser.submit(release_cached_pages, part)
+
         counts = [estimate_row_count(table.added) for table, *_ in tables]
         account_count, label_count, transfer_count = counts
         if account_count + transfer_count >= _MIN_CHECKED_ROW_COUNT:
             _check_capacity(source, change, account_count, transfer_count, directory)
         builder.node_table.reserve(account_count)
-        add_parts = partial(_add_parts, batches)
+        add_parts = partial(_add_parts, batches, release_part)
         ingested = IngestedSource(
             change.options,
             add_parts(change.accounts, builder.add_accounts, "accounts", account_count),
@@ -115,6 +124,7 @@ def _iter_tasks(
 
 def _add_parts(
     batches: ReadAhead[Batch],
+    on_part_read: Callable[[Part], None],
     change: TableChange,
     add_batch: Callable[[Any], None],
     table_name: str,
@@ -130,7 +140,7 @@ def _add_parts(
             row_count += batch.row_count
             progress.add_items(batch.row_count)
         check_unchanged(part)
-        release_cached_pages(part)
+        on_part_read(part)
         parts.append(record_part(part, row_count))
     return tuple(parts)
 

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.csv
@@ -79,6 +80,7 @@ class CsvFile:
                     ),
                     pyarrow.csv.ConvertOptions(
                         column_types=dict.fromkeys(positions, pa.string()),
+                        check_utf8=bool(np.frombuffer(block, np.uint8).max() >= 128),
                         null_values=[""],
                         strings_can_be_null=True,
                     ),
@@ -93,16 +95,23 @@ class CsvFile:
 
     def _remove_non_data_rows(self, batch: pl.DataFrame) -> pl.DataFrame:
         """Remove blank rows and the header, which concatenated files repeat."""
-        is_candidate = batch.to_series().str.strip_chars(_PADDING).is_in(["", self.names[0]])
-        if is_candidate.not_().all(ignore_nulls=False):
+        # The comparisons select every first cell that starts with padding, without a copy.
+        first = pl.first().fill_null("")
+        is_candidate = (first < "#") | (first >= "\xa0")
+        if self.names[0]:
+            is_candidate |= first.str.starts_with(self.names[0])
+        indices = batch.select(is_candidate.arg_true()).to_series()
+        if indices.is_empty():
             return batch
         cells = [pl.col(name).str.strip_chars(_PADDING).fill_null("") for name in batch.columns]
-        candidates = batch.with_row_index().filter(is_candidate.fill_null(True))
+        candidates = batch[indices].with_columns(index=indices)
         is_blank = pl.all_horizontal(cell == "" for cell in cells)
         is_header = pl.all_horizontal(
             cell == name for cell, name in zip(cells, self.names, strict=True)
         )
         removed = candidates.filter(is_blank | is_header)["index"]
+        if removed.to_list() == [0]:
+            return batch[1:]
         return batch.filter(~pl.row_index().is_in(removed.implode()))
 
     @contextmanager

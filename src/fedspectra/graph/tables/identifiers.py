@@ -2,6 +2,7 @@
 
 import polars as pl
 
+from fedspectra.graph.ids import export_text
 from fedspectra.graph.tables.context import FileContext, is_text
 
 _REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
@@ -62,9 +63,14 @@ def _infer_ids(text: pl.Series, context: FileContext) -> pl.Series:
 
 
 def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
-    text = text.str.strip_chars()
-    text = text.set(text.is_in(_NULL_SPELLINGS).fill_null(False), None)
-    if text.str.contains(r"[.,+'\xa0\u202f]").any():
+    # Most ids have no character that is checked here, which their bytes show 5 times faster.
+    _, characters = export_text(text)
+    is_plain = ord(",") < characters.min(initial=255) and characters.max(initial=0) < 128
+    is_plain = is_plain and not (characters == ord(".")).any()
+    text = text if is_plain else text.str.strip_chars()
+    if (is_null := text.is_in(_NULL_SPELLINGS)).any():
+        text = text.set(is_null.fill_null(False), None)
+    if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
         if context.separator is not None:
             context.reject_values(
                 text,
