@@ -28,6 +28,7 @@ from benchmarks.bank_scale.processes import (
     run_measured,
 )
 from fedspectra.client.state_lock import lock_whole_graph_work
+from fedspectra.graph.allocator import share_malloc_arena
 from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
@@ -125,6 +126,7 @@ def _shuffle_payees(path: Path, seed: int) -> None:
 
 def time_rounds(directory: Path, *, use_trusted: bool) -> None:
     """Run rounds until a repair and a process that predicts have both finished."""
+    share_malloc_arena()
     store, parameters = _open_bank(directory)
     snapshot = store.get_latest()
     trusted = store.open_version((directory / "trusted").read_text()) if use_trusted else None

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.compute import run_concurrently, run_in_parallel
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.builder import InputBuilder, Nodes
 from fedspectra.learning.inputs.sampling import FANOUT, TransferSample
@@ -106,7 +107,7 @@ def _compute_all_logits(
             label_counts = builder.count_other_labels(rows)
             logits[rows] = module.compute_logits(last_states, label_counts).numpy()
 
-        _visit_nodes(classify_accounts, builder, graph.account_rows >= 0)
+        _visit_nodes("Scoring accounts", classify_accounts, builder, graph.account_rows >= 0)
     return logits
 
 
@@ -146,6 +147,7 @@ def _compute_states(stage: _Stage, builder: InputBuilder, file: BinaryIO) -> Sta
         first_state, first_tags = stage(first_node, builder.sample_transfers(first_node))
     states = StateFile(file, node_count, first_state.shape[1], first_tags.shape[1])
     _visit_nodes(
+        "Encoding nodes",
         lambda nodes, sample: states.write_states(int(nodes[0]), *stage(nodes, sample)),
         builder,
         np.ones(node_count, np.bool_),
@@ -154,12 +156,14 @@ def _compute_states(stage: _Stage, builder: InputBuilder, file: BinaryIO) -> Sta
 
 
 def _visit_nodes(
+    step: str,
     visit: Callable[[Nodes, TransferSample], None],
     builder: InputBuilder,
     is_selected: NDArray[np.bool_],
 ) -> None:
     """Call `visit` in parallel for ascending chunks of the selected nodes."""
     chunk_size = _get_chunk_size(builder.shape)
+    progress = ProgressLog(step, int(np.count_nonzero(is_selected)))
 
     @torch.inference_mode()
     def visit_batch(start: int, stop: int) -> None:
@@ -167,6 +171,7 @@ def _visit_nodes(
         batch = builder.read_batch(nodes)
         for first in range(0, len(nodes), chunk_size):
             visit(nodes[first : first + chunk_size], batch.create_sample(first, first + chunk_size))
+        progress.add_items(len(nodes))
 
     batch_size = min(max(len(is_selected) // _MIN_BATCH_COUNT, chunk_size), _MAX_BATCH_SIZE)
     run_in_parallel(visit_batch, len(is_selected), chunk_size=batch_size)

@@ -102,14 +102,23 @@ def _compute_moments(sorted_columns: Floats) -> tuple[Floats, Floats]:
             continue
         tail_size = int(_WINSORIZED_SHARE * len(values))
         values = np.minimum(np.maximum(values, values[tail_size]), values[-1 - tail_size])
-        mean = values.mean()
+        mean = _compute_mean(values)
         # Zero means "absent" in a flag or a count, so a column with many zeros is not centered.
         # The transition is smooth because banks on two sides of a threshold would disagree.
         location = mean * (len(values) / len(present)) ** 4
-        scale = np.sqrt(np.mean((values - location) ** 2))
+        scale = np.sqrt(_compute_mean((values - location) ** 2))
         center[index] = location
         inverse_scale[index] = 1 / max(scale if scale > 1e-9 * abs(mean) else abs(mean), 1e-30)
     return center, inverse_scale
+
+
+@compile_kernel
+def _compute_mean(values: NDArray[np.float64]) -> float:
+    """Loading a kernel that calls `np.mean` imports SciPy, which delays the first round."""
+    total = 0.0
+    for value in values:
+        total += value
+    return total / len(values)
 
 
 def _assign_buckets(feature_count: int) -> tuple[NDArray[np.uint32], Floats]:

@@ -8,6 +8,7 @@ phantoms, that ratio is a row's probability of being one.
 import numpy as np
 
 from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import FANOUT
@@ -27,7 +28,7 @@ _BOUND_QUANTILE = 0.75
 _MAX_PROBABILITY = 0.85
 """Higher estimates were no more often right."""
 _REQUIRED_ODDS = 1.5
-_CHUNK_SIZE = 50_000
+_CHUNK_SIZE = 100_000
 
 
 def select_phantoms(
@@ -42,11 +43,13 @@ def select_phantoms(
     if len(candidates) < _MIN_CANDIDATE_COUNT:
         return candidates[:0]
     scorer = PhantomScorer(analysis, candidates, row_count, parameters, model)
+    progress = ProgressLog("Repair: scoring one-off transfers", len(candidates))
 
     def select_chunk(start: int, stop: int) -> Rows:
         probabilities, fraud_ratios = scorer.score_rows(candidates[start:stop])
         required_odds = _REQUIRED_ODDS * np.square(fraud_ratios)
         is_phantom = probabilities > np.maximum(required_odds, 1) * (1 - probabilities)
+        progress.add_items(stop - start)
         return candidates[start:stop][is_phantom]
 
     return np.concatenate(run_in_parallel(select_chunk, len(candidates), chunk_size=_CHUNK_SIZE))

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.delays import DelayScale
@@ -40,6 +41,7 @@ class RowAnalysis:
 
         row_counts = snapshot.out_degree + snapshot.in_degree // 4
         self._boundaries = _split_counts(row_counts, _BATCH_ROW_COUNT)
+        self._progress = ProgressLog("Repair: analyzing transfers", snapshot.transfer_count)
         run_in_parallel(self._analyze_batch, len(self._boundaries) - 1, chunk_size=1)
 
     def _analyze_batch(self, start: int, stop: int) -> None:
@@ -59,6 +61,7 @@ class RowAnalysis:
                     for group in groups
                 )
             )
+        self._progress.add_items(len(groups[0].transfers))
 
     def _analyze_chunk(
         self, transfers: Transfers, incoming: Transfers, trusted: Transfers | None = None
