@@ -25,7 +25,10 @@ from fedspectra.client.operator import OperatorClient
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.config import read_genesis
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
+from fedspectra.coordinator.pipeline.publication import (
+    VersionContent,
+    create_publication,
+)
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.connection import ConnectionPool

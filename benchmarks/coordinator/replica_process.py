@@ -31,14 +31,15 @@ class RecordingReplica(Replica):
             observer.cancel()
 
     async def _record_events(self) -> None:
-        await self.chain.wait_for_version(0)
-        [etcd] = psutil.Process().children()
+        await self.chain.wait_for_version(1)
+        children = psutil.Process().children()
         update_count = 0
         while True:
             await self.metadata.changed.wait()
             state, now = self.state, time.time()
             if "available" not in versions[state.version]:
-                cpu_seconds = time.process_time() + sum(etcd.cpu_times()[:2])
+                cpu_seconds = time.process_time()
+                cpu_seconds += sum(sum(child.cpu_times()[:2]) for child in children)
                 versions[state.version] |= {"available": now, "cpu": cpu_seconds}
                 update_count = 0
             if len(state.updates) > update_count:

@@ -11,7 +11,11 @@ import numpy as np
 
 from benchmarks.replicas import set_restored_header, write_blobs
 from fedspectra.coordinator.config import read_genesis
-from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
+from fedspectra.coordinator.pipeline.publication import (
+    VersionContent,
+    create_publication,
+    encode_contributors,
+)
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature
@@ -75,7 +79,7 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
             model=genesis.model,
             detector_state=state,
             seal=seal,
-            contributors=weights.contributors,
+            contributors=encode_contributors(weights.contributors),
         )
         publication = create_publication(content, None)
         write_blobs(kit_directory, publication.blobs)

@@ -1,8 +1,9 @@
 """Deliberate coordinator bugs, each of which the checker must catch."""
 
-import dataclasses
-
 import msgspec
+
+from fedspectra.coordinator.pipeline.publication import encode_contributors
+from fedspectra.protocol.manifest import Contributor
 
 
 def start_without_admission(can_start):
@@ -22,7 +23,7 @@ def forget_high_water_mark(decide_admission):
 
 
 def merge_half_of_the_updates(split_into_blocks):
-    return lambda contributors: split_into_blocks(contributors[: len(contributors) // 2])
+    return lambda client_ids: split_into_blocks(client_ids[: len(client_ids) // 2])
 
 
 def round_quorum_share(has_quorum):
@@ -35,16 +36,14 @@ def skip_graph_version_check(check_graph_version):
     return lambda metadata: None
 
 
-def publish_equal_weights(weigh_round):
-    def weigh_equally(contributions, *arguments):
-        weights = weigh_round(contributions, *arguments)
-        contributors = tuple(
-            msgspec.structs.replace(contributor, weight=1 / len(contributions))
-            for contributor in weights.contributors
-        )
-        return dataclasses.replace(weights, contributors=contributors)
+def publish_equal_weights(encode_weights):
+    async def encode_equal_weights(process):
+        weights = await encode_weights(process)
+        entries = msgspec.json.decode(weights.contributors.content, type=list[Contributor])
+        entries = [msgspec.structs.replace(entry, weight=1 / len(entries)) for entry in entries]
+        return msgspec.structs.replace(weights, contributors=encode_contributors(entries))
 
-    return weigh_equally
+    return encode_equal_weights
 
 
 SEEDED_BUGS = {
@@ -56,7 +55,7 @@ SEEDED_BUGS = {
         ("coordinator.pipeline.aggregation:split_into_blocks", merge_half_of_the_updates),
         ("coordinator.rounds.sealing:has_quorum", round_quorum_share),
         ("coordinator.pipeline.validation:check_graph_version", skip_graph_version_check),
-        ("weighting:weigh_round", publish_equal_weights),
+        ("coordinator.weighing.process:WeighingProcess.encode_weights", publish_equal_weights),
     ]
 }
 """Name to the arguments of `replace_function`."""

@@ -1,13 +1,12 @@
 """The arithmetic of a round. Its order is fixed, so every replica computes the same bytes."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.tensors import TensorLayout
 
@@ -20,37 +19,30 @@ _MAX_THREAD_COUNT = 4
 
 
 def sum_updates(
-    contributors: Sequence[Contributor],
+    coefficients: Mapping[ClientId, float],
     read_delta: Callable[[ClientId], NDArray[np.float32]],
     value_count: int,
 ) -> NDArray[np.float64]:
-    """Return the sum of weight x clip factor x delta over `contributors`."""
+    """Return the sum of coefficient x delta over the clients in `coefficients`."""
+
+    def sum_block(block: Sequence[ClientId]) -> NDArray[np.float64]:
+        total, product = np.zeros(value_count), np.empty(value_count)
+        for client_id in block:
+            merge_update(total, read_delta(client_id), coefficients[client_id], product)
+        return total
+
     step = np.zeros(value_count)
     thread_count = min(max(value_count // _VALUES_PER_THREAD, 1), _MAX_THREAD_COUNT)
     with ThreadPoolExecutor(thread_count) as executor:
-        blocks = split_into_blocks(contributors)
-        for total in executor.map(lambda block: sum_block(block, read_delta, value_count), blocks):
+        for total in executor.map(sum_block, split_into_blocks(sorted(coefficients))):
             step += total
     return step
 
 
-def split_into_blocks(contributors: Sequence[Contributor]) -> list[list[Contributor]]:
-    """Return `contributors` in the order of their ids, in blocks of `BLOCK_LENGTH`."""
-    ordered = sorted(contributors, key=lambda contributor: contributor.client_id)
-    return [ordered[start : start + BLOCK_LENGTH] for start in range(0, len(ordered), BLOCK_LENGTH)]
-
-
-def sum_block(
-    block: Sequence[Contributor],
-    read_delta: Callable[[ClientId], NDArray[np.float32]],
-    value_count: int,
-) -> NDArray[np.float64]:
-    """Return the weighted sum of the block's deltas, with one delta in memory at a time."""
-    total, product = np.zeros(value_count), np.empty(value_count)
-    for contributor in block:
-        coefficient = contributor.weight * contributor.clip_factor
-        merge_update(total, read_delta(contributor.client_id), coefficient, product)
-    return total
+def split_into_blocks(client_ids: Sequence[ClientId]) -> list[Sequence[ClientId]]:
+    """Return `client_ids` in blocks of `BLOCK_LENGTH`."""
+    starts = range(0, len(client_ids), BLOCK_LENGTH)
+    return [client_ids[start : start + BLOCK_LENGTH] for start in starts]
 
 
 def merge_update(

@@ -1,161 +1,139 @@
 """Computing the version of a sealed round from the stored updates."""
 
 import asyncio
-import functools
+import itertools
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra import weighting
 from fedspectra.coordinator.pipeline import aggregation
 from fedspectra.coordinator.pipeline.publication import (
     Publication,
     VersionContent,
     create_publication,
 )
-from fedspectra.coordinator.pipeline.validation import decode_metadata
-from fedspectra.coordinator.rounds.records import Batch, Seal, StoredUpdate
+from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
+from fedspectra.coordinator.storage.disk import read_update
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.weighing.messages import PendingUpdate, StartRound
+from fedspectra.coordinator.weighing.process import WeighingProcess
 from fedspectra.protocol.base import ClientId, Digest
-from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.tensors import TensorLayout
-from fedspectra.protocol.wire import UpdateMetadata, format_update_id
+from fedspectra.protocol.errors import StorageError, unwrap_exception_group
 
-_LOAD_CONCURRENCY = 4
+_REPAIR_CONCURRENCY = 4
 
 
 class DamagedSegmentError(StorageError):
     """This replica's copy of a segment is missing or damaged."""
 
 
+class _RoundKey(NamedTuple):
+    """All that a `StartRound` depends on."""
+
+    parent_header_digest: Digest
+    revoked_clients: tuple[ClientId, ...]
+
+
 class Aggregator:
     """Holds nothing but a cache, so any replica can redo a round at any time."""
 
     def __init__(self, store: ReplicatedStore) -> None:
+        self.process = WeighingProcess(store.disk.segment_directory)
         self._store = store
-        self._round = 0
-        self._metadata: dict[Digest, UpdateMetadata] = {}
-        self._loaded_segments: set[str] = set()
-        self._load_lock = asyncio.Lock()
+        self._started_round: _RoundKey | None = None
+        self._added_count = 0
+        self._lock = asyncio.Lock()
 
-    async def load_batches(
-        self, state: RoundState, layout: TensorLayout
-    ) -> dict[Digest, UpdateMetadata]:
-        """Fetch the round's missing segments, and return the metadata of its updates.
-
-        The aggregating replica also calls this while the round is open, so that little is left
-        to do after the seal.
-        """
-        async with self._load_lock:
-            if state.round != self._round:
-                self._round, self._metadata, self._loaded_segments = state.round, {}, set()
-            batches = [
-                batch for batch in state.batches if batch.segment not in self._loaded_segments
-            ]
-            for start in range(0, len(batches), _LOAD_CONCURRENCY):
-                group = batches[start : start + _LOAD_CONCURRENCY]
-                await asyncio.gather(*(self._load_batch(batch, layout) for batch in group))
-            return self._metadata
+    async def preload_updates(self, state: RoundState, parent: LatestVersion) -> None:
+        """Read and score the open round's new updates, so that little is left after the seal."""
+        async with self._lock:
+            await self._add_updates(state, parent, revoked_clients=())
 
     async def aggregate_round(
         self, state: RoundState, seal: Seal, parent: LatestVersion
     ) -> Publication:
         """Return the version that follows `parent`, from the updates of the sealed `state`."""
-        layout, header = parent.layout, parent.header
-        detector_state, optimizer_state, metadata = await asyncio.gather(
-            self._store.read_blob(header.detector_state_digest),
-            self._read_optimizer_state(header.optimizer_state_digest),
-            self.load_batches(state, layout),
+        digest = parent.header.optimizer_state_digest
+        optimizer_state = await self._store.read_blob(digest) if digest else None
+        async with self._lock:
+            await self._add_updates(state, parent, seal.revoked_clients)
+            # The next attempt starts over, and so finds and repairs any damage that this one meets.
+            self._started_round = None
+            coefficients = await self.process.weigh_updates(seal)
+            with unwrap_exception_group():
+                async with asyncio.TaskGroup() as tasks:
+                    encoding = tasks.create_task(self.process.encode_weights())
+                    model, optimizer_state = await asyncio.to_thread(
+                        self._compute_model, state, parent, coefficients, optimizer_state
+                    )
+        content = VersionContent(
+            version=parent.header.version + 1,
+            round=state.round,
+            origin="training",
+            policy=parent.policy,
+            model=model,
+            detector_state=encoding.result().detector_state,
+            optimizer_state=optimizer_state,
+            seal=seal,
+            contributors=encoding.result().contributors,
         )
-        contributions = [
-            _create_contribution(stored, metadata[stored.digest], seal)
-            for _, stored in (state.updates[client_id] for client_id in sorted(state.updates))
-        ]
-        weights = await asyncio.to_thread(
-            weighting.weigh_round,
-            contributions,
-            detector_state,
-            parent.policy,
-            header.version,
-            seal.accepted_baselines,
-            seal.revoked_clients,
-        )
-        read_delta = functools.partial(self._read_delta, state, layout)
-        try:
-            step = await asyncio.to_thread(
-                aggregation.sum_updates, weights.contributors, read_delta, layout.value_count
-            )
-        except DamagedSegmentError:
-            self._loaded_segments.clear()  # The next attempt verifies and repairs them again.
-            raise
+        return await asyncio.to_thread(create_publication, content, state.head)
 
-        def publish_result() -> Publication:
-            model, next_optimizer_state = aggregation.apply_step(
-                parent.model, optimizer_state, step, parent.policy.training
-            )
-            content = VersionContent(
-                version=header.version + 1,
-                round=state.round,
-                origin="training",
+    async def _add_updates(
+        self, state: RoundState, parent: LatestVersion, revoked_clients: tuple[ClientId, ...]
+    ) -> None:
+        """Give the process the updates of `state` that it lacks."""
+        key, previous_key = (
+            _RoundKey(state.head.header_digest, revoked_clients),
+            self._started_round,
+        )
+        self._started_round = None  # After a failure, the process may be a new one.
+        if key != previous_key:
+            start = StartRound(
+                parent_state=await self._store.read_blob(parent.header.detector_state_digest),
+                parent_version=parent.header.version,
                 policy=parent.policy,
-                model=model,
-                detector_state=weights.state,
-                optimizer_state=next_optimizer_state,
-                seal=seal,
-                contributors=weights.contributors,
+                revoked_clients=revoked_clients,
+                metadata_offset=parent.layout.byte_count,
             )
-            return create_publication(content, state.head)
+            await self.process.start_round(start)
+            self._added_count = 0
+        # A round's updates only grow, in the order of their records.
+        updates = [
+            PendingUpdate(batch.segment, stored, state.account_counts[stored.client_id])
+            for batch, stored in itertools.islice(state.updates.values(), self._added_count, None)
+        ]
+        if updates and (damaged_segments := await self.process.add_updates(updates)):
+            await self._repair_segments(state, damaged_segments)
+            if damaged_segments := await self.process.add_updates(updates):
+                raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
+        self._added_count += len(updates)
+        self._started_round = key
 
-        return await asyncio.to_thread(publish_result)
+    async def _repair_segments(self, state: RoundState, segments: set[str]) -> None:
+        batches = [batch for batch in state.batches if batch.segment in segments]
+        for start in range(0, len(batches), _REPAIR_CONCURRENCY):
+            group = batches[start : start + _REPAIR_CONCURRENCY]
+            await asyncio.gather(*map(self._store.repair_segment, group))
 
-    async def _read_optimizer_state(self, digest: Digest | None) -> bytes | None:
-        return await self._store.read_blob(digest) if digest else None
+    def _compute_model(
+        self,
+        state: RoundState,
+        parent: LatestVersion,
+        coefficients: dict[ClientId, float],
+        optimizer_state: bytes | None,
+    ) -> tuple[bytes, bytes | None]:
+        def read_delta(client_id: ClientId) -> NDArray[np.float32]:
+            batch, stored = state.updates[client_id]
+            body = read_update(self._store.disk.segment_directory, batch.segment, stored)
+            if body is None:
+                raise DamagedSegmentError(
+                    f"segment {batch.segment} lacks an intact update of {client_id}"
+                )
+            return parent.layout.get_values(body)
 
-    async def _load_batch(self, batch: Batch, layout: TensorLayout) -> None:
-        try:
-            metadata = await asyncio.to_thread(self._read_metadata, batch, layout)
-        except DamagedSegmentError:
-            await self._store.repair_segment(batch)
-            metadata = await asyncio.to_thread(self._read_metadata, batch, layout)
-        self._metadata |= metadata
-        self._loaded_segments.add(batch.segment)
-
-    def _read_metadata(self, batch: Batch, layout: TensorLayout) -> dict[Digest, UpdateMetadata]:
-        return {
-            stored.digest: decode_metadata(self._read_body(batch, stored), layout)
-            for stored in batch.updates
-        }
-
-    def _read_delta(
-        self, state: RoundState, layout: TensorLayout, client_id: ClientId
-    ) -> NDArray[np.float32]:
-        return layout.get_values(self._read_body(*state.updates[client_id]))
-
-    def _read_body(self, batch: Batch, stored: StoredUpdate) -> bytes:
-        if (body := self._store.disk.read_update(batch.segment, stored)) is None:
-            raise DamagedSegmentError(
-                f"segment {batch.segment} lacks an intact update of {stored.client_id}"
-            )
-        return body
-
-
-def _create_contribution(
-    stored: StoredUpdate, metadata: UpdateMetadata, seal: Seal
-) -> Contribution:
-    return Contribution(
-        client_id=stored.client_id,
-        update_id=format_update_id(stored.client_id, stored.base_version),
-        update_digest=stored.digest,
-        base_version=stored.base_version,
-        graph_version=metadata.graph_version,
-        account_count=seal.account_counts[stored.client_id],
-        snapshot=metadata.report.snapshot,
-        snapshot_id=metadata.report.snapshot_id,
-        scores=metadata.report.scores,
-        repaired_scores=metadata.report.repaired_scores,
-        update_norm=stored.norm,
-        validation=metadata.validation,
-    )
+        step = aggregation.sum_updates(coefficients, read_delta, parent.layout.value_count)
+        return aggregation.apply_step(parent.model, optimizer_state, step, parent.policy.training)

@@ -66,8 +66,8 @@ class RoundDriver:
 
     async def run(self) -> None:
         """Drive rounds, until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._preload_batches())
+        async with self._aggregator.process, asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._preload_updates())
             while True:
                 try:
                     await self._take_step()
@@ -124,7 +124,7 @@ class RoundDriver:
                 1000 * (time.monotonic() - started_at),
             )
 
-    async def _preload_batches(self) -> None:
+    async def _preload_updates(self) -> None:
         while True:
             state = self._metadata.view.state
             is_aggregator = self._health.rank_replicas()[0] == self._name
@@ -132,7 +132,8 @@ class RoundDriver:
             if is_aggregator and state.head.seal is None:
                 try:
                     await self._chain.wait_for_version(state.version)
-                    await self._aggregator.load_batches(state, self._chain.latest.layout)
+                    if (parent := self._chain.latest).header.version == state.version:
+                        await self._aggregator.preload_updates(state, parent)
                 except (StorageError, UnavailableError) as error:
                     logger.debug("preloading failed; the aggregation repeats it: %s", error)
             if self._metadata.view.state is state:

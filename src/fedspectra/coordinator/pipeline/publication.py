@@ -1,15 +1,39 @@
 """Assembling the blobs of a new version."""
 
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
 
 from fedspectra.coordinator.rounds.records import Head, Seal
-from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.base import Digest, Message, compute_digest
 from fedspectra.protocol.manifest import Contributor, Manifest, VersionOrigin, summarize_validation
+from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.wire import VersionHeader
+
+
+class EncodedContributors(Message, frozen=True, kw_only=True):
+    """A manifest's `contributors` as JSON, and what the header says about them."""
+
+    content: bytes
+    count: int
+    flagged_count: int
+    validation: ValidationMetrics
+
+
+def encode_contributors(contributors: Sequence[Contributor]) -> EncodedContributors:
+    """Return the encoding of `contributors`, which is nearly all of a manifest."""
+    return EncodedContributors(
+        content=msgspec.json.encode(contributors),
+        count=len(contributors),
+        flagged_count=sum(contributor.flagged for contributor in contributors),
+        validation=summarize_validation(contributors),
+    )
+
+
+_NO_CONTRIBUTORS = encode_contributors(())
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,7 +48,7 @@ class VersionContent:
     detector_state: bytes
     optimizer_state: bytes | None = None
     seal: Seal
-    contributors: tuple[Contributor, ...] = ()
+    contributors: EncodedContributors = _NO_CONTRIBUTORS
 
 
 @dataclass(frozen=True)
@@ -59,7 +83,7 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         policy=content.policy,
         accepted_baselines=content.seal.accepted_baselines,
         revoked_clients=content.seal.revoked_clients,
-        contributors=content.contributors,
+        contributors=msgspec.Raw(content.contributors.content),  # type: ignore[arg-type]
     )
     header = VersionHeader(
         version=manifest.version,
@@ -72,8 +96,8 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         optimizer_state_digest=manifest.optimizer_state_digest,
         policy_digest=compute_digest(msgspec.json.encode(manifest.policy)),
         committed_at=manifest.committed_at,
-        contributor_count=len(manifest.contributors),
-        flagged_count=sum(contributor.flagged for contributor in manifest.contributors),
-        validation=summarize_validation(manifest.contributors),
+        contributor_count=content.contributors.count,
+        flagged_count=content.contributors.flagged_count,
+        validation=content.contributors.validation,
     )
     return Publication(header, add_blob(msgspec.json.encode(header)), blobs)

@@ -48,6 +48,19 @@ def is_intact_segment(batch: Batch, content: bytes) -> bool:
     )
 
 
+def read_update(segment_directory: Path, segment: str, stored: StoredUpdate) -> bytes | None:
+    """Return one request body, or None if it is missing or damaged."""
+    try:
+        descriptor = os.open(f"{segment_directory}/{segment}", os.O_RDONLY)
+        try:
+            content = os.pread(descriptor, stored.length, stored.offset)
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return None
+    return content if compute_checksum(content) == stored.checksum else None
+
+
 class DiskStore:
     """The blobs and segments under one data directory."""
 
@@ -55,11 +68,11 @@ class DiskStore:
         self.failed_at = -float("inf")
         """When a write last failed, on the clock of `time.monotonic`."""
         self._blob_directory = data_directory / "blobs"
-        self._segment_directory = data_directory / "segments"
+        self.segment_directory = data_directory / "segments"
         self._staging_directory = data_directory / "staging"
         if self._staging_directory.exists():
             shutil.rmtree(self._staging_directory)
-        for directory in (self._blob_directory, self._segment_directory, self._staging_directory):
+        for directory in (self._blob_directory, self.segment_directory, self._staging_directory):
             directory.mkdir(parents=True, exist_ok=True)
         sync_directory(data_directory)
         sync_directory(data_directory.parent)
@@ -70,7 +83,7 @@ class DiskStore:
 
     def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
-        self._write_file(self._segment_directory / name, parts)
+        self._write_file(self.segment_directory / name, parts)
 
     def has_blob(self, digest: Digest) -> bool:
         """Return whether the blob's file exists, without verifying it."""
@@ -95,23 +108,11 @@ class DiskStore:
 
     def read_segment(self, name: str) -> bytes | None:
         """Return the segment unverified, or None if it is missing."""
-        return _read_file(self._segment_directory / name)
-
-    def read_update(self, segment: str, stored: StoredUpdate) -> bytes | None:
-        """Return one request body, or None if it is missing or damaged."""
-        try:
-            descriptor = os.open(f"{self._segment_directory}/{segment}", os.O_RDONLY)
-            try:
-                content = os.pread(descriptor, stored.length, stored.offset)
-            finally:
-                os.close(descriptor)
-        except OSError:
-            return None
-        return content if compute_checksum(content) == stored.checksum else None
+        return _read_file(self.segment_directory / name)
 
     def delete_segments(self, last_round: int) -> None:
         """Delete the segments of the rounds up to `last_round`."""
-        for path in self._segment_directory.glob("[0-9]*-*"):
+        for path in self.segment_directory.glob("[0-9]*-*"):
             round_text = path.name.partition("-")[0]
             if round_text.isdecimal() and int(round_text) <= last_round:
                 path.unlink(missing_ok=True)

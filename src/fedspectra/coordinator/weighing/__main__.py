@@ -1,0 +1,123 @@
+"""The weighing process: `python -m fedspectra.coordinator.weighing SEGMENT_DIRECTORY`.
+
+It answers each request on stdin with one reply on stdout, and exits when stdin ends. It writes no
+file and holds only a cache, so the replica may replace it at any time.
+"""
+
+import signal
+import sys
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.coordinator.pipeline.publication import encode_contributors
+from fedspectra.coordinator.rounds.records import Seal
+from fedspectra.coordinator.storage.disk import read_update
+from fedspectra.coordinator.weighing import messages
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.wire import UpdateMetadata, decode_message, format_update_id
+from fedspectra.weighting import RoundWeigher, RoundWeights
+
+
+class _Round:
+    """The updates of one round that have been added so far."""
+
+    _weights: RoundWeights
+
+    def __init__(self, segment_directory: Path, start: messages.StartRound) -> None:
+        self.start = start
+        self._segment_directory = segment_directory
+        self._contributions: dict[ClientId, Contribution] = {}
+        self._weigher = RoundWeigher(
+            start.parent_state, start.policy, start.parent_version, start.revoked_clients
+        )
+
+    def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
+        contributions, damaged_segments = [], set()
+        for update in updates:
+            if body := read_update(self._segment_directory, update.segment, update.stored):
+                metadata = decode_message(body[self.start.metadata_offset :], UpdateMetadata)
+                contributions.append(_create_contribution(update, metadata))
+            else:
+                damaged_segments.add(update.segment)
+        if not damaged_segments:
+            self._contributions |= {each.client_id: each for each in contributions}
+            self._weigher.score_contributions(contributions)
+        return damaged_segments
+
+    def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
+        # An account count can have changed since its update was added.
+        contributions = [
+            msgspec.structs.replace(contribution, account_count=seal.account_counts[client_id])
+            for client_id, contribution in sorted(self._contributions.items())
+        ]
+        self._weights = self._weigher.weigh_contributions(contributions, seal.accepted_baselines)
+        return {
+            each.client_id: each.weight * each.clip_factor for each in self._weights.contributors
+        }
+
+    def encode_weights(self) -> messages.EncodedWeights:
+        contributors = encode_contributors(self._weights.contributors)
+        return messages.EncodedWeights(contributors, self._weights.state)
+
+    def create_successor(self) -> "_Round":
+        """Return the round that follows if this one commits and no client is revoked."""
+        start = msgspec.structs.replace(
+            self.start,
+            parent_state=self._weights.state,
+            parent_version=self.start.parent_version + 1,
+            revoked_clients=(),
+        )
+        return _Round(self._segment_directory, start)
+
+
+def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadata) -> Contribution:
+    stored = update.stored
+    return Contribution(
+        client_id=stored.client_id,
+        update_id=format_update_id(stored.client_id, stored.base_version),
+        update_digest=stored.digest,
+        base_version=stored.base_version,
+        graph_version=metadata.graph_version,
+        account_count=update.account_count,
+        snapshot=metadata.report.snapshot,
+        snapshot_id=metadata.report.snapshot_id,
+        scores=metadata.report.scores,
+        repaired_scores=metadata.report.repaired_scores,
+        update_norm=stored.norm,
+        validation=metadata.validation,
+    )
+
+
+def serve_requests(segment_directory: Path) -> None:
+    """Answer requests until stdin ends."""
+    decoder: msgspec.msgpack.Decoder[messages.Request] = msgspec.msgpack.Decoder(messages.Request)
+    successor: _Round | None = None
+    while prefix := sys.stdin.buffer.read(messages.LENGTH_PREFIX.size):
+        match decoder.decode(sys.stdin.buffer.read(*messages.LENGTH_PREFIX.unpack(prefix))):
+            case messages.StartRound() as start:
+                if successor is None or successor.start != start:
+                    successor = _Round(segment_directory, start)
+                current, successor = successor, None
+                _send_reply(None)
+            case messages.AddUpdates(updates):
+                _send_reply(current.add_updates(updates))
+            case messages.WeighUpdates(seal):
+                _send_reply(current.weigh_updates(seal))
+            case messages.EncodeWeights():
+                _send_reply(current.encode_weights())
+                # This overlaps the commit and the downloads.
+                successor = current.create_successor()
+
+
+def _send_reply(reply: object) -> None:
+    sys.stdout.buffer.writelines(messages.encode_frame(reply))
+    sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    # Ctrl-C reaches the whole process group, and the replica then ends this process.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    serve_requests(Path(sys.argv[1]))

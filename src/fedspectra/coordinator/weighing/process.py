@@ -1,0 +1,85 @@
+"""The replica's end of the weighing process."""
+
+import asyncio
+import contextlib
+import sys
+from asyncio.subprocess import PIPE, Process
+from pathlib import Path
+from types import NoneType
+from typing import Self, TypeVar
+
+import msgspec
+
+from fedspectra.coordinator.rounds.records import Seal
+from fedspectra.coordinator.weighing import messages
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.errors import UnavailableError
+
+Reply = TypeVar("Reply")
+
+_REQUEST_TIMEOUT = 120.0
+_READ_BUFFER_BYTES = 8 << 20
+
+
+class WeighingProcess:
+    """A child process that serves one request at a time, and is replaced after any failure."""
+
+    def __init__(self, segment_directory: Path) -> None:
+        self._command = [sys.executable, "-P", "-m", __package__, str(segment_directory)]
+        self._process: Process | None = None
+
+    async def __aenter__(self) -> Self:
+        # A standby starts it too, so that a takeover does not wait for the imports.
+        self._process = await self._start_process()
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._stop_process()
+
+    async def start_round(self, start: messages.StartRound) -> None:
+        """Prepare a round. After any failure, this must be the next request."""
+        await self._send_request(start, NoneType)
+
+    async def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
+        """Read and score `updates`, or add none and return the missing or damaged segments."""
+        return await self._send_request(messages.AddUpdates(updates), set[str])
+
+    async def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
+        """Return the coefficient of each added update in the sum: weight x clip factor."""
+        return await self._send_request(messages.WeighUpdates(seal), dict[ClientId, float])
+
+    async def encode_weights(self) -> messages.EncodedWeights:
+        """Return the rest of the result of `weigh_updates`, which ends the round."""
+        return await self._send_request(messages.EncodeWeights(), messages.EncodedWeights)
+
+    async def _send_request(self, request: messages.Request, reply_type: type[Reply]) -> Reply:
+        try:
+            process = self._process = self._process or await self._start_process()
+            assert process.stdin and process.stdout
+            async with asyncio.timeout(_REQUEST_TIMEOUT):
+                if not process.stdin.is_closing():
+                    process.stdin.writelines(messages.encode_frame(request))
+                prefix = await process.stdout.readexactly(messages.LENGTH_PREFIX.size)
+                content = await process.stdout.readexactly(*messages.LENGTH_PREFIX.unpack(prefix))
+        except (EOFError, OSError) as error:
+            cause = await self._stop_process() or repr(error)
+            raise UnavailableError(f"the weighing process failed: {cause}") from error
+        except asyncio.CancelledError:
+            await self._stop_process()  # The next request would get this one's reply.
+            raise
+        return msgspec.msgpack.decode(content, type=reply_type)
+
+    async def _start_process(self) -> Process:
+        return await asyncio.create_subprocess_exec(
+            *self._command, stdin=PIPE, stdout=PIPE, stderr=PIPE, limit=_READ_BUFFER_BYTES
+        )
+
+    async def _stop_process(self) -> str:
+        """Return the last line of its error output."""
+        if (process := self._process) is None:
+            return ""
+        self._process = None
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        _, output = await process.communicate()
+        return output.decode(errors="replace").strip().rpartition("\n")[2]
