@@ -37,7 +37,10 @@ def sample_resources(cluster: Cluster) -> dict[str, float]:
     """Return each resource's sum over the replicas."""
     sample: dict[str, float] = Counter()
     for replica in cluster.replicas:
-        for name, process in zip(("replica", "etcd"), replica.list_processes(), strict=True):
+        processes = {"replica": replica.list_processes()[0]}
+        for kind in ("etcd", "weighing"):
+            [processes[kind]] = replica.list_children(kind)
+        for name, process in processes.items():
             sample[f"{name}_memory_mib"] += process.memory_info().rss / 2**20
             sample[f"{name}_descriptors"] += process.num_fds()
         (database,) = replica.data_directory.glob("etcd/current/**/db")

@@ -74,8 +74,8 @@ def run_fedspectra(workload: Workload, data_directory: Path) -> processes.Measur
             asyncio.run(_wait_for_version(directory, 0, started))
             if workload.has_flooding_client:
                 start_module("flood_process", processes.SERVER_CORES[-1:], directory)
-            for indices in processes.split_clients(workload):
-                start_module("client_process", processes.CLIENT_CORES, directory, *indices)
+            for core, indices in processes.split_clients(workload).items():
+                start_module("client_process", [core], directory, *indices)
             asyncio.run(_wait_for_version(directory, workload.last_version + 1, started))
             asyncio.run(_check_versions(workload, directory))
         return processes.read_measurement(workload, directory)

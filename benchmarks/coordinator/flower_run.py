@@ -53,8 +53,8 @@ def run_flower(
             while not _is_listening(port):
                 processes.check_processes(started, log_path)
                 time.sleep(0.1)
-            for indices in processes.split_clients(workload):
-                started.append(start_role("clients", processes.CLIENT_CORES, *indices))
+            for core, indices in processes.split_clients(workload).items():
+                started.append(start_role("clients", [core], *indices))
             for process in started:
                 process.wait(processes.RUN_TIMEOUT)
                 processes.check_processes(started, log_path)

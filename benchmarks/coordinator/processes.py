@@ -56,10 +56,12 @@ def check_processes(processes: Sequence[subprocess.Popen], log_path: Path) -> No
         raise RuntimeError(f"a process failed:\n{log_path.read_text()[-4000:]}")
 
 
-def split_clients(workload: Workload) -> list[range]:
-    """Return the client indices of each client process: one process per client core."""
-    count = min(len(CLIENT_CORES), workload.client_count)
-    return [range(start, workload.client_count, count) for start in range(count)]
+def split_clients(workload: Workload) -> dict[int, range]:
+    """Return the client indices of each client core, which runs them in one process."""
+    cores = CLIENT_CORES[: workload.client_count]
+    return {
+        core: range(start, workload.client_count, len(cores)) for start, core in enumerate(cores)
+    }
 
 
 def read_measurement(workload: Workload, directory: Path) -> Measurement:

@@ -31,8 +31,8 @@ class RecordingReplica(Replica):
             observer.cancel()
 
     async def _record_events(self) -> None:
-        await self.chain.wait_for_version(1)
-        children = psutil.Process().children()
+        while len(children := psutil.Process().children()) < 2 or not self.is_caught_up:
+            await asyncio.sleep(0.05)  # Until both etcd and the weighing process run.
         update_count = 0
         while True:
             await self.metadata.changed.wait()

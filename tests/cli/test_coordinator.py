@@ -31,21 +31,28 @@ def replica(tmp_path, address):
             process.kill()
 
 
+async def wait_for_children(replica):
+    """Return etcd and the weighing process."""
+    parent = psutil.Process(replica.pid)
+    await wait_until(lambda: len(parent.children()) == 2)
+    return parent.children()
+
+
 @pytest.mark.parametrize(
     ("signal_number", "exit_code"), [(signal.SIGKILL, -9), (signal.SIGTERM, 0), (signal.SIGINT, 0)]
 )
-async def test_etcd_never_outlives_its_replica(replica, signal_number, exit_code):
-    [etcd] = psutil.Process(replica.pid).children()
+async def test_no_child_outlives_its_replica(replica, signal_number, exit_code):
+    children = await wait_for_children(replica)
     replica.send_signal(signal_number)
     assert replica.wait() == exit_code
-    await wait_until(lambda: not is_running(etcd))
+    await wait_until(lambda: not any(map(is_running, children)))
 
 
-def test_killed_etcd_is_started_again(replica):
-    [etcd] = psutil.Process(replica.pid).children()
+async def test_killed_etcd_is_started_again(replica):
+    [etcd] = [child for child in await wait_for_children(replica) if child.name() == "etcd"]
     etcd.kill()
     assert any(json.loads(line)["message"] == "etcd member is ready" for line in replica.stderr)
-    assert len(psutil.Process(replica.pid).children()) == 1
+    assert len(psutil.Process(replica.pid).children()) == 2
 
 
 def test_only_the_two_tls_ports_listen(replica, address, tmp_path):

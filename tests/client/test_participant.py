@@ -41,7 +41,7 @@ class Bank:
 
 
 def count_updates(cluster):
-    return len(cluster.nodes[0].state.updates)
+    return len(cluster.replicas[0].state.updates)
 
 
 async def test_banks_train_through_the_loss_of_the_aggregating_replica(tmp_path):

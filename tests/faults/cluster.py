@@ -210,7 +210,7 @@ class Cluster:
         return script
 
     def _find_etcd_source(self, target: Address, source: Address) -> str | None:
-        members = {r.name: child for r in self.replicas for child in r.list_processes()[1:]}
+        members = {r.name: child for r in self.replicas for child in r.list_children("etcd")}
         return find_socket_owner(source, target, members)
 
 

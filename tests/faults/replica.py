@@ -9,6 +9,7 @@ import shutil
 import signal
 import sys
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 import psutil
@@ -33,6 +34,15 @@ class Replica(ControlledProcess):
         paths = [self._kit_directory, self.data_directory, etcd_binary]
         arguments = [*map(str, paths), json.dumps([proxy_ports, seeded_bug])]
         super().__init__("tests.faults.replica_process", arguments, directory / f"{name}.log")
+
+    def list_children(self, kind: Literal["etcd", "weighing"]) -> list[psutil.Process]:
+        """Return the running child of that kind, if there is one."""
+        children = []
+        for child in self.list_processes()[1:]:
+            with contextlib.suppress(psutil.Error):
+                if child.name().startswith("etcd") == (kind == "etcd"):
+                    children.append(child)
+        return children
 
     async def destroy(self) -> None:
         """Kill the replica and erase its disk."""

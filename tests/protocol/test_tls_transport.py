@@ -9,7 +9,7 @@ from fedspectra.coordinator.consortium import allocate_local_addresses, create_c
 from fedspectra.pki.tls import create_client_context, create_server_context
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.tls_transport import open_connection, serve_connections
+from fedspectra.protocol.tls_sockets import open_connection, serve_connections
 from tests.coordinator.cluster import INITIAL_PARAMETERS
 
 CONTENT = random.Random(0).randbytes(24 << 20)

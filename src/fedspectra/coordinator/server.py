@@ -7,17 +7,15 @@ import resource
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from typing import cast
 
 import uvloop
-from aiohttp import web
 
-from fedspectra.coordinator.api.application import create_application
+from fedspectra.coordinator.api.application import Application
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError
-from fedspectra.protocol.tls_transport import serve_connections
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
@@ -26,9 +24,6 @@ _COLLECTION_THRESHOLD = 100_000
 of 700, the cycle collector traverses every waiting request several times per round."""
 _DESCRIPTOR_LIMIT = 1 << 16
 _CONNECTION_BACKLOG = 4096
-_READ_BUFFER_BYTES = 64 << 10
-"""A connection is not read further while twice this waits for its handler."""
-_SHUTDOWN_TIMEOUT = 0.1
 
 
 def serve_replica(config: ReplicaConfig) -> None:
@@ -57,26 +52,16 @@ async def run_replica(config: ReplicaConfig) -> None:
 
 async def serve_https(replica: Replica) -> None:
     """Run `replica` and its HTTPS server until cancelled."""
-    runner = web.AppRunner(
-        create_application(replica),
-        access_log=None,
-        handler_cancellation=True,
-        auto_decompress=False,
-        read_bufsize=_READ_BUFFER_BYTES,
-        shutdown_timeout=_SHUTDOWN_TIMEOUT,
-    )
+    application = Application(replica)
     context = create_server_context(replica.config.kit_directory)
-    await runner.setup()
-    server = cast(web.Server, runner.server)
     try:
         with _open_listener(replica.config) as listener:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(serve_connections(listener, context, server))
+                tasks.create_task(serve_requests(listener, context, application.handle_request))
+                tasks.create_task(application.progress.run())
                 tasks.create_task(replica.run())
     except ExceptionGroup as group:
         raise _find_expected_error(group) or group from None
-    finally:
-        await runner.cleanup()
 
 
 def _open_listener(config: ReplicaConfig) -> socket.socket:

@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import cast
 
-from fedspectra.protocol.tls_transport import open_connection
+from fedspectra.protocol.tls_sockets import open_connection
 
 Buffer = bytes | memoryview
 

@@ -3,8 +3,7 @@
 import asyncio
 import contextlib
 import shutil
-
-from aiohttp import web
+import socket
 
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses
@@ -12,7 +11,9 @@ from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.pki.tls import create_server_context
+from fedspectra.protocol.errors import unwrap_exception_group
 from tests.kits import write_kits
 from tests.polling import TIMEOUT, wait_until
 
@@ -98,14 +99,11 @@ class MemberCluster:
 
     async def _serve_member(self, index):
         config, member = self.configs[index], self.members[index]
-        application = web.Application()
-        application.add_routes(member.routes)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.01)
-        await runner.setup()
-        try:
-            context = create_server_context(config.kit_directory)
-            site = web.TCPSite(runner, config.listen_host, config.address.port, ssl_context=context)
-            await site.start()
-            await member.run()
-        finally:
-            await runner.cleanup()
+        context = create_server_context(config.kit_directory)
+        with (
+            socket.create_server((config.listen_host, config.address.port)) as listener,
+            unwrap_exception_group(),
+        ):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(serve_requests(listener, context, member.handle_peer_request))
+                tasks.create_task(member.run())

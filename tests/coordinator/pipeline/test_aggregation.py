@@ -1,5 +1,3 @@
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -12,23 +10,22 @@ from fedspectra.protocol.tensors import decode_tensors, encode_tensors
 def test_sum_has_the_documented_bits_in_any_arrival_order(value_count):
     rng = np.random.default_rng(0)
     deltas = rng.standard_normal((8, value_count), np.float32)
-    contributors = [
-        SimpleNamespace(client_id=f"{index:03d}", weight=rng.random(), clip_factor=rng.random())
-        for index in range(300)
-    ]
+    coefficients = [(f"{index:03d}", rng.random()) for index in range(300)]
 
     def read_delta(client_id):
         return deltas[int(client_id) % len(deltas)]
 
     expected = sum(
         sum(
-            entry.weight * entry.clip_factor * read_delta(entry.client_id).astype(np.float64)
-            for entry in contributors[start : start + 128]
+            coefficient * read_delta(client_id).astype(np.float64)
+            for client_id, coefficient in coefficients[start : start + 128]
         )
-        for start in range(0, len(contributors), 128)
+        for start in range(0, len(coefficients), 128)
     )
-    rng.shuffle(contributors)
-    np.testing.assert_array_equal(sum_updates(contributors, read_delta, value_count), expected)
+    rng.shuffle(coefficients)
+    np.testing.assert_array_equal(
+        sum_updates(dict(coefficients), read_delta, value_count), expected
+    )
 
 
 def test_server_momentum_carries_over_between_rounds():

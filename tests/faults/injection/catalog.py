@@ -75,6 +75,7 @@ FAULT_GROUPS = {
         crashes.kill_all_replicas,
         crashes.restart_required_replicas,
         crashes.kill_etcd_member,
+        crashes.kill_weighing_processes,
         *(
             (disks.start_outdated_majority, damage)
             for damage in ("rollback", "wipe+wipe", "rollback+wipe")

@@ -83,9 +83,17 @@ async def restart_required_replicas(cluster: Cluster, random: Random) -> None:
 
 
 async def kill_etcd_member(cluster: Cluster, random: Random) -> None:
-    for process in random.choice(cluster.replicas).list_processes()[1:]:
+    for process in random.choice(cluster.replicas).list_children("etcd"):
         process.kill()
     await cluster.wait_for_commits()
+
+
+async def kill_weighing_processes(cluster: Cluster, random: Random) -> None:
+    """Kill that of every replica, so that no commit is possible without a new one."""
+    for replica in cluster.replicas:
+        for process in replica.list_children("weighing"):
+            process.kill()
+    await cluster.wait_for_commits(3)
 
 
 async def pause_minority(cluster: Cluster, random: Random) -> None:

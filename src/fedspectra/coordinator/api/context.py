@@ -1,55 +1,60 @@
-"""What every request handler needs."""
+"""What the request handlers share, and how they are registered."""
 
+import functools
+import re
+from collections import Counter
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import NamedTuple
 
-import msgspec
-from aiohttp import web
-
+from fedspectra.coordinator.concurrency import MemoryBudget
+from fedspectra.coordinator.dashboard.budget import TimeBudget
+from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.replica import Replica
-from fedspectra.pki.identity import Identity
 from fedspectra.pki.role import Role
-from fedspectra.protocol.wire import RejectedError
+from fedspectra.pki.signing import HeaderSigner
+from fedspectra.protocol.wire import SignedHeader
 
-REPLICA_KEY = web.AppKey("replica", Replica)
-IDENTITY_KEY = web.RequestKey("identity", Identity)
-
-Handler = TypeVar("Handler", bound=Callable[[web.Request], Awaitable[web.StreamResponse]])
-
-_ROLES: dict[object, tuple[Role, ...]] = {}
+ALL_ROLES: tuple[Role, ...] = ("bank", "operator", "replica")
+UPLOAD_BUDGET_BYTES = 128 << 20
 
 
-def require_role(*roles: Role) -> Callable[[Handler], Handler]:
-    """Open a handler to `roles`. A handler without this decorator is open to replicas only."""
+class ApiContext:
+    """A replica, and the state of its API."""
 
-    def register_handler(handler: Handler) -> Handler:
-        _ROLES[handler] = roles
-        return handler
+    def __init__(self, replica: Replica) -> None:
+        self.replica = replica
+        self.upload_budget = MemoryBudget(UPLOAD_BUDGET_BYTES)
+        self.dashboard_budget = TimeBudget()
+        self.response_counts: Counter[int] = Counter()
+        signer = HeaderSigner(replica.config.kit_directory)
 
-    return register_handler
+        @functools.lru_cache(maxsize=4)
+        def sign_header(content: bytes) -> SignedHeader:
+            return SignedHeader(header=content.decode(), signature=signer.sign(content))
 
-
-def check_role(request: web.Request, identity: Identity) -> None:
-    """Refuse a request whose certificate has none of its handler's roles."""
-    roles = _ROLES.get(request.match_info.handler, ("replica",))
-    if identity.role not in roles:
-        raise RejectedError(
-            "forbidden",
-            f"{request.method} {request.path} needs the role {' or '.join(roles)}, but the "
-            f"certificate of {identity.name!r} has the role {identity.role}",
-        )
+        self.sign_header = sign_header
 
 
-def create_json_response(message: object, status: int = 200) -> web.Response:
-    return web.Response(
-        body=msgspec.json.encode(message), status=status, content_type="application/json"
-    )
+Handler = Callable[[ApiContext, Request], Awaitable[Response]]
 
 
-def get_content_length(request: web.Request, limit: int) -> int:
-    """Return the size of the request body, or refuse the request before reading any of it."""
-    if (length := request.content_length) is None:
-        raise RejectedError("invalid", "the request has no Content-Length header")
-    if length > limit:
-        raise RejectedError("too_large", f"the request has {length} bytes; the limit is {limit}")
-    return length
+class Route(NamedTuple):
+    """An endpoint. The named groups of `pattern` become the request's `path_parameters`."""
+
+    method: str
+    pattern: re.Pattern[str]
+    roles: tuple[Role, ...]
+    handler: Handler
+
+
+class RouteTable(list[Route]):
+    """The endpoints of one module."""
+
+    def add_route(self, method: str, pattern: str, *roles: Role) -> Callable[[Handler], Handler]:
+        """Return a decorator that opens a handler to `roles`."""
+
+        def register_handler(handler: Handler) -> Handler:
+            self.append(Route(method, re.compile(pattern), roles, handler))
+            return handler
+
+        return register_handler

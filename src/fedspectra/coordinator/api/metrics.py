@@ -2,49 +2,34 @@
 
 import shutil
 import typing
-from collections import Counter
 from collections.abc import Iterable, Iterator
 
 import prometheus_client
-from aiohttp import web
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedspectra.coordinator.api.context import REPLICA_KEY, require_role
-from fedspectra.coordinator.replica import Replica
+from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.pki import layout
 from fedspectra.pki.authority import read_certificate
 from fedspectra.protocol.status import ClusterStatus, RoundPhase
 
-ROUTES = web.RouteTableDef()
-
-_REGISTRY_KEY = web.AppKey("metrics_registry", prometheus_client.CollectorRegistry)
+ROUTES = RouteTable()
 
 
-def configure_application(application: web.Application) -> None:
-    collector = _ReplicaCollector(application[REPLICA_KEY])
-    registry = application[_REGISTRY_KEY] = prometheus_client.CollectorRegistry()
-    registry.register(collector)
+@ROUTES.add_route("GET", "/metrics", "operator", "replica")
+async def get_metrics(context: ApiContext, request: Request) -> Response:
+    registry = prometheus_client.CollectorRegistry()
+    registry.register(_ReplicaCollector(context))
     prometheus_client.ProcessCollector(registry=registry)
-    application.on_response_prepare.append(collector.count_response)
-
-
-@ROUTES.get("/metrics")
-@require_role("operator", "replica")
-async def get_metrics(request: web.Request) -> web.Response:
-    return web.Response(
-        body=prometheus_client.generate_latest(request.app[_REGISTRY_KEY]),
-        headers={"Content-Type": prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},
-    )
+    content = prometheus_client.generate_latest(registry)
+    return Response([content], prometheus_client.CONTENT_TYPE_PLAIN_0_0_4)
 
 
 class _ReplicaCollector(Collector):
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
-        self._response_counts: Counter[int] = Counter()
-
-    async def count_response(self, request: web.Request, response: web.StreamResponse) -> None:
-        self._response_counts[response.status] += 1
+    def __init__(self, context: ApiContext) -> None:
+        self._replica = context.replica
+        self._response_counts = context.response_counts
 
     def collect(self) -> Iterator[Metric]:
         status = self._replica.get_status()

@@ -1,29 +1,25 @@
 """Health, readiness and status."""
 
-from aiohttp import web
-
-from fedspectra.coordinator.api.context import REPLICA_KEY, create_json_response, require_role
+from fedspectra.coordinator.api.context import ALL_ROLES, ApiContext, RouteTable
+from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.protocol.errors import UnavailableError
 
-ROUTES = web.RouteTableDef()
+ROUTES = RouteTable()
 
 
-@ROUTES.get("/healthz")
-@require_role("bank", "operator", "replica")
-async def get_health(request: web.Request) -> web.Response:
-    return web.Response(text="ok\n")
+@ROUTES.add_route("GET", "/healthz", *ALL_ROLES)
+async def get_health(context: ApiContext, request: Request) -> Response:
+    return Response([b"ok\n"], "text/plain")
 
 
-@ROUTES.get("/readyz")
-@require_role("bank", "operator", "replica")
-async def get_readiness(request: web.Request) -> web.Response:
-    replica = request.app[REPLICA_KEY]
+@ROUTES.add_route("GET", "/readyz", *ALL_ROLES)
+async def get_readiness(context: ApiContext, request: Request) -> Response:
+    replica = context.replica
     if not replica.is_ready:
         raise UnavailableError(replica.describe_unreadiness())
-    return web.Response(text="ok\n")
+    return Response([b"ok\n"], "text/plain")
 
 
-@ROUTES.get("/v1/status")
-@require_role("bank", "operator", "replica")
-async def get_status(request: web.Request) -> web.Response:
-    return create_json_response(request.app[REPLICA_KEY].get_status())
+@ROUTES.add_route("GET", "/v1/status", *ALL_ROLES)
+async def get_status(context: ApiContext, request: Request) -> Response:
+    return create_json_response(context.replica.get_status())

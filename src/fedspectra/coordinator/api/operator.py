@@ -3,22 +3,17 @@
 import logging
 import time
 
-from aiohttp import web
 from cryptography import x509
 
 from fedspectra.coordinator import audit
-from fedspectra.coordinator.api.context import (
-    IDENTITY_KEY,
-    REPLICA_KEY,
-    create_json_response,
-    require_role,
-)
+from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.enrollment import (
     check_change_order,
     describe_change,
     validate_enrollment,
 )
 from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.pki.identity import get_identity
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
@@ -33,22 +28,20 @@ from fedspectra.protocol.wire import decode_message
 
 logger = logging.getLogger(__name__)
 
-ROUTES = web.RouteTableDef()
+ROUTES = RouteTable()
 
 
-@ROUTES.get("/v1/enrollments")
-@require_role("operator")
-async def get_enrollments(request: web.Request) -> web.Response:
-    replica = request.app[REPLICA_KEY]
+@ROUTES.add_route("GET", "/v1/enrollments", "operator")
+async def get_enrollments(context: ApiContext, request: Request) -> Response:
+    replica = context.replica
     await replica.metadata.write_barrier()
     return create_json_response(replica.state.enrollments)
 
 
-@ROUTES.put("/v1/enrollments/{client_id}")
-@require_role("operator")
-async def put_enrollment(request: web.Request) -> web.Response:
-    replica, client_id = request.app[REPLICA_KEY], request.match_info["client_id"]
-    change = decode_message(await request.read(), EnrollmentChange)
+@ROUTES.add_route("PUT", "/v1/enrollments/(?P<client_id>[^/]+)", "operator")
+async def put_enrollment(context: ApiContext, request: Request) -> Response:
+    replica, client_id = context.replica, request.path_parameters["client_id"]
+    change = decode_message(await request.read_body(), EnrollmentChange)
     new = change.enrollment
     if await audit.find_audit_record(replica.member.gateway, change.operation_id):
         return create_json_response(new)
@@ -68,11 +61,10 @@ async def put_enrollment(request: web.Request) -> web.Response:
     return create_json_response(new)
 
 
-@ROUTES.post("/v1/rollbacks")
-@require_role("operator")
-async def post_rollback(request: web.Request) -> web.Response:
-    replica = request.app[REPLICA_KEY]
-    rollback = decode_message(await request.read(), RollbackRequest)
+@ROUTES.add_route("POST", "/v1/rollbacks", "operator")
+async def post_rollback(context: ApiContext, request: Request) -> Response:
+    replica = context.replica
+    rollback = decode_message(await request.read_body(), RollbackRequest)
     if record := await audit.find_audit_record(replica.member.gateway, rollback.operation_id):
         return create_json_response(int(record.subject.removeprefix("version ")))
 
@@ -88,10 +80,9 @@ async def post_rollback(request: web.Request) -> web.Response:
     return create_json_response(version)
 
 
-@ROUTES.post("/v1/renewals")
-@require_role("operator")
-async def post_renewal(request: web.Request) -> web.Response:
-    report = decode_message(await request.read(), RenewalReport)
+@ROUTES.add_route("POST", "/v1/renewals", "operator")
+async def post_renewal(context: ApiContext, request: Request) -> Response:
+    report = decode_message(await request.read_body(), RenewalReport)
     try:
         certificate = x509.load_pem_x509_certificate(report.certificate.encode())
         identity = get_identity(certificate)
@@ -99,22 +90,19 @@ async def post_renewal(request: web.Request) -> web.Response:
         raise InputError(f"the field certificate is not a kit's certificate: {error}") from error
     detail = f"{identity.role} certificate valid until {certificate.not_valid_after_utc:%Y-%m-%d}"
     record = _create_record(request, "renew", identity.name, detail)
-    gateway = request.app[REPLICA_KEY].member.gateway
+    gateway = context.replica.member.gateway
     await audit.append_audit_record(gateway, report.operation_id, record)
     _log_record(record)
     return create_json_response(record)
 
 
-@ROUTES.get("/v1/audit")
-@require_role("operator")
-async def get_audit_log(request: web.Request) -> web.Response:
-    return create_json_response(await audit.read_audit_log(request.app[REPLICA_KEY].member.gateway))
+@ROUTES.add_route("GET", "/v1/audit", "operator")
+async def get_audit_log(context: ApiContext, request: Request) -> Response:
+    return create_json_response(await audit.read_audit_log(context.replica.member.gateway))
 
 
-def _create_record(
-    request: web.Request, action: AuditAction, subject: str, detail: str
-) -> AuditRecord:
-    operator = request[IDENTITY_KEY].name
+def _create_record(request: Request, action: AuditAction, subject: str, detail: str) -> AuditRecord:
+    operator = request.identity.name
     return AuditRecord(
         recorded_at=time.time(), operator=operator, action=action, subject=subject, detail=detail
     )

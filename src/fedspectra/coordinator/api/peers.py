@@ -1,66 +1,65 @@
-"""The replicas' access to each other's disks."""
+"""The replicas' access to each other's disks and etcd supervisors."""
 
 import asyncio
 
-from aiohttp import web
-
-from fedspectra.coordinator.api.context import REPLICA_KEY, get_content_length
+from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
 
-ROUTES = web.RouteTableDef()
+ROUTES = RouteTable()
 
-_BLOB_PATH = f"/peer/blobs/{{name:{DIGEST_PATTERN}}}"
-_SEGMENT_PATH = f"/peer/segments/{{name:{SEGMENT_PATTERN}}}"
-_READ_CHUNK_BYTES = 1 << 20
-"""Large enough that reading is not paused and resumed for each piece."""
+_BLOB_PATH = f"/peer/blobs/(?P<name>{DIGEST_PATTERN})"
+_SEGMENT_PATH = f"/peer/segments/(?P<name>{SEGMENT_PATTERN})"
 _MAX_FILE_BYTES = 2 * MAX_MODEL_BYTES
 
 
-@ROUTES.put(_BLOB_PATH)
-async def put_blob(request: web.Request) -> web.Response:
-    disk = request.app[REPLICA_KEY].store.disk
-    await asyncio.to_thread(disk.write_blob, request.match_info["name"], await _read_parts(request))
-    return web.Response(status=204)
+@ROUTES.add_route("PUT", _BLOB_PATH, "replica")
+async def put_blob(context: ApiContext, request: Request) -> Response:
+    disk = context.replica.store.disk
+    await asyncio.to_thread(
+        disk.write_blob, request.path_parameters["name"], await request.read_parts(_MAX_FILE_BYTES)
+    )
+    return Response(status=204)
 
 
-@ROUTES.put(_SEGMENT_PATH)
-async def put_segment(request: web.Request) -> web.Response:
-    disk, name = request.app[REPLICA_KEY].store.disk, request.match_info["name"]
-    await asyncio.to_thread(disk.write_segment, name, await _read_parts(request))
-    return web.Response(status=204)
+@ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
+async def put_segment(context: ApiContext, request: Request) -> Response:
+    disk, name = context.replica.store.disk, request.path_parameters["name"]
+    await asyncio.to_thread(disk.write_segment, name, await request.read_parts(_MAX_FILE_BYTES))
+    return Response(status=204)
 
 
-@ROUTES.get(_BLOB_PATH)
-async def get_blob(request: web.Request) -> web.Response:
-    disk = request.app[REPLICA_KEY].store.disk
-    content = await asyncio.to_thread(disk.read_blob, request.match_info["name"])
+@ROUTES.add_route("GET", _BLOB_PATH, "replica")
+async def get_blob(context: ApiContext, request: Request) -> Response:
+    disk = context.replica.store.disk
+    content = await asyncio.to_thread(disk.read_blob, request.path_parameters["name"])
     return _create_file_response(request, content)
 
 
-@ROUTES.get(f"/peer/headers/{{name:{DIGEST_PATTERN}}}/{{count:[0-9]{{1,4}}}}")
-async def get_headers(request: web.Request) -> web.Response:
-    disk, count = request.app[REPLICA_KEY].store.disk, int(request.match_info["count"])
-    headers = await asyncio.to_thread(disk.read_headers, request.match_info["name"], count)
+@ROUTES.add_route(
+    "GET", f"/peer/headers/(?P<name>{DIGEST_PATTERN})/(?P<count>[0-9]{{1,4}})", "replica"
+)
+async def get_headers(context: ApiContext, request: Request) -> Response:
+    disk, count = context.replica.store.disk, int(request.path_parameters["count"])
+    headers = await asyncio.to_thread(disk.read_headers, request.path_parameters["name"], count)
     return _create_file_response(request, b"\n".join(headers) or None)
 
 
-@ROUTES.get(_SEGMENT_PATH)
-async def get_segment(request: web.Request) -> web.Response:
-    disk = request.app[REPLICA_KEY].store.disk
-    content = await asyncio.to_thread(disk.read_segment, request.match_info["name"])
+@ROUTES.add_route("GET", _SEGMENT_PATH, "replica")
+async def get_segment(context: ApiContext, request: Request) -> Response:
+    disk = context.replica.store.disk
+    content = await asyncio.to_thread(disk.read_segment, request.path_parameters["name"])
     return _create_file_response(request, content)
 
 
-async def _read_parts(request: web.Request) -> list[bytes]:
-    """Return the body in the pieces in which it arrived, which saves joining them."""
-    get_content_length(request, _MAX_FILE_BYTES)
-    request.content.set_read_chunk_size(_READ_CHUNK_BYTES)
-    return [part async for part in request.content.iter_any()]
+@ROUTES.add_route("POST", "/etcd/[a-z-]+", "replica")
+async def post_etcd_method(context: ApiContext, request: Request) -> Response:
+    return await context.replica.member.handle_peer_request(request)
 
 
-def _create_file_response(request: web.Request, content: bytes | None) -> web.Response:
+def _create_file_response(request: Request, content: bytes | None) -> Response:
     if content is None:
         raise RejectedError("not_found", f"this replica has no intact copy of {request.path}")
-    return web.Response(body=content)
+    return Response([content])

@@ -1,22 +1,17 @@
 """Interim replies, which let a client tell a working replica from a silent one."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from http import HTTPStatus
 
-from aiohttp import web
-from aiohttp.typedefs import Handler
-
+from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.limits import PROGRESS_INTERVAL
 
-_INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
 
-
-@dataclass(slots=True, eq=False)
-class _PendingRequest:
-    transport: asyncio.Transport | None
-    """None if the client did not ask for interim replies."""
+@dataclass(slots=True)
+class _Progress:
     timeout: asyncio.Timeout | None
     """None if the request needs no majority."""
     skips_tick: bool = True
@@ -28,23 +23,20 @@ class ProgressReporter:
 
     def __init__(self, is_ready: Callable[[], bool]) -> None:
         self._is_ready = is_ready
-        self._pending: set[_PendingRequest] = set()
+        self._pending: dict[Request, _Progress] = {}
 
-    async def call_handler(
-        self, handler: Handler, request: web.Request, needs_majority: bool
-    ) -> web.StreamResponse:
-        """Run a handler that returns its whole response, so that no interim reply can split it."""
-        transport = request.transport if request.headers.get("Prefer") == "processing" else None
-        timeout = asyncio.timeout(None)
-        pending = _PendingRequest(transport, timeout if needs_majority else None)
+    async def await_response(
+        self, request: Request, response: Awaitable[Response], needs_majority: bool
+    ) -> Response:
+        """Report progress to the sender of `request` until `response` is complete."""
         try:
-            async with timeout:
-                self._pending.add(pending)
-                return await handler(request)
+            async with asyncio.timeout(None) as timeout:
+                self._pending[request] = _Progress(timeout if needs_majority else None)
+                return await response
         except TimeoutError:
             raise UnavailableError("the replica lost contact with a majority") from None
         finally:
-            self._pending.discard(pending)
+            del self._pending[request]
 
     async def run(self) -> None:
         """Send interim replies, and end the requests that cannot finish, until cancelled."""
@@ -54,12 +46,10 @@ class ProgressReporter:
 
     def _report_progress(self) -> None:
         is_ready = self._is_ready()
-        for pending in self._pending:
-            if pending.timeout and not is_ready:
-                if not pending.timeout.expired():
-                    pending.timeout.reschedule(0)
-            elif (
-                not pending.skips_tick and pending.transport and not pending.transport.is_closing()
-            ):
-                pending.transport.write(_INTERIM_REPLY)
-            pending.skips_tick = not pending.skips_tick
+        for request, progress in self._pending.items():
+            if progress.timeout and not is_ready:
+                if not progress.timeout.expired():
+                    progress.timeout.reschedule(0)
+            elif not progress.skips_tick and request.headers.get("prefer") == "processing":
+                request.send_interim_reply(HTTPStatus.PROCESSING)
+            progress.skips_tick = not progress.skips_tick

@@ -4,12 +4,10 @@ import asyncio
 from typing import Any
 from urllib.parse import urlencode
 
-from aiohttp import web
-
-from fedspectra.coordinator.api.context import REPLICA_KEY, require_role
+from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.dashboard import views
-from fedspectra.coordinator.dashboard.budget import TimeBudget
 from fedspectra.coordinator.dashboard.version_range import select_versions
+from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.chain import Entry
 from fedspectra.protocol.base import ClientId
@@ -17,23 +15,17 @@ from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.wire import RejectedError, decode_message
 from fedspectra.weighting import describe_baselines
 
-ROUTES = web.RouteTableDef()
+ROUTES = RouteTable()
 
-_BUDGET_KEY = web.AppKey("dashboard_budget", TimeBudget)
 _HEADER_SAMPLE_COUNT = 120
 _MANIFEST_SAMPLE_COUNT = 48
 
 
-def configure_application(application: web.Application) -> None:
-    application[_BUDGET_KEY] = TimeBudget()
-
-
-@ROUTES.get("/dashboard/")
-@require_role("operator")
-async def get_overview(request: web.Request) -> web.Response:
-    replica = request.app[REPLICA_KEY]
+@ROUTES.add_route("GET", "/dashboard/", "operator")
+async def get_overview(context: ApiContext, request: Request) -> Response:
+    replica = context.replica
     version_range = select_versions(replica.chain.versions, request.query, _HEADER_SAMPLE_COUNT)
-    async with request.app[_BUDGET_KEY].spend_time():
+    async with context.dashboard_budget.spend_time():
         headers = [await replica.read_header(version) for version in version_range.versions]
         history = [
             views.VersionSummary(
@@ -50,14 +42,13 @@ async def get_overview(request: web.Request) -> web.Response:
         )
 
 
-@ROUTES.get("/dashboard/bank")
-@require_role("operator")
-async def get_bank(request: web.Request) -> web.Response:
-    replica, client_id = request.app[REPLICA_KEY], request.query.get("id", "")
+@ROUTES.add_route("GET", "/dashboard/bank", "operator")
+async def get_bank(context: ApiContext, request: Request) -> Response:
+    replica, client_id = context.replica, request.query.get("id", "")
     if client_id not in replica.state.enrollments:
         raise RejectedError("not_found", f"bank {client_id[:64]!r} is not enrolled")
     version_range = select_versions(replica.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
-    async with request.app[_BUDGET_KEY].spend_time():
+    async with context.dashboard_budget.spend_time():
         history = [
             (version, _decode_entry(await replica.chain.read_entry(version, client_id)))
             for version in version_range.versions
@@ -81,10 +72,9 @@ async def get_bank(request: web.Request) -> web.Response:
         )
 
 
-@ROUTES.get("/dashboard/round")
-@require_role("operator")
-async def get_round(request: web.Request) -> web.Response:
-    return _render_page(request.app[REPLICA_KEY], "round.html", client_id=None)
+@ROUTES.add_route("GET", "/dashboard/round", "operator")
+async def get_round(context: ApiContext, request: Request) -> Response:
+    return _render_page(context.replica, "round.html", client_id=None)
 
 
 def _summarize_banks(replica: Replica) -> dict[ClientId, views.BankSummary]:
@@ -112,10 +102,11 @@ def _get_bank_url(client_id: ClientId) -> str:
     return f"bank?{urlencode({'id': client_id})}"
 
 
-def _render_page(replica: Replica, template: str, **context: Any) -> web.Response:
+def _render_page(replica: Replica, template: str, **context: Any) -> Response:
     policy = replica.chain.latest.policy
-    return web.Response(
-        text=views.render_template(template, status=replica.get_status(), policy=policy, **context),
-        content_type="text/html",
+    page = views.render_template(template, status=replica.get_status(), policy=policy, **context)
+    return Response(
+        [page.encode()],
+        "text/html; charset=utf-8",
         headers={"Content-Security-Policy": views.SECURITY_POLICY, "Cache-Control": "no-store"},
     )

@@ -14,7 +14,7 @@ from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.admission import MemberAdmission
 from fedspectra.coordinator.etcd.compaction import compact_history
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
-from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_routes
+from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_handler
 from fedspectra.coordinator.etcd.process import EtcdExitedError, create_session, run_etcd
 from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
@@ -32,7 +32,7 @@ MAX_STATUS_FAILURES = 5
 
 
 class EtcdMember:
-    """Runs one etcd member. Serve `routes` from the start: the other replicas wait for them."""
+    """Runs one etcd member. Serve `handle_peer_request` from the start: the peers wait for it."""
 
     def __init__(self, config: ReplicaConfig) -> None:
         self.gateway = EtcdGateway()
@@ -48,7 +48,9 @@ class EtcdMember:
         self._served_epoch: int | None = None
         self._failure_count = 0
         self._revision = 0
-        self.routes = create_peer_routes(config, self._unverified_gateway, self._read_status)
+        self.handle_peer_request = create_peer_handler(
+            config, self._unverified_gateway, self._read_status
+        )
 
     @property
     def is_ready(self) -> bool:

@@ -7,7 +7,6 @@ from typing import TypeVar
 
 import aiohttp
 import msgspec
-from aiohttp import web
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd import membership
@@ -18,7 +17,8 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdUnavailableError,
 )
 from fedspectra.coordinator.etcd.start_rule import MemberStatus
-from fedspectra.pki.identity import get_peer_identity
+from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.http.server import RequestHandler
 from fedspectra.protocol.kit import ReplicaAddress
 
 STATUS_TIMEOUT = 1.5
@@ -26,10 +26,10 @@ STATUS_TIMEOUT = 1.5
 Reply = TypeVar("Reply")
 
 
-def create_peer_routes(
+def create_peer_handler(
     config: ReplicaConfig, gateway: EtcdGateway, get_status: Callable[[], Awaitable[MemberStatus]]
-) -> list[web.RouteDef]:
-    """Return the routes under `/etcd/`. A replica can change only its own membership."""
+) -> RequestHandler:
+    """Return the handler of `/etcd/...`. A replica can change only its own membership."""
     addresses = {address.name: address for address in config.peers}
     membership_lock = asyncio.Lock()
 
@@ -45,19 +45,24 @@ def create_peer_routes(
         "digest": lambda _caller, revision: membership.compute_state_digest(gateway, revision),
     }
 
-    async def handle_request(request: web.Request) -> web.Response:
-        identity = get_peer_identity(request.transport)
+    async def handle_request(request: Request) -> Response:
+        identity = request.identity
         if identity.role != "replica" or identity.name not in addresses:
             message = f"{identity.role} {identity.name!r} is not a peer of this replica"
-            return web.Response(status=403, text=message)
-        method = methods[request.match_info["method"]]
+            return _create_text_response(message, 403)
+        if (method := methods.get(request.path.removeprefix("/etcd/"))) is None:
+            return _create_text_response(f"there is no endpoint {request.path}", 404)
         try:
             reply = await method(addresses[identity.name], int(request.query["revision"]))
         except (EtcdError, OSError) as error:
-            return web.Response(status=503, text=str(error))
-        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+            return _create_text_response(str(error), 503)
+        return create_json_response(reply)
 
-    return [web.post("/etcd/{method:" + "|".join(methods) + "}", handle_request)]
+    return handle_request
+
+
+def _create_text_response(message: str, status: int) -> Response:
+    return Response([message.encode()], "text/plain; charset=utf-8", status)
 
 
 class PeerClient:

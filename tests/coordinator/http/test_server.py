@@ -1,0 +1,125 @@
+import asyncio
+import contextlib
+import random
+import socket
+
+import pytest
+
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.http import server
+from fedspectra.coordinator.http.messages import Response
+from fedspectra.pki.tls import create_client_context, create_server_context
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.policy import Policy
+from tests.coordinator.cluster import INITIAL_PARAMETERS
+from tests.polling import TIMEOUT
+
+LAST_REQUEST = b"GET /last HTTP/1.1\r\nConnection: close\r\n\r\n"
+
+
+async def echo_request(request):
+    body = [] if request.path == "/ignore" else await request.read_parts(1 << 30)
+    return Response([f"<{request.path} {request.query}>".encode(), *body])
+
+
+@contextlib.asynccontextmanager
+async def connect(directory, handle_request=echo_request):
+    [address] = allocate_local_addresses(1)
+    policy = Policy(model=ModelSpec(feature_names=("x",)))
+    create_consortium(directory, policy, INITIAL_PARAMETERS, [address], {"bank": 1})
+    context = create_server_context(directory / "replicas" / address.name)
+    with socket.create_server((address.host, address.port)) as listener:
+        task = asyncio.create_task(server.serve_requests(listener, context, handle_request))
+        reader, writer = await asyncio.open_connection(
+            address.host, address.port, ssl=create_client_context(directory / "banks" / "bank")
+        )
+        try:
+            async with asyncio.timeout(TIMEOUT):
+                yield reader, writer
+        finally:
+            writer.transport.abort()
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+
+async def test_pipelined_requests_split_at_every_byte_are_answered_in_order(tmp_path):
+    first = b"PUT /a%20b?x=1%262 HTTP/1.1\r\ncontent-LENGTH: 6\r\n\r\n\r\n\r\nhi"
+    async with connect(tmp_path) as (reader, writer):
+        for byte in first:
+            writer.write(bytes([byte]))
+            await asyncio.sleep(0.001)
+        writer.write(first + LAST_REQUEST)
+        replies = (await reader.read()).split(b"HTTP/1.1 200 OK")[1:]
+    bodies = [reply.partition(b"\r\n\r\n")[2] for reply in replies]
+    assert bodies == [b"</a b {'x': '1&2'}>\r\n\r\nhi"] * 2 + [b"</last {}>"]
+
+
+async def test_large_body_arrives_intact_after_100_continue(tmp_path):
+    body = random.Random(0).randbytes(12 << 20)
+    async with connect(tmp_path) as (reader, writer):
+        writer.write(b"PUT / HTTP/1.0\r\nExpect: 100-continue\r\n")
+        writer.write(b"Content-Length: %d\r\n\r\n" % len(body))
+        assert await reader.readuntil(b"\r\n\r\n") == b"HTTP/1.1 100 Continue\r\n\r\n"
+        writer.write(body)
+        assert (await reader.read()).endswith(b"</ {}>" + body)
+
+
+async def test_unread_body_is_not_taken_for_a_request(tmp_path):
+    body = b"GET /inner HTTP/1.1\r\n\r\n" * 50_000
+    async with connect(tmp_path) as (reader, writer):
+        writer.write(b"PUT /ignore HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body))
+        writer.write(body + LAST_REQUEST)
+        replies = await reader.read()
+    assert replies.count(b"200 OK") == 2
+    assert replies.endswith(b"</last {}>")
+
+
+async def test_reply_to_head_has_a_length_and_no_body(tmp_path):
+    async with connect(tmp_path) as (reader, writer):
+        writer.write(b"HEAD / HTTP/1.0\r\n\r\n")
+        assert (await reader.read()).endswith(b"Length: 6\r\nConnection: close\r\n\r\n")
+
+
+@pytest.mark.parametrize(
+    ("head", "message"),
+    [
+        (b"GET /", b"is not an HTTP/1.1 request"),
+        (b"GET / HTTP/1.1\r\nno colon", b"is not an HTTP header"),
+        (b"GET / HTTP/1.1\r\nContent-Length : 1", b"is not an HTTP header"),
+        (b"PUT / HTTP/1.1\r\nContent-Length: -1", b"Content-Length is '-1'"),
+        (b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2", b"Content-Length is '1, 2'"),
+        (b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked", b"send Content-Length"),
+        (b"GET / HTTP/1.1\r\nName: " + b"x" * 20_000, b"the headers exceed 16384 bytes"),
+    ],
+    ids=range(7),
+)
+async def test_malformed_request_gets_an_error_and_ends_the_connection(tmp_path, head, message):
+    async with connect(tmp_path) as (reader, writer):
+        writer.write(head + b"\r\n\r\n")
+        reply = await reader.read()
+    assert reply.startswith(b"HTTP/1.1 4")
+    assert message in reply
+
+
+async def test_handler_is_cancelled_when_its_client_disconnects(tmp_path):
+    started, ended = asyncio.Event(), asyncio.Event()
+
+    async def wait_forever(request):
+        started.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            ended.set()
+
+    async with connect(tmp_path, wait_forever) as (_, writer):
+        writer.write(LAST_REQUEST)
+        await started.wait()
+        writer.transport.abort()
+        await ended.wait()
+
+
+async def test_idle_connection_is_closed(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "_IDLE_TIMEOUT", 0.05)
+    async with connect(tmp_path) as (reader, _):
+        assert await reader.read() == b""
