@@ -13,7 +13,6 @@ from benchmarks.bank_scale.processes import emit_event
 from benchmarks.bank_scale.rooflines import time_call
 from benchmarks.repair.scale import time_repair
 from fedspectra.client.config import ClientConfig, load_client_config
-from fedspectra.graph.allocator import share_malloc_arena
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
@@ -21,6 +20,7 @@ from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts
 from fedspectra.learning import predict_scores, train_update
+from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors
 
 PHANTOM_SHARE = 0.1

@@ -28,7 +28,6 @@ from benchmarks.bank_scale.processes import (
     run_measured,
 )
 from fedspectra.client.state_lock import lock_whole_graph_work
-from fedspectra.graph.allocator import share_malloc_arena
 from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
@@ -41,6 +40,7 @@ from fedspectra.learning import (
     train_update,
 )
 from fedspectra.learning.repair import procedure, repair_graph, write_repair_report
+from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import Tensors, decode_tensors, encode_tensors

@@ -16,11 +16,11 @@ from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
-from fedspectra.graph.allocator import share_malloc_arena
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning import train_update
 from fedspectra.learning.training import TrainingResult
+from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
     ConfigurationError,
     FedspectraError,

@@ -15,6 +15,7 @@ from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.tls import create_server_context
+from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError
 
 _THREAD_COUNT = 32
@@ -41,6 +42,7 @@ def serve_replica(config: ReplicaConfig) -> None:
 
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve as one replica, with its etcd member, until cancelled."""
+    share_malloc_arena()
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
