@@ -1,6 +1,7 @@
 """Computing the version of a sealed round from the stored updates."""
 
 import asyncio
+import contextlib
 import itertools
 from typing import NamedTuple
 
@@ -16,7 +17,7 @@ from fedspectra.coordinator.pipeline.publication import (
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
-from fedspectra.coordinator.storage.disk import read_update
+from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.weighing.messages import PendingUpdate, StartRound
 from fedspectra.coordinator.weighing.process import WeighingProcess
@@ -128,12 +129,14 @@ class Aggregator:
     ) -> tuple[bytes, bytes | None]:
         def read_delta(client_id: ClientId) -> NDArray[np.float32]:
             batch, stored = state.updates[client_id]
-            body = read_update(self._store.disk.segment_directory, batch.segment, stored)
-            if body is None:
+            if (body := reader.read_update(batch.segment, stored)) is None:
                 raise DamagedSegmentError(
                     f"segment {batch.segment} lacks an intact update of {client_id}"
                 )
             return parent.layout.get_values(body)
 
-        step = aggregation.sum_updates(coefficients, read_delta, parent.layout.value_count)
+        segments = (batch.segment for batch in state.batches)
+        reader = SegmentReader(self._store.disk.segment_directory, segments)
+        with contextlib.closing(reader):
+            step = aggregation.sum_updates(coefficients, read_delta, parent.layout.value_count)
         return aggregation.apply_step(parent.model, optimizer_state, step, parent.policy.training)

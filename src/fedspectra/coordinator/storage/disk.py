@@ -4,12 +4,13 @@
 each file is a concatenation of request bodies, whose offsets and checksums are in etcd.
 """
 
+import contextlib
 import logging
 import os
 import shutil
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import xxhash
@@ -48,17 +49,26 @@ def is_intact_segment(batch: Batch, content: bytes) -> bool:
     )
 
 
-def read_update(segment_directory: Path, segment: str, stored: StoredUpdate) -> bytes | None:
-    """Return one request body, or None if it is missing or damaged."""
-    try:
-        descriptor = os.open(f"{segment_directory}/{segment}", os.O_RDONLY)
+class SegmentReader:
+    """Reads updates from `segments`, which stay open until `close`."""
+
+    def __init__(self, segment_directory: Path, segments: Iterable[str]) -> None:
+        self._descriptors: dict[str, int] = {}
+        for segment in set(segments):
+            with contextlib.suppress(OSError):
+                self._descriptors[segment] = os.open(segment_directory / segment, os.O_RDONLY)
+
+    def read_update(self, segment: str, stored: StoredUpdate) -> bytes | None:
+        """Return one request body, or None if it is missing or damaged."""
         try:
-            content = os.pread(descriptor, stored.length, stored.offset)
-        finally:
-            os.close(descriptor)
-    except OSError:
-        return None
-    return content if compute_checksum(content) == stored.checksum else None
+            content = os.pread(self._descriptors[segment], stored.length, stored.offset)
+        except (KeyError, OSError):
+            return None
+        return content if compute_checksum(content) == stored.checksum else None
+
+    def close(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
 
 
 class DiskStore:

@@ -4,6 +4,7 @@ It answers each request on stdin with one reply on stdout, and exits when stdin 
 file and holds only a cache, so the replica may replace it at any time.
 """
 
+import contextlib
 import signal
 import sys
 from pathlib import Path
@@ -12,7 +13,7 @@ import msgspec
 
 from fedspectra.coordinator.pipeline.publication import encode_contributors
 from fedspectra.coordinator.rounds.records import Seal
-from fedspectra.coordinator.storage.disk import read_update
+from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.weighing import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution
@@ -35,12 +36,14 @@ class _Round:
 
     def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
         contributions, damaged_segments = [], set()
-        for update in updates:
-            if body := read_update(self._segment_directory, update.segment, update.stored):
-                metadata = decode_message(body[self.start.metadata_offset :], UpdateMetadata)
-                contributions.append(_create_contribution(update, metadata))
-            else:
-                damaged_segments.add(update.segment)
+        reader = SegmentReader(self._segment_directory, (update.segment for update in updates))
+        with contextlib.closing(reader):
+            for update in updates:
+                if body := reader.read_update(update.segment, update.stored):
+                    metadata = decode_message(body[self.start.metadata_offset :], UpdateMetadata)
+                    contributions.append(_create_contribution(update, metadata))
+                else:
+                    damaged_segments.add(update.segment)
         if not damaged_segments:
             self._contributions |= {each.client_id: each for each in contributions}
             self._weigher.score_contributions(contributions)
