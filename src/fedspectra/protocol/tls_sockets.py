@@ -5,12 +5,16 @@ import logging
 import socket
 import ssl
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NoReturn
 
 from fedspectra.protocol.tls_transport import WOULD_BLOCK, TlsTransport
 
 logger = logging.getLogger(__name__)
 
+_HANDSHAKE_EXECUTOR = ThreadPoolExecutor(4, "tls-handshake")
+"""A handshake takes 2 ms of CPU time. In the event loop, a few hundred at once would make their
+clients time out and reconnect elsewhere, which adds to the handshakes."""
 _HANDSHAKE_TIMEOUT = 20.0
 _ACCEPT_RETRY_DELAY = 0.5
 
@@ -73,16 +77,18 @@ async def _start_transport(
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
     plain.getpeername()  # If the peer has reset the connection, wrap_socket leaks the socket.
     connection = context.wrap_socket(plain, do_handshake_on_connect=False, **options)
+    step = _HANDSHAKE_EXECUTOR.submit(connection.do_handshake)
     try:
         while True:
             try:
-                connection.do_handshake()
+                await asyncio.wrap_future(step)
                 break
             except WOULD_BLOCK as error:
                 await _wait_for_socket(connection, isinstance(error, ssl.SSLWantReadError))
+            step = _HANDSHAKE_EXECUTOR.submit(connection.do_handshake)
         TlsTransport(connection, protocol)
     except BaseException:
-        connection.close()
+        step.add_done_callback(lambda _: connection.close())
         raise
 
 
