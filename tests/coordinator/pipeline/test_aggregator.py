@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from fedspectra.coordinator.pipeline import driver
 from fedspectra.coordinator.weighing.messages import StartRound
 from fedspectra.coordinator.weighing.process import WeighingProcess
 from fedspectra.protocol.errors import UnavailableError
@@ -39,7 +40,9 @@ async def test_account_count_that_changes_after_scoring_is_the_one_that_is_weigh
         assert get_weights(await cluster.run_round(1, "b")) == {"a": 0.375, "b": 0.625}
 
 
-async def test_segment_damaged_after_scoring_is_repaired_before_the_sum(tmp_path):
+async def test_segment_damaged_after_scoring_is_repaired_before_the_sum(tmp_path, monkeypatch):
+    # A standby, whose copy is intact, would otherwise commit the round on a busy machine.
+    monkeypatch.setattr(driver, "_TAKEOVER_DELAY", 3600.0)
     async with run_cluster(tmp_path, {"a": 50, "b": 50}, 3) as cluster:
         replica = cluster.replicas[0]
         await wait_until(lambda: not replica.health.is_degraded())
@@ -49,7 +52,7 @@ async def test_segment_damaged_after_scoring_is_repaired_before_the_sum(tmp_path
         content = path.read_bytes()
         path.write_bytes(bytes(len(content)))
         assert get_weights(await cluster.run_round(1, "b")) == {"a": 0.5, "b": 0.5}
-        await wait_until(lambda: path.read_bytes() == content)
+        assert path.read_bytes() == content
 
 
 async def test_failure_of_the_weighing_process_names_its_cause(tmp_path):
