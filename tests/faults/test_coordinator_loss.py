@@ -7,7 +7,14 @@ import pytest
 from tests.faults.cluster import create_account_counts, create_policy, run_cluster
 from tests.faults.history import compute_digest
 from tests.faults.injection.targets import OUTAGE_DURATION, find_aggregator
-from tests.faults.manual_rounds import create_banks, create_settings, read_contributors, run_round
+from tests.faults.manual_rounds import (
+    change_account_count,
+    create_banks,
+    create_settings,
+    read_contributors,
+    read_waiting_round,
+    run_round,
+)
 from tests.faults.recorder import UPDATES_PATH
 
 
@@ -77,6 +84,25 @@ async def test_running_replica_replaces_lost_and_damaged_files_without_a_request
         for path in paths[1::2]:
             replica.flip_bits(f"blobs/{path.name}", 1, Random(0))
         await cluster.wait_until("the files are repaired", are_files_intact)
+        assert await cluster.check_promises() == []
+
+
+async def test_changes_after_the_aggregator_has_scored_an_update_are_not_missed(tmp_path):
+    settings = create_settings({"resized": 1, "revoked": 1, "large": 100})
+    async with run_cluster(tmp_path, settings) as cluster:
+        resized, revoked, large = create_banks(cluster)
+        aggregator = await cluster.wait_until("all are healthy", lambda: find_aggregator(cluster))
+        await run_round(cluster, [large], 1)
+        await resized.send_update(1, "replica-2")
+        await revoked.send_update(1, "replica-3")
+        await read_waiting_round(cluster)
+        aggregator.flip_bits("segments/*", 100, Random(0))
+        await change_account_count(cluster, "resized", 5)
+        await change_account_count(cluster, "revoked", 0)
+        entries = await run_round(cluster, [large], 2)
+        counts = {client: entry["account_count"] for client, entry in entries.items()}
+        assert counts == {"resized": 5, "revoked": 1, "large": 100}
+        await run_round(cluster, [large], 3)
         assert await cluster.check_promises() == []
 
 
