@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import sys
 from asyncio.subprocess import PIPE, Process
 from pathlib import Path
@@ -19,6 +20,12 @@ Reply = TypeVar("Reply")
 
 _REQUEST_TIMEOUT = 120.0
 _READ_BUFFER_BYTES = 8 << 20
+_MALLOC_SETTINGS = {
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+}
+"""By default glibc returns NumPy's temporary arrays to the kernel, and the page faults of the next
+ones take a quarter of the weighting's time."""
 
 
 class WeighingProcess:
@@ -71,7 +78,12 @@ class WeighingProcess:
 
     async def _start_process(self) -> Process:
         return await asyncio.create_subprocess_exec(
-            *self._command, stdin=PIPE, stdout=PIPE, stderr=PIPE, limit=_READ_BUFFER_BYTES
+            *self._command,
+            env=os.environ | _MALLOC_SETTINGS,
+            stdin=PIPE,
+            stdout=PIPE,
+            stderr=PIPE,
+            limit=_READ_BUFFER_BYTES,
         )
 
     async def _stop_process(self) -> str:
