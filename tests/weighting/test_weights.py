@@ -73,7 +73,8 @@ def test_result_does_not_depend_on_the_batches_scored_in_advance(batches, accept
     for batch in batches:
         weigher.score_contributions([contributions[index] for index in batch])
     expected = weigh_round(contributions[:25], *arguments, accepted_ids)
-    assert weigher.weigh_contributions(contributions[:25], accepted_ids) == expected
+    result = weigher.weigh_contributions(contributions[:25], accepted_ids)
+    assert (result.contributors, result.state) == (expected.contributors, expected.state)
 
 
 def test_state_does_not_depend_on_the_order_of_contributions():

@@ -1,8 +1,9 @@
 """From a round's contributions to its published weights."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import cached_property, partial
 
 import msgspec
 import numpy as np
@@ -28,7 +29,12 @@ class RoundWeights:
     """The contributors, in the order of the contributions, and the next detector state."""
 
     contributors: tuple[Contributor, ...]
-    state: bytes
+    compute_state: Callable[[], bytes]
+
+    @cached_property
+    def state(self) -> bytes:
+        """Computed on first use, so that the sum of the updates need not wait for it."""
+        return self.compute_state()
 
 
 class RoundWeigher:
@@ -73,7 +79,7 @@ class RoundWeigher:
         count = len(contributions)
         sizes = [each.account_count for each in contributions]
         discounts = clip_factors = [1.0] * count
-        state = self._parent_state
+        compute_state: Callable[[], bytes] = partial(bytes, self._parent_state)
         if self._settings.aggregation == "fedavg":
             decisions = [Decision(0.0, 1.0)] * count
         elif self._settings.aggregation == "fedsdr":
@@ -82,8 +88,13 @@ class RoundWeigher:
             prepared = self._prepared or PreparedRound(
                 create_first_state(contributions, self._version), self._settings
             )
-            decisions, banks = self._complete_decisions(contributions, prepared, accepted_baselines)
-            state = encode_state(advance_state(prepared, banks, accepted_baselines))
+            decisions, records = self._complete_decisions(
+                contributions, prepared, accepted_baselines
+            )
+            client_ids = [each.client_id for each in contributions]
+            compute_state = partial(
+                _compute_state, prepared, client_ids, records, accepted_baselines
+            )
             bound = self._settings.clip_multiple * _get_median_norm(prepared.parent)
             clip_factors = [
                 bound / each.update_norm if each.update_norm > bound else 1.0
@@ -108,15 +119,15 @@ class RoundWeigher:
             )
             for index, decision in enumerate(decisions)
         )
-        return RoundWeights(contributors, state)
+        return RoundWeights(contributors, compute_state)
 
     def _complete_decisions(
         self,
         contributions: Sequence[Contribution],
         prepared: PreparedRound,
         accepted_baselines: Collection[ClientId],
-    ) -> tuple[list[Decision], DetectorState]:
-        """Return what `decide_contributions` does, scoring only what the cache lacks."""
+    ) -> tuple[list[Decision], list[DetectorState]]:
+        """Return the decisions and batches of records, scoring only what the cache lacks."""
         decisions = {
             each.client_id: cached[1]
             for each in contributions
@@ -124,16 +135,14 @@ class RoundWeigher:
             and cached[0] == each
             and each.client_id not in accepted_baselines
         }
-        banks = DetectorState.create([each.client_id for each in contributions])
-        for records in self._records:
-            banks.assign_banks(records)
+        records = list(self._records)
         if unscored := [each for each in contributions if each.client_id not in decisions]:
-            new_decisions, records = decide_contributions(
+            new_decisions, banks = decide_contributions(
                 unscored, prepared, self._version, accepted_baselines
             )
-            decisions.update(zip(records.client_ids, new_decisions, strict=True))
-            banks.assign_banks(records)
-        return [decisions[each.client_id] for each in contributions], banks
+            decisions.update(zip(banks.client_ids, new_decisions, strict=True))
+            records.append(banks)
+        return [decisions[each.client_id] for each in contributions], records
 
 
 def weigh_round(
@@ -164,6 +173,19 @@ def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
         }
         for client_id, values in zip(decoded.client_ids, expected, strict=True)
     }
+
+
+def _compute_state(
+    prepared: PreparedRound,
+    client_ids: Sequence[ClientId],
+    records: Sequence[DetectorState],
+    accepted_baselines: Collection[ClientId],
+) -> bytes:
+    """Return the next state. A bank's last record in `records` is the one that counts."""
+    banks = DetectorState.create(client_ids)
+    for batch in records:
+        banks.assign_banks(batch)
+    return encode_state(advance_state(prepared, banks, accepted_baselines))
 
 
 def _get_median_norm(state: DetectorState) -> float:
