@@ -37,3 +37,22 @@ aiofastnet reads the `SSL_CTX` pointer out of CPython's private struct, which is
 the port that authenticates banks, and it was no faster at 64 KB. Raising glibc's thresholds gave
 nothing repeatable with the new transport either. The chosen transport is 200 lines and uses only
 the standard library's public API. The `baseline` tag has the uvloop version.
+
+## Writes and handshakes in threads
+
+OpenSSL releases the GIL for a whole write, but only for one record of a read, so only writes are
+worth a thread.
+
+| Change | Effect |
+|---|---|
+| Writes with a part of 256 KB or more go to three threads | 400 clients at 1 MB: 1.52 s against 1.61 s (one run each) |
+| The same for every write whose parts add up to 256 KB | 400 clients at 64 KB: 0.397 s against 0.381 s. Rejected |
+| `TCP_CORK` around writes of 16 to 256 KB | 400 clients at 64 KB: 2 to 9% in three runs. The bulk test above had hidden this: a long transfer fills its packets anyway, while a 64 KB one woke its receiver five times |
+| No session tickets | The server's side of a handshake: 1.97 ms against 2.28 ms |
+| Handshakes in four threads | See below |
+
+A profile of rounds 5 to 15 had 242 handshake calls that should not have been there. When 1,000
+clients connected at once, the handshakes kept the event loop busy past the clients' 1.25 s
+timeout. They failed over, which doubled their handshakes, and came back during the next rounds.
+On a busy machine that happened in one of three runs (270 extra connections), and in none of three
+with the handshakes in threads.

@@ -1,0 +1,38 @@
+# The API's HTTP server
+
+## Problem
+
+With the weighting out of the way (round-latency.md), every replica's event loop was saturated
+during a round. In `perf`, 38% of a replica was the Python interpreter. aiohttp starts a task per
+request, passes it through a middleware chain and a response writer, and copies each body three
+times: our transport joined the TLS records, the parser sliced them, and `read` joined them again.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Trim our own middleware, and keep aiohttp | At most 8% of the loop, by the profile. Not built |
+| A fast path for the two requests of a round, beside aiohttp | Two servers, and authorization written twice. Not built |
+| One request per round: the reply to the update is the next version | Saves a quarter of the loop's Python. But a bank would have no receipt for up to 5 minutes, and would upload again after every failover. Not built |
+| A server for the subset of HTTP/1.1 that the API uses | Chosen |
+
+The subset is small because mutual TLS comes first: no proxy is in front, so there is no request
+smuggling to defend against, and every body has a `Content-Length`. Anything else is refused and
+ends the connection. The three files replace aiohttp's server and our adapters to it; aiohttp
+remains the client of etcd's gateway and serves the local dashboard proxy. The commit "Run the
+weighting in a child process, while updates arrive" is the last with aiohttp's server.
+
+## Results
+
+CPU time of the event loop's thread per round, in ms, for the three replicas. Two alternating runs
+at 64 KB and one at 1 MB, on a busy machine. The first replica aggregates.
+
+| | 1,000 clients, 64 KB | 400 clients, 1 MB |
+|---|---|---|
+| aiohttp | 205-217, 241-254, 217-232 | 651, 567, 474 |
+| This server | 178-187, 202-206, 182-187 | 496, 379, 303 (with large writes in threads) |
+
+The profile had promised a third at 64 KB, and the gain is a sixth. The rest of the 0.5 ms per
+client is flat: TLS and the kernel 0.23 ms, SHA-256 and the norm 0.05 ms, and no Python function
+above 0.02 ms. With 400 clients at 64 KB the round time did not change measurably, because that
+round is a chain of latencies and the loops are idle half of the time.
