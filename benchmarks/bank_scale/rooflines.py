@@ -76,9 +76,11 @@ def compute_bounds(
 ) -> dict[str, float]:
     """Return each stage's bound in seconds. `sampled_count` rows are in the nodes' samples."""
     access_seconds = 1 / machine["random_accesses_per_s"]
-    # Two samples of three columns each, then the partner's features, degrees, labels and state.
+    # Two samples of three columns each, and two reads per distinct partner (73% of the rows).
+    edge_count = 0.73 * sampled_count
     inference_seconds = max(
-        10 * sampled_count * access_seconds, 2 * parameter_count * node_count / machine["flops"]
+        (6 * sampled_count + 2 * edge_count) * access_seconds,
+        (2 * parameter_count * node_count + 1152 * edge_count) / machine["flops"],
     )
     trained_node_count = trained_account_count * (1 + sampled_count / node_count)
     return {
@@ -91,6 +93,6 @@ def compute_bounds(
         "sampling": 3 * sampled_count * access_seconds,
         "training": 3 * inference_seconds * trained_node_count / node_count,
         "inference": inference_seconds,
-        # Both endpoints' embeddings for each row.
-        "repair": 2 * transfer_count * access_seconds,
+        # Three columns, the reverse sender, a status, two node totals, and the one-off rows' nodes.
+        "repair": 8 * transfer_count * access_seconds,
     }

@@ -19,7 +19,7 @@ from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts
-from fedspectra.learning import predict_scores, train_update
+from fedspectra.learning import adapt_parameters, predict_scores, train_update
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors
 
@@ -29,11 +29,14 @@ PHANTOM_SHARE = 0.1
 def measure_background(store: GraphStore, parameters: Tensors) -> None:
     """Time the signature of a newly opened graph, then inference, then an applied repair."""
     graph = store.get_latest()
+
+    def score_accounts() -> None:
+        adapted = adapt_parameters(graph, parameters, POLICY.model, POLICY.training)
+        predict_scores(graph, adapted, POLICY.model, store.directory.parent)
+
     stages = {
         "signature": lambda: compute_signature(graph),
-        "inference": lambda: predict_scores(
-            graph, parameters, POLICY.model, store.directory.parent
-        ),
+        "inference": score_accounts,
         "repair": lambda: time_repair(store, None, parameters),
     }
     for name, stage in stages.items():
