@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedspectra.graph import gather
-from fedspectra.graph.gather import allocate_records, gather_columns
+from fedspectra.graph.gather import allocate_records, concatenate_words, gather_columns
 
 
 @pytest.mark.parametrize("chunk_size", [700, 1 << 20])
@@ -23,3 +23,9 @@ def test_records_start_at_a_cache_line(word_count, expected_count):
     records = allocate_records(5, word_count)
     assert records.shape == (5, expected_count)
     assert records.ctypes.data % 64 == 0
+
+
+@pytest.mark.parametrize("chunk_count", [0, 1, 50])
+def test_parallel_concatenation_keeps_the_order(chunk_count):
+    chunks = [np.arange(index % 7, dtype=np.uint32) + index for index in range(chunk_count)]
+    assert concatenate_words(chunks).tolist() == [word for chunk in chunks for word in chunk]

@@ -33,3 +33,13 @@ def test_segment_means_ignore_nodes_with_negative_tag():
     table.write_records(0, encode_records(states, np.array([[0], [1], [2**32 - 1]], np.uint32)))
     means, _ = table.average_states(np.array([0, 2, 1, 2], np.uint32), np.array([0, 3, 3, 4]))
     np.testing.assert_allclose(means, [[2, 1], [0, 0], [0, 0]], rtol=1e-6)
+
+
+def test_states_survive_the_release_of_their_pages(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.learning.states._MIN_RELEASED_BYTES", 0)
+    nodes = np.arange(5000, dtype=np.uint32)
+    with (tmp_path / "states").open("w+b") as file:
+        stored = StateFile(file, len(nodes), width=8, tag_count=1)
+        stored.write_states(0, torch.ones(len(nodes), 8), nodes[:, None])
+        for _ in range(2):
+            np.testing.assert_array_equal(stored.read_states(nodes)[1][:, 0], nodes)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from fedspectra.protocol.allocator import retain_freed_memory
 from fedspectra.protocol.files import try_lock_file
 
 
@@ -21,8 +22,9 @@ def lock_whole_graph_work(state_directory: Path) -> Iterator[None]:
     """Wait until no repair or inference of this bank runs, in any process.
 
     Each uses every core, so together they are no faster. Their memory would add up, and displace
-    the graph store from the page cache.
+    the graph store from the page cache. So the work frees its memory before the lock.
     """
     with (state_directory / "whole-graph.lock").open("a") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
-        yield
+        with retain_freed_memory():
+            yield

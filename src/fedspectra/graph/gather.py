@@ -27,6 +27,18 @@ def allocate_records(record_count: int, word_count: int) -> NDArray[np.uint32]:
     return words[start : start + record_count * word_count].reshape(record_count, word_count)
 
 
+def concatenate_words(chunks: Sequence[NDArray[np.uint32]]) -> NDArray[np.uint32]:
+    """Return `np.concatenate(chunks)`. Several threads copy, because page faults dominate."""
+    offsets = np.cumsum([0, *map(len, chunks)])
+    result = np.empty(offsets[-1], np.uint32)
+
+    def copy_chunks(start: int, stop: int) -> None:
+        np.concatenate(chunks[start:stop], out=result[offsets[start] : offsets[stop]])
+
+    run_in_parallel(copy_chunks, len(chunks), chunk_size=16)
+    return result
+
+
 def gather_values(values: NDArray[Scalar], indices: NDArray[np.uint32]) -> NDArray[Scalar]:
     """Return `values[indices]` for a contiguous vector or matrix. `indices` is not checked."""
     result = np.empty((len(indices), *values.shape[1:]), values.dtype)

@@ -4,6 +4,8 @@ A node's record is a row of 32-bit words: its tags, its float32 scale, then its 
 integers that a reader needs together with the vector.
 """
 
+import os
+import sys
 import threading
 from typing import BinaryIO
 
@@ -16,6 +18,9 @@ from fedspectra.graph.compute import PREFETCH_BURST, compile_kernel, prefetch_bu
 from fedspectra.graph.gather import allocate_records
 
 _WORD_SIZE = 4
+_MIN_RELEASED_BYTES = 1 << 30
+_RELEASE_INTERVAL = 1 << 20
+"""In nodes. A release visits every cached page of the file."""
 
 Floats = NDArray[np.float32]
 Words = NDArray[np.uint32]
@@ -60,7 +65,8 @@ class StateTable:
 class StateFile:
     """Records in an empty `file`, for sequential access. Its methods may run in several threads.
 
-    Unlike memory, the page cache can evict them, so they do not displace the graph store.
+    They are dropped from the page cache once they are on disk or read, so that they do not
+    displace the graph store.
     """
 
     def __init__(self, file: BinaryIO, node_count: int, width: int, tag_count: int) -> None:
@@ -74,6 +80,8 @@ class StateFile:
         with self._lock:
             self._file.seek(start * self._word_count * _WORD_SIZE)
             self._file.write(records.data)
+        if start % _RELEASE_INTERVAL < len(records):
+            self._release_pages(0, self._node_count)
 
     def read_states(self, nodes: Words) -> tuple[Tensor, Words]:
         """Return the states and the tags of ascending `nodes`. It reads their whole range."""
@@ -87,7 +95,7 @@ class StateFile:
         run_in_parallel(
             lambda start, stop: table.write_records(start, self._read_records(start, stop)),
             self._node_count,
-            chunk_size=1 << 14,
+            chunk_size=1 << 17,
         )
         return table
 
@@ -96,7 +104,15 @@ class StateFile:
         with self._lock:
             self._file.seek(start * self._word_count * _WORD_SIZE)
             self._file.readinto(records.data)  # type: ignore[attr-defined]
+        self._release_pages(start, stop)
         return records
+
+    def _release_pages(self, start: int, stop: int) -> None:
+        """Start writing the dirty pages of these records, and drop the clean ones."""
+        record_size = self._word_count * _WORD_SIZE
+        if sys.platform == "linux" and self._node_count * record_size >= _MIN_RELEASED_BYTES:
+            offset, length = start * record_size, (stop - start) * record_size
+            os.posix_fadvise(self._file.fileno(), offset, length, os.POSIX_FADV_DONTNEED)
 
 
 @compile_kernel

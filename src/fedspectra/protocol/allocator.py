@@ -2,7 +2,12 @@
 
 import ctypes
 import platform
+from collections.abc import Iterator
+from contextlib import contextmanager
 
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+_MAX_MMAP_THRESHOLD = 1 << 25
 _M_ARENA_MAX = -8
 
 
@@ -15,3 +20,23 @@ def share_malloc_arena() -> None:
     """
     if platform.libc_ver()[0] == "glibc":
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
+@contextmanager
+def retain_freed_memory() -> Iterator[None]:
+    """Make glibc reuse freed memory inside the block, and return it to the system afterwards.
+
+    Otherwise each chunk of a long pass faults its temporary arrays in again.
+    """
+    if platform.libc_ver()[0] != "glibc":
+        yield
+        return
+    library = ctypes.CDLL(None)
+    library.mallopt(_M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD)
+    library.mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
+    try:
+        yield
+    finally:
+        # Both thresholds now have the values that glibc's own adjustment reaches.
+        library.mallopt(_M_TRIM_THRESHOLD, 2 * _MAX_MMAP_THRESHOLD)
+        library.malloc_trim(0)

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import is_parallel, run_in_parallel
+from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.selection import (
     NO_FANOUT,
@@ -55,7 +56,7 @@ class Adjacency:
 
         kept_counts = run_in_parallel(scan_nodes, len(node_keys), chunk_size=_CHUNK_NODE_COUNT)
         np.cumsum(offsets, out=offsets)
-        return Adjacency(self.segments, RowIndex(None, offsets, np.concatenate(kept_counts)))
+        return Adjacency(self.segments, RowIndex(None, offsets, concatenate_words(kept_counts)))
 
     def count_degrees(self, node_count: int) -> Words:
         degrees = np.empty(node_count, np.uint32)

@@ -28,7 +28,7 @@ _BOUND_QUANTILE = 0.75
 _MAX_PROBABILITY = 0.85
 """Higher estimates were no more often right."""
 _REQUIRED_ODDS = 1.5
-_CHUNK_SIZE = 100_000
+_CHUNK_SIZE = 50_000
 
 
 def select_phantoms(

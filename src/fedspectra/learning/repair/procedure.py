@@ -31,8 +31,9 @@ REQUIRED_Z_SCORES: dict[Reason, float] = {
     "imputed": 0.0,
 }
 """The guard's z-score that a change needs. It is lower where the rows themselves are evidence."""
-MAX_ADDED_ROW_COUNT = 1 << 27
-"""An added row takes up to 32 bytes of memory."""
+MAX_ADDED_ROW_COUNT = 1 << 26
+"""An added row takes up to 36 bytes, in the client and again in `predict`. With more of them, the
+largest bank's store does not fit its page cache."""
 MIN_PERSISTENCE = 0.5
 """Measured: about 1 for fraud that continues, and about 0.2 for fraud that is new."""
 _LOSSLESS_REASONS = ("repeated_id", "restored")

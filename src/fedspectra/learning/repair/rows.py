@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_nodes
 from fedspectra.graph.transfers import Transfers
@@ -42,8 +43,7 @@ def select_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> Rows:
     def scan_chunk(start: int, stop: int) -> Rows:
         return np.flatnonzero(create_mask(slice(start, stop))).astype(np.uint32) + start
 
-    chunks = run_in_parallel(scan_chunk, row_count, chunk_size=_SCAN_ROW_COUNT)
-    return np.concatenate([np.empty(0, np.uint32), *chunks])
+    return concatenate_words(run_in_parallel(scan_chunk, row_count, chunk_size=_SCAN_ROW_COUNT))
 
 
 def find_rows(statuses: RowStatuses, status: RowStatus) -> Rows:
