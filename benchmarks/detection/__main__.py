@@ -21,8 +21,8 @@ from benchmarks.detection.replay import replay_consortium
 from benchmarks.detection.summary import add_detection_columns, summarize_rows, tabulate_recall
 
 FAMILIES = {
-    "economy_windows": [("economy", "sliding"), ("economy", "disjoint")],
-    "economy_appends": [("economy", "append")],
+    "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
+    "held_out_appends": [("held_out", "append")],
     "windows": [
         ("product", "sliding"),
         ("contacts", "disjoint"),
@@ -30,8 +30,9 @@ FAMILIES = {
         ("gravity", "sliding"),
         ("churn", "sliding"),
         ("segments", "disjoint"),
+        ("economy", "sliding"),
     ],
-    "appends": [("product", "append"), ("segments", "append")],
+    "appends": [("product", "append"), ("segments", "append"), ("economy", "append")],
     "public": [("public", name) for name in PUBLIC_GRAPHS],
 }
 SMALL_BANK_COUNT = 10

@@ -55,6 +55,21 @@ def measure_snapshots(snapshots, fault_rates, known=(), has_updates=False):
     return reports
 
 
+def convert_bank(bank, has_updates):
+    """Return the case of a bank that its generator has already corrupted."""
+    # A generator that counts whole rows misses the nominal rate slightly.
+    rates = [
+        min(RATES, key=lambda nominal: abs(nominal - rate))
+        if rate and bank.timing != "ramp"
+        else rate
+        for rate in (snapshot.fault_rate for snapshot in bank.faulty)
+    ]
+    start = next((index for index, rate in enumerate(rates) if rate), len(rates))
+    healthy = measure_snapshots(bank.healthy, [0.0] * len(rates), (), has_updates)
+    faulty = measure_snapshots(bank.faulty, rates, healthy[:start], has_updates)
+    return Case(healthy, faulty, bank.fault, bank.kinds, bank.timing)
+
+
 def create_case(snapshots, seed, bank_index):
     """Return the case of a bank whose clean snapshots are `snapshots`."""
     rng = np.random.default_rng([seed, bank_index, 1])

@@ -3,7 +3,15 @@
 from dataclasses import dataclass, replace
 from functools import partial
 
-from benchmarks.detection.cases import RATES, TIMINGS, Case, create_case, measure_snapshots
+from benchmarks.detection import held_out
+from benchmarks.detection.cases import (
+    RATES,
+    TIMINGS,
+    Case,
+    convert_bank,
+    create_case,
+    measure_snapshots,
+)
 from benchmarks.detection.generators import economy
 from benchmarks.detection.generators.export import generate_bank
 from benchmarks.detection.generators.public import BANK_COUNT, partition_public
@@ -26,7 +34,10 @@ class Source:
 
 def list_jobs(source, bank_count, data_directory, has_updates):
     """Yield, per bank, a picklable function that returns its case."""
-    if source.generator == "economy":
+    if source.generator == "held_out":
+        for index in range(bank_count):
+            yield partial(_create_held_out_case, source, index, has_updates)
+    elif source.generator == "economy":
         settings = economy.Settings(
             seed=source.seed,
             bank_count=bank_count,
@@ -38,7 +49,7 @@ def list_jobs(source, bank_count, data_directory, has_updates):
         )
         healthy = economy.plan_consortium(replace(settings, corrupted_fraction=0.0))
         for plans in zip(healthy, economy.plan_consortium(settings), strict=True):
-            yield partial(_create_economy_case, *plans, has_updates)
+            yield partial(_create_economy_case, *plans)
     elif source.generator == "product":
         settings = GenerationSettings(
             bank_count=bank_count,
@@ -61,12 +72,17 @@ def list_jobs(source, bank_count, data_directory, has_updates):
             yield partial(_create_generated_case, source, index)
 
 
+def _create_held_out_case(source, index, has_updates):
+    bank = held_out.generate_bank(source.seed, index, source.mode, SNAPSHOT_COUNT)
+    return convert_bank(bank, has_updates)
+
+
 def _create_generated_case(source, index):
     snapshots = generate_bank(source.generator, source.mode, source.seed, index, SNAPSHOT_COUNT)
     return create_case(snapshots, source.seed, index)
 
 
-def _create_economy_case(healthy_plan, faulty_plan, has_updates):
+def _create_economy_case(healthy_plan, faulty_plan):
     def measure_plan(plan, known=()):
         snapshots = list(economy.generate_snapshots(plan))
         rates = [each.fault_rate if each.fault_kind else 0.0 for each in snapshots]
@@ -81,7 +97,7 @@ def _create_economy_case(healthy_plan, faulty_plan, has_updates):
             for each in snapshots
         ]
         start = next((index for index, rate in enumerate(rates) if rate), len(rates))
-        return measure_snapshots(converted, rates, known[:start], has_updates)
+        return measure_snapshots(converted, rates, known[:start])
 
     healthy = measure_plan(healthy_plan)
     kinds = tuple(economy.FAULT_CATEGORIES[faulty_plan.fault_kind])

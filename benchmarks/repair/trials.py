@@ -66,7 +66,7 @@ class Trial:
             kind=kind or self.kinds[0],
             rate=float(error * self.rate / len(self.kinds)),
             first_snapshot=2,
-            evidence={"new.volume": 0.0} if self.is_append else {},
+            evidence={"new.growth": 0.0} if self.is_append else {},
         )
 
     def compute_auprc(self, scores: np.ndarray) -> float:

@@ -14,7 +14,7 @@ PHANTOMS = {
     "pair_collision": -0.4,
     "reciprocity": -0.2,
     "feature_affinity": -0.2,
-    "two_hop_affinity": -0.4,
+    "partner_affinity": -0.26,
 }
 RANDOM_DROP = {"volume": -0.3}
 REPLAY = {"volume": 0.2, "repeated_ids": 0.2}
@@ -62,7 +62,7 @@ class Consortium:
             scores |= {"repeated_ids": 0.0} | {name + ".error": 0.01 for name in AFFINITY_NAMES}
             scores |= dict(zip(self.names, values[index].tolist(), strict=True))
             for offsets in (common or {}, (changes or {}).get(index, {})):
-                scores |= {name: scores[name] + offset for name, offset in offsets.items()}
+                scores |= {name: scores.get(name, 0) + offset for name, offset in offsets.items()}
             self.signatures[client_id] = scores
 
     def list_contributions(self):

@@ -62,6 +62,19 @@ def test_spike_of_one_bank_does_not_become_its_baseline(consortium):
     assert flagged == [[]] * 4
 
 
+def test_erratic_bank_is_not_flagged_for_a_drop_that_flags_a_steady_one(consortium):
+    for volume in (0.05, -0.03) * 8:
+        consortium.run_snapshots(1, {4: {"volume": volume}})
+    consortium.run_snapshots(1, {index: {"volume": -0.085} for index in (4, 5)})
+    assert list_flagged(consortium.run_round()) == [5]
+
+
+def test_bank_with_smaller_appends_than_all_others_is_not_locked_out(consortium):
+    append = {"new.growth": -4, "new.sampled_rows": 1000}
+    flagged = consortium.run_snapshots(11, {4: {"new.growth": -2}}, append)
+    assert flagged == [[]] + [[4]] * 7 + [[]] * 3
+
+
 def test_merger_is_not_flagged_and_starts_a_new_baseline(consortium):
     merger = {"accounts": 0.6, "volume": -0.3, "feature_affinity": -0.2, "pair_recurrence": -0.2}
     assert consortium.run_snapshots(3, {4: merger}) == [[]] * 3

@@ -1,23 +1,17 @@
 from pathlib import Path
 
 from fedspectra.protocol.signature import ERROR_SUFFIX, NEW_PREFIX, SIGNATURE_NAMES
-from fedspectra.weighting.hypotheses import HYPOTHESES
+from fedspectra.weighting.hypotheses import COMPARISONS, HYPOTHESES
 
 DOCS = Path(__file__).parents[2] / "docs"
 
 
 def format_hypothesis(hypothesis):
     loadings = ", ".join(f"`{name}` {value:g}" for name, value in hypothesis.loadings.items())
-    names = (
-        "history",
-        "consortium",
-        "peers",
-        "volume_effect",
-        "unreported_shift",
-        "relative_shift",
-    )
-    numbers = [f"{value:g}" if (value := getattr(hypothesis, name)) else "" for name in names]
-    return "| " + " | ".join([hypothesis.kind, loadings, *numbers, hypothesis.fix_response]) + " |"
+    margins = [getattr(hypothesis, comparison) for comparison in COMPARISONS]
+    cells = [f"{margin.scale:g}, {margin.floor:g}" if margin else "" for margin in margins]
+    cells += [f"{hypothesis.unreported_shift:g}", hypothesis.fix_response]
+    return "| " + " | ".join([hypothesis.kind, loadings, *cells]) + " |"
 
 
 def test_documented_table_matches_the_hypotheses():

@@ -88,3 +88,10 @@ def _encode_text(
         if tail_size:
             code = mix_bits(code ^ _read_word(characters, end - tail_size, tail_size))
         codes[index] = code
+
+
+def recover_codes(keys: NDArray[np.uint64]) -> NDArray[np.int64]:
+    """Return the code of each node key, by reversing the steps of `mix_bits`."""
+    for shift, multiplier in ((31, 0x94D049BB133111EB), (27, 0xBF58476D1CE4E5B9), (30, 1)):
+        keys = (keys ^ keys >> shift ^ keys >> 2 * shift) * np.uint64(pow(multiplier, -1, 2**64))
+    return (keys - np.uint64(0x9E3779B97F4A7C15)).view(np.int64)

@@ -38,7 +38,7 @@ class WeightingPolicy(Message, frozen=True, kw_only=True):
     aggregation: Aggregation = "fidelity"
     flag_threshold: Annotated[float, Meta(gt=0)] = 4.0
     """Suspicion, in standard deviations, from which a bank is flagged."""
-    release_threshold: Annotated[float, Meta(gt=0)] = 3.0
+    release_threshold: Annotated[float, Meta(gt=0)] = 3.5
     """Replaces `flag_threshold` for a bank whose previous snapshot was flagged."""
     rebaseline_snapshots: Annotated[int, Meta(ge=1)] = 8
     """Flagged snapshots after which a shift that is normal among peers becomes the baseline."""

@@ -42,7 +42,8 @@ AFFINITY_NAMES = (
     *CONTRASTED_NAMES,
     "pair_recurrence",
     "pair_collision",
-    "two_hop_affinity",
+    "partner_affinity",
+    "account_affinity",
 )
 ROW_SHARE_NAMES = (
     "repeated_ids",
@@ -56,8 +57,8 @@ APPENDED_NAMES = (
     *AFFINITY_NAMES,
     *ROW_SHARE_NAMES,
     "double_pairs",
-    "volume",
     "degree_cap",
+    "flat_hubs",
     "silenced_senders",
     "time_gaps",
     "id_gaps",
@@ -67,11 +68,12 @@ APPENDED_NAMES = (
 STATISTIC_NAMES = (
     "degree_laplacian",
     *PROFILE_NAMES,
+    "volume",
     "silent_senders",
-    "silent_excess",
+    "silent_sender_excess",
+    "silent_receiver_excess",
+    "silent_ids",
     "isolated_accounts",
-    "sending_hubs",
-    "receiving_hubs",
     "time_span",
     "time_coverage",
     "lost_rows",
@@ -83,7 +85,17 @@ STATISTIC_NAMES = (
     *(NEW_PREFIX + name for name in APPENDED_NAMES),
     NEW_PREFIX + "growth",
 )
-_NOISY_NAMES = (*AFFINITY_NAMES, "far_copies", "double_pairs", "silent_excess", "silenced_senders")
+_NOISY_NAMES = (
+    *AFFINITY_NAMES,
+    "identical_rows",
+    "near_copies",
+    "equal_amounts",
+    "far_copies",
+    "double_pairs",
+    "silent_sender_excess",
+    "silent_receiver_excess",
+    "silenced_senders",
+)
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,
     *(

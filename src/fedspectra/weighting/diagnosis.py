@@ -6,13 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.protocol.signature import STATISTIC_NAMES, Diagnosis
-from fedspectra.weighting.hypotheses import TESTS
+from fedspectra.weighting.fault_tests import IS_DROP, TESTS
 from fedspectra.weighting.scoring import Evidence
 
 SIGNIFICANT_SCORE = 4.0
 SIDE_EFFECT_SHARE = 0.75
 """Wrong rows also remove true ones, so a drop is named only if it is the larger effect."""
-_IS_DROP = np.array([[test.hypothesis.kind == "drop"] for test in TESTS])
 
 
 def choose_tests(evidence: Evidence) -> NDArray[np.intp]:
@@ -20,7 +19,7 @@ def choose_tests(evidence: Evidence) -> NDArray[np.intp]:
     best = evidence.scores.argmax(axis=0)
     best_size = np.take_along_axis(evidence.sizes, best[None], axis=0)
     is_cause = (
-        ~_IS_DROP
+        ~IS_DROP[:, None]
         & (evidence.scores >= SIGNIFICANT_SCORE)
         & (evidence.sizes >= SIDE_EFFECT_SHARE * best_size)
     )

@@ -6,9 +6,8 @@ import numpy as np
 
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
-from fedspectra.protocol.signature import FAULT_KINDS, NEW_PREFIX, STATISTIC_NAMES
 from fedspectra.weighting.diagnosis import choose_tests
-from fedspectra.weighting.hypotheses import TESTS
+from fedspectra.weighting.fault_tests import IS_HISTORY, KIND_INDICES
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.scoring import score_signatures
 from fedspectra.weighting.state import DetectorState
@@ -21,15 +20,13 @@ from fedspectra.weighting.statistics import (
 )
 
 MIN_GAIN = 0.2
-SUSPECT_SCORE = 2.5
+MIN_VOLATILITY_GAIN = 0.1
+SUSPECT_SCORE = 3.0
 """A snapshot with this suspicion does not move the baseline, which would absorb a slow ramp."""
 SHIFT_GAIN = 0.3
 OUTLIER_DEVIATIONS = 3.0
 MERGER_CHANGE = 0.1
 """Change of `accounts` from which the old baseline describes a different bank."""
-_IS_APPENDED = np.array([[name.startswith(NEW_PREFIX)] for name in STATISTIC_NAMES])
-_IS_PEER_TEST = np.array([test.comparison != "history" for test in TESTS])
-_KIND_INDICES = np.array([FAULT_KINDS.index(test.hypothesis.kind) for test in TESTS], np.float64)
 
 
 def get_thresholds(banks: DetectorState, policy: WeightingPolicy) -> Floats:
@@ -62,34 +59,33 @@ def archive_snapshots(banks: DetectorState, reference: Reference, policy: Weight
     evidence = score_signatures(reference, banks.latest, banks)
     is_flagged = evidence.scores.max(axis=0) >= get_thresholds(banks, policy)
     is_lasting_shift = (banks.flag_count + 1 >= policy.rebaseline_snapshots) & (
-        evidence.scores[_IS_PEER_TEST].max(axis=0) < policy.release_threshold
+        evidence.scores[~IS_HISTORY].max(axis=0) < policy.release_threshold
     )
     is_flagged &= ~is_lasting_shift
     banks.flag_count = np.where(is_flagged, banks.flag_count + 1, 0)
-    banks.flag_kind = np.where(is_flagged, _KIND_INDICES[choose_tests(evidence)], 0)
+    banks.flag_kind = np.where(is_flagged, KIND_INDICES[choose_tests(evidence)], 0)
 
     values = banks.latest[:STATISTIC_COUNT] - reference.shift
-    change = values - banks.baseline
+    expected = reference.get_baselines(banks)
+    change = values - expected
     is_restart = is_lasting_shift | (np.abs(change[NAME_INDEX["accounts"]]) > MERGER_CHANGE)
+    is_clear = evidence.scores.max(axis=0) < SUSPECT_SCORE
     count = np.where(is_restart, 1, banks.baseline_count + 1)
     # One spike must not move the baseline, or the return to normal would look like a fault.
     # A second snapshot at the same level makes it the new baseline.
     is_outlier = np.abs(evidence.deviations["history"]) > OUTLIER_DEVIATIONS
     is_repeated = np.abs(values - banks.previous) < np.abs(change) / 2
-    gain = np.where(is_outlier, is_repeated, np.maximum(1 / count, MIN_GAIN))
-    gain = gain * (evidence.scores.max(axis=0) < SUSPECT_SCORE)
+    gain = is_clear * np.where(is_outlier, is_repeated, np.maximum(1 / count, MIN_GAIN))
     baseline = np.where(
-        is_restart | np.isnan(banks.baseline),
-        values,
-        banks.baseline + gain * replace_absent(change),
+        is_restart | np.isnan(expected), values, expected + gain * replace_absent(change)
     )
-    # The first append has no history to be an outlier against, but its size has a consortium.
-    is_first_spike = (
-        np.abs(evidence.deviations["consortium"][NAME_INDEX["new.growth"]]) > OUTLIER_DEVIATIONS
-    )
-    baseline[_IS_APPENDED & is_first_spike & np.isnan(banks.previous)] = np.nan
+    sizes = np.minimum(np.abs(evidence.sizes), OUTLIER_DEVIATIONS * evidence.allowances)
+    gain = (is_clear | is_restart) * np.maximum(1 / np.maximum(count - 1, 1), MIN_VOLATILITY_GAIN)
+    volatility = banks.volatility + gain * (np.square(sizes[IS_HISTORY]) - banks.volatility)
+
     banks.baseline = np.where(is_flagged, banks.baseline, baseline)
     banks.previous = np.where(is_flagged, banks.previous, values)
+    banks.volatility = np.where(is_flagged, banks.volatility, volatility)
     banks.baseline_count = np.where(is_flagged, banks.baseline_count, count)
 
 

@@ -16,7 +16,7 @@ from fedspectra.weighting.statistics import (
     replace_absent,
 )
 
-MAX_PEER_COUNT = 17
+MAX_PEER_COUNT = 13
 EXTRA_PEER_COUNT = 3
 GRID_STEPS = 64
 """Profiles are rounded to this many steps per standard deviation, so distances are exact."""
@@ -53,7 +53,9 @@ class PeerIndex:
     def _round_profiles(self, signatures: Floats) -> Floats:
         profiles = replace_absent((signatures[_PROFILE_INDICES] - self._center) / self._scale)
         is_missing = np.isnan(signatures[_COLUMN_INDICES])
-        return np.asarray(np.rint(GRID_STEPS * np.vstack([np.clip(profiles, -4, 4), is_missing])))
+        return np.asarray(
+            np.rint(GRID_STEPS * np.vstack([np.clip(profiles, -4, 4), 2 * is_missing]))
+        )
 
 
 def compute_peer_medians(values: Floats, peers: NDArray[np.int64]) -> Floats:

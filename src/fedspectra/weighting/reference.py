@@ -5,11 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.weighting.hypotheses import TESTS, Comparison, FaultTest
+from fedspectra.weighting.fault_tests import TESTS, select_tests
+from fedspectra.weighting.hypotheses import COMPARISONS, Comparison
 from fedspectra.weighting.peers import PeerIndex, compute_peer_medians
 from fedspectra.weighting.state import DetectorState
 from fedspectra.weighting.statistics import (
-    MIN_BANK_COUNT,
+    IS_APPENDED,
     NAME_INDEX,
     STATISTIC_COUNT,
     Floats,
@@ -31,13 +32,11 @@ PRIOR_SHARE = 0.03
 """Until banks have a history, a snapshot's variance is taken as this share of that among banks."""
 PRIOR_SAMPLING = 2
 """A difference of two snapshots has the sampling variance of both."""
-PEER_MEDIAN = 0.7
-"""The median absolute score among a bank's peers from which its scores are scaled down."""
-SMALL_SAMPLE_BANKS = 10
-"""A spread from n banks is uncertain, so its square is widened by this number over n."""
+MIN_PEER_COUNT = 4
 ZERO_NAMES = (
     "foreign_rows",
     "degree_cap",
+    "silent_ids",
     "new.repeated_ids",
     "new.identical_rows",
     "new.near_copies",
@@ -45,11 +44,17 @@ ZERO_NAMES = (
     "new.degree_cap",
 )
 """Statistics that are expected to be 0 while too few banks have reported them."""
+_ZERO_INDICES = [NAME_INDEX[name] for name in ZERO_NAMES]
 _IS_PEER_STATISTIC = np.isin(
     np.arange(STATISTIC_COUNT),
     [index for test in TESTS if test.comparison == "peers" for index in test.indices],
 )[:, None]
-_ZERO_INDICES = [NAME_INDEX[name] for name in ZERO_NAMES]
+_FIRST_TERMS = (
+    np.array([COMPARISONS.index(test.comparison) for test in TESTS]),
+    np.array([test.indices[0] for test in TESTS]),
+)
+_FIRST_LOADINGS = np.array([test.loadings[:1] for test in TESTS])
+_JOINT_INDICES = np.flatnonzero(select_tests(lambda test: len(test.indices) > 1))
 
 
 @dataclass(frozen=True)
@@ -59,6 +64,9 @@ class Residuals:
     values: dict[Comparison, Floats]
     variances: dict[Comparison, Floats]
     peers: NDArray[np.int64]
+    is_first: NDArray[np.bool_]
+    """Whether most others have reported nothing since the bank's previous snapshot, so that the
+    reference cannot yet show an event that is common to all."""
 
 
 class Reference:
@@ -74,7 +82,7 @@ class Reference:
         self._peer_values = np.where(_IS_PEER_STATISTIC, values, np.nan)
         self.shift = replace_absent(compute_center(values - state.baseline))[:, None]
         """The median change from the baseline: what the whole consortium has in common."""
-        self.median_arrival = compute_median(state.arrival)
+        self._median_arrival = compute_median(state.arrival)
 
         peers = self._peer_index.find_peers(state.latest, np.arange(len(state.client_ids)))
         differences = self._subtract_expected(state.latest, state, peers)
@@ -82,41 +90,61 @@ class Reference:
         self._variations = {
             comparison: fit_variation(each, sampling) for comparison, each in differences.items()
         }
-        residuals = Residuals(differences, self._compute_variances(sampling), peers)
-        estimates = [self.estimate_fault(test, residuals) for test in TESTS]
-        scores = np.array([each.size / np.sqrt(each.variance) for each in estimates])
-        self._spreads = np.maximum(compute_upper_spread(scores), 1)[:, None]
-        self.bank_counts = np.maximum(count_present(scores), SMALL_SAMPLE_BANKS)[:, None]
-        """Per test, the banks that it applies to; at least `SMALL_SAMPLE_BANKS`."""
-        has_center = count_present(scores) >= MIN_BANK_COUNT
-        self._absolute_scores = np.where(has_center[:, None], np.abs(scores), np.nan)
+        variances = self._compute_variances(sampling, state)
+        estimate = self.estimate_faults(
+            Residuals(differences, variances, peers, np.zeros(len(peers), np.bool_))
+        )
+        self._sizes = replace_absent(estimate.size)
+        scores = estimate.size / np.sqrt(estimate.variance)
+        self.tail_spreads = np.maximum(compute_upper_spread(scores), 1)[:, None]
+        """Per test, how much more the banks' scores vary than modelled."""
+        self.bank_counts = count_present(scores)[:, None]
+        """Per test, the banks that it applies to."""
 
     def compute_residuals(self, signatures: Floats, banks: DetectorState) -> Residuals:
         """Compare `signatures` with the other banks, and with the baselines of `banks`."""
         peers = self._peer_index.find_peers(signatures, self._state.find_banks(banks.client_ids))
+        variances = self._compute_variances(compute_sampling_variances(signatures), banks)
+        is_first = banks.previous_arrival >= self._median_arrival
+        # The event that caused the parent's shift can have ended.
+        stale_shift = is_first * np.square(self.shift)
         return Residuals(
             self._subtract_expected(signatures, banks, peers),
-            self._compute_variances(compute_sampling_variances(signatures)),
+            {comparison: each + stale_shift for comparison, each in variances.items()},
             peers,
+            is_first,
         )
 
-    def estimate_fault(
-        self, test: FaultTest, residuals: Residuals, extra_variances: Floats | float = 0.0
-    ) -> Estimate:
-        """Return the size of the fault of `test`. `extra_variances` has a row per statistic."""
-        return estimate_fault(
-            self._variations[test.comparison],
-            test.indices,
-            test.loadings,
-            residuals.values[test.comparison][test.indices],
-            residuals.variances[test.comparison][test.indices] + extra_variances,
-        )
+    def get_baselines(self, banks: DetectorState) -> Floats:
+        """Return the baselines of `banks`. For a first append, the consortium stands in."""
+        is_first = IS_APPENDED & np.isnan(banks.baseline)
+        return np.where(is_first, self._center - self.shift, banks.baseline)
 
-    def compute_calibrations(self, residuals: Residuals) -> Floats:
-        """Return, per test and bank, how much more other banks' scores vary than modelled."""
-        local = compute_peer_medians(self._absolute_scores, residuals.peers) / PEER_MEDIAN
-        spread = np.fmax(local, self._spreads)
-        return np.asarray(np.square(spread) * (1 + SMALL_SAMPLE_BANKS / self.bank_counts))
+    def estimate_faults(self, residuals: Residuals) -> Estimate:
+        """Return the size of each test's fault, with one row per element of `TESTS`."""
+        values, variances = (
+            np.stack([each[comparison] for comparison in COMPARISONS])[_FIRST_TERMS]
+            for each in (residuals.values, residuals.variances)
+        )
+        estimate = Estimate(values / _FIRST_LOADINGS, variances / np.square(_FIRST_LOADINGS))
+        for index in _JOINT_INDICES:
+            test = TESTS[index]
+            joint = estimate_fault(
+                self._variations[test.comparison],
+                test.indices,
+                test.loadings,
+                residuals.values[test.comparison][test.indices],
+                residuals.variances[test.comparison][test.indices],
+            )
+            estimate.size[index], estimate.variance[index] = joint.size, joint.variance
+        return estimate
+
+    def compute_peer_sizes(self, peers: NDArray[np.int64]) -> Floats:
+        """Return, per test and bank, the size that several of the bank's `peers` reach too."""
+        count = peers.shape[1]
+        if count < MIN_PEER_COUNT:
+            return np.zeros((len(TESTS), len(peers)))
+        return np.maximum(np.sort(self._sizes[:, peers])[:, :, -2 - count // 6], 0)
 
     def _subtract_expected(
         self, signatures: Floats, banks: DetectorState, peers: NDArray[np.int64]
@@ -126,10 +154,12 @@ class Reference:
         return {
             "consortium": compared - self._center,
             "peers": compared - compute_peer_medians(self._peer_values, peers),
-            "history": values - banks.baseline - self.shift,
+            "history": values - self.get_baselines(banks) - self.shift,
         }
 
-    def _compute_variances(self, sampling: Floats) -> dict[Comparison, Floats]:
+    def _compute_variances(
+        self, sampling: Floats, banks: DetectorState
+    ) -> dict[Comparison, Floats]:
         variances = {
             comparison: compute_bank_variances(variation, sampling)
             for comparison, variation in self._variations.items()
@@ -138,5 +168,10 @@ class Reference:
             PRIOR_SAMPLING * sampling
             + PRIOR_SHARE * self._variations["consortium"].variance[:, None]
         )
-        variances["history"] += prior / (1 + self._variations["history"].bank_count[:, None])
+        history = variances["history"] + prior / (
+            1 + self._variations["history"].bank_count[:, None]
+        )
+        variances["history"] = np.maximum(
+            history, np.isnan(banks.baseline) * variances["consortium"]
+        )
         return variances

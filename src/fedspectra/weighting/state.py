@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.signature import SIGNATURE_NAMES
+from fedspectra.weighting.fault_tests import IS_HISTORY
 from fedspectra.weighting.statistics import STATISTIC_COUNT, Floats
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 
 
 class _Header(Message, frozen=True):
@@ -36,6 +37,8 @@ class DetectorState:
     """Mean of the trusted snapshots before the latest, net of the consortium's shift."""
     previous: Floats
     """The last trusted snapshot before the latest, net of the consortium's shift."""
+    volatility: Floats
+    """Per history test: the mean square of its size in the trusted snapshots."""
     baseline_count: Floats
     """Number of snapshots that have entered the baseline."""
     flag_count: Floats
@@ -60,7 +63,9 @@ class DetectorState:
             np.array(client_ids, object),
             np.full(count, None, object),
             np.full((len(SIGNATURE_NAMES), count), np.nan),
-            *np.full((2, STATISTIC_COUNT, count), np.nan),
+            np.full((STATISTIC_COUNT, count), np.nan),
+            np.full((STATISTIC_COUNT, count), np.nan),
+            np.zeros((np.count_nonzero(IS_HISTORY), count)),
             *np.zeros((8, count)),
         )
 

@@ -19,6 +19,7 @@ Floats = NDArray[np.float64]
 NAME_INDEX = {name: index for index, name in enumerate(SIGNATURE_NAMES)}
 STATISTIC_COUNT = len(STATISTIC_NAMES)
 """The statistics are the first rows of the matrix; the reported standard errors follow."""
+IS_APPENDED = np.array([[name.startswith(NEW_PREFIX)] for name in STATISTIC_NAMES])
 MIN_BANK_COUNT = 5
 """Fewer banks do not form a reference."""
 SPREAD_PERCENT = 70

@@ -97,25 +97,73 @@ def test_phantoms_lower_each_affinity_by_its_loading(accounts, transfers):
     assert change["pair_collision"] == pytest.approx(-2 * SIZE, abs=0.06)
     assert change["feature_affinity"] == pytest.approx(-SIZE, abs=0.04)
     assert change["feature_affinity.contrast"] == pytest.approx(-SIZE, abs=0.04)
-    assert change["two_hop_affinity"] == pytest.approx(-2 * SIZE, abs=0.08)
+    assert change["partner_affinity"] == pytest.approx(-1.3 * SIZE, abs=0.06)
+
+
+@pytest.fixture(scope="module")
+def one_off_transfers():
+    """Pairs that hardly repeat, from the first half of the accounts to the second half."""
+    rng = np.random.default_rng(2)
+    src, dst = rng.integers(ACCOUNT_COUNT // 2, size=(2, 10_000))
+    return pl.DataFrame({"src": src, "dst": dst + ACCOUNT_COUNT // 2})
+
+
+def test_uniform_phantoms_are_counted_without_history_or_repeats(accounts, one_off_transfers):
+    src, dst = np.random.default_rng(3).integers(ACCOUNT_COUNT, size=(2, 2000))
+    corrupted = pl.concat([one_off_transfers, pl.DataFrame({"src": src, "dst": dst})])
+    healthy, faulty = (
+        compute_signature(build_graph(accounts, rows))["account_affinity"]
+        for rows in (one_off_transfers, corrupted)
+    )
+    assert healthy == pytest.approx(0, abs=0.01)
+    assert faulty == pytest.approx(-SIZE, abs=0.03)
+
+
+def test_graph_without_structure_has_no_partner_affinity(accounts, one_off_transfers):
+    scores = compute_signature(build_graph(accounts, one_off_transfers))
+    assert scores["partner_affinity"] < math.log(0.1)
 
 
 @pytest.mark.parametrize(
     ("name", "is_kept"),
     [
-        ("silent_excess", pl.col("src") % 6 != 0),
+        ("silent_sender_excess", pl.col("src") // 10 % 6 != 0),
+        ("silent_receiver_excess", pl.col("dst") // 10 % 6 != 0),
+        ("silent_ids", pl.col("dst") % 12 > 1),
+        ("silent_ids", pl.col("src") >= ACCOUNT_COUNT / 6),
         ("time_gaps", ~pl.col("timestamp").is_between(10 * 86_400, 15 * 86_400)),
         ("id_gaps", pl.col("transfer_id") % 6 != 0),
     ],
 )
 def test_drop_leaves_a_trace_of_its_size(accounts, transfers, name, is_kept):
     change = measure_change(accounts, transfers, transfers.filter(is_kept))
-    assert change[name] == pytest.approx(SIZE, abs=0.02)
+    assert change[name] == pytest.approx(SIZE, abs=0.03)
 
 
 def test_truncated_hubs_tie_at_the_limit(accounts, transfers):
     truncated = transfers.filter(pl.int_range(pl.len()).over("src") < 25)
     assert measure_change(accounts, transfers, truncated)["degree_cap"] > 0.1
+
+
+def test_hubs_that_lose_rows_after_their_truncation_are_still_flat(accounts, transfers):
+    truncated = transfers.filter(pl.int_range(pl.len()).over("src") < 30)
+    thinned = truncated.sample(fraction=0.95, seed=0)
+    scores = compute_signature(build_graph(accounts, thinned))
+    assert scores["degree_cap"] == 0
+    assert scores["flat_hubs"] > 0.8
+    assert compute_signature(build_graph(accounts, transfers))["flat_hubs"] == 0
+
+
+def test_several_gaps_add_up(accounts, transfers):
+    is_lost = (pl.col("timestamp") // 86_400).is_in([3.0, 8.0, 13.0, 19.0, 25.0])
+    change = measure_change(accounts, transfers, transfers.filter(~is_lost))
+    assert change["time_gaps"] == pytest.approx(SIZE, abs=0.02)
+
+
+def test_nights_and_weekends_are_no_gap(accounts, transfers):
+    hours = pl.col("timestamp") // 3600
+    rows = transfers.filter(hours % 24 > 8, hours % 168 < 120)
+    assert compute_signature(build_graph(accounts, rows))["time_gaps"] < 0.005
 
 
 def test_sliding_window_reports_only_the_rows_lost_from_the_overlap(accounts, transfers):
@@ -153,7 +201,7 @@ def test_sample_estimates_agree_with_the_whole_graph(accounts, transfers, monkey
     monkeypatch.setattr(sampling, "SAMPLE_ROW_COUNT", 6000)
     sampled = compute_signature(graph)
     assert sampled["sampled_rows"] == pytest.approx(6000, rel=0.2)
-    for name in ("pair_recurrence", "pair_collision", "feature_affinity", "two_hop_affinity"):
+    for name in ("pair_recurrence", "pair_collision", "feature_affinity", "partner_affinity"):
         assert sampled[name] == pytest.approx(exact[name], abs=3 * sampled[name + ".error"])
 
 

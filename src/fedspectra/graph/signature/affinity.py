@@ -7,7 +7,7 @@ A phantom row follows that null model, so a share p of phantoms multiplies each 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.grouping import Floats, find_members
+from fedspectra.graph.signature.grouping import Floats
 from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, Sample, WeightedSample
 
 
@@ -22,11 +22,10 @@ def score_structure(sample: WeightedSample) -> dict[str, Floats]:
     partner_popularity = sample.sum_by_sender(popularity / multiplicity)[sample.sender_indices]
     partner_popularity -= popularity * (multiplicity == 1)
     expected_reverse = graph.in_degree[src] / graph.transfer_count * graph.out_degree[dst]
-    is_reciprocated = find_members(sample.pair_keys, sample.reverse_keys)
     return {
         "pair_recurrence": (multiplicity > 1) - partner_popularity,
         "pair_collision": (multiplicity - 1 - other_popularity) / other_count,
-        "reciprocity": is_reciprocated - expected_reverse / (1 + expected_reverse),
+        "reciprocity": sample.is_reciprocated - expected_reverse / (1 + expected_reverse),
         "sender_activity": _score_activity(sample, src, graph.out_degree),
         "receiver_activity": _score_activity(sample, dst, graph.in_degree),
         "foreign_rows": score_foreign_rows(sample),

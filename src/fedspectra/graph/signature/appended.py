@@ -6,9 +6,13 @@ import numpy as np
 
 from fedspectra.graph.signature.continuity import measure_silenced
 from fedspectra.graph.signature.coverage import measure_coverage
-from fedspectra.graph.signature.degrees import measure_cap
+from fedspectra.graph.signature.degrees import measure_caps
 from fedspectra.graph.signature.redundancy import measure_double_pairs
-from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, draw_sender_sample
+from fedspectra.graph.signature.sampling import (
+    SAMPLE_ROW_COUNT,
+    choose_nodes,
+    draw_sender_sample,
+)
 from fedspectra.graph.signature.summary import MIN_ROW_COUNT, score_rows, summarize_rows
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import NEW_PREFIX, Signature
@@ -24,19 +28,16 @@ def measure_appended(graph: Graph) -> Signature:
     rows, src, dst = (
         np.concatenate([getattr(chunk, name) for chunk in chunks]) for name in ("row", "src", "dst")
     )
-    scores = {
-        "volume": math.log(len(rows) / (graph.account_count + 1)),
-        "growth": math.log(len(rows) / max(graph.transfer_count - len(rows), 1)),
-    }
+    scores = {"growth": math.log(len(rows) / max(graph.transfer_count - len(rows), 1))}
     if len(rows) >= MIN_ROW_COUNT:
-        senders, out_degree = np.unique(src, return_counts=True)
-        scores["degree_cap"] = measure_cap(len(rows), out_degree, np.unique_counts(dst).counts)
+        senders, out_degrees = np.unique_counts(src)
+        scores |= measure_caps(len(rows), out_degrees, np.unique_counts(dst).counts)
         spaced_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
         scores |= measure_coverage(graph.read_transfers(spaced_rows), len(rows))
 
         nodes = choose_nodes(graph, COMPARED_NODE_COUNT / graph.node_count)
         indices = np.minimum(np.searchsorted(senders, nodes), len(senders) - 1)
-        degrees = out_degree[indices] * (senders[indices] == nodes)
+        degrees = out_degrees[indices] * (senders[indices] == nodes)
         scores |= measure_silenced(degrees, graph.out_degree[nodes] - degrees)
 
         sample = draw_sender_sample(graph, senders)

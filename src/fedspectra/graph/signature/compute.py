@@ -16,6 +16,7 @@ from fedspectra.graph.signature.redundancy import measure_double_pairs
 from fedspectra.graph.signature.sampling import (
     draw_graph_sample,
 )
+from fedspectra.graph.signature.silence import measure_silence
 from fedspectra.graph.signature.summary import (
     MIN_ROW_COUNT,
     contrast_repeated_pairs,
@@ -46,7 +47,11 @@ def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
     scores["volume"] = math.log(graph.transfer_count + 1) - scores["accounts"]
     tasks: list[Callable[[], Signature]] = []
     if graph.transfer_count >= MIN_ROW_COUNT:
-        tasks += [partial(_measure_rows, graph), partial(measure_degrees, graph)]
+        tasks += [
+            partial(_measure_rows, graph),
+            partial(measure_degrees, graph),
+            partial(measure_silence, graph),
+        ]
         if graph.new_row_start:
             tasks.append(partial(measure_appended, graph))
         elif previous is not None and previous.transfer_count:
@@ -84,8 +89,12 @@ def _subtract_old_rows(scores: Signature) -> None:
         new, old = NEW_PREFIX + name, _OLD_PREFIX + name
         if new in scores and old in scores:
             scores[new] -= scores[old]
-            errors = scores[new + ERROR_SUFFIX], scores[old + ERROR_SUFFIX]
-            scores[new + ERROR_SUFFIX] = math.hypot(*errors)
+            # Wrong rows raise the new rows' own error, which would hide them.
+            old_error = scores[old + ERROR_SUFFIX]
+            ratio = scores[_OLD_PREFIX + "sampled_rows"] / scores[NEW_PREFIX + "sampled_rows"]
+            error = scores[new + ERROR_SUFFIX]
+            error = (error + min(error, old_error * math.sqrt(ratio))) / 2
+            scores[new + ERROR_SUFFIX] = math.hypot(error, old_error)
         else:
             scores.pop(new, None)
             scores.pop(new + ERROR_SUFFIX, None)

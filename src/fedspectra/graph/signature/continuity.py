@@ -14,7 +14,9 @@ from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 
-MIN_EXPECTED_ROWS = 2.0
+MIN_EXPECTED_ROWS = 1.0
+MAX_EXPECTED_ROWS = 3.5
+"""Real senders pause more often than Poisson counts do, so a busier one weighs no more."""
 MAX_SENDER_SHARE = 1 / 16
 """A sender with a larger share of the sample's budget is not compared."""
 
@@ -57,16 +59,16 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
 def measure_silenced(degrees: NDArray[Any], earlier_degrees: NDArray[Any]) -> Signature:
     """Return the share of formerly busy senders that are silent, beyond a uniform slowdown."""
     expected = earlier_degrees * (degrees.sum() / max(earlier_degrees.sum(), 1))
-    is_busy = np.minimum(expected, earlier_degrees) >= MIN_EXPECTED_ROWS
+    is_busy = (expected >= MIN_EXPECTED_ROWS) & (earlier_degrees > 1)
     if np.count_nonzero(is_busy) < MIN_ROW_COUNT:
         return {}
-    chance = np.exp(-expected[is_busy])
-    weights = np.minimum(expected[is_busy] - 1, 2 * MIN_EXPECTED_ROWS)
-    excess = np.average((degrees[is_busy] == 0) - chance, weights=weights)
-    variance = (np.count_nonzero(degrees[is_busy] == 0) + 2) / len(weights) ** 2
+    chances = np.exp(-expected[is_busy])
+    weights = np.exp(np.minimum(expected[is_busy], MAX_EXPECTED_ROWS))
+    weights /= weights @ (1 - chances)
+    excesses = weights * ((degrees[is_busy] == 0) - chances)
     return {
-        "silenced_senders": -math.log1p(-min(excess, 0.99)),
-        "silenced_senders.error": math.sqrt(variance),
+        "silenced_senders": -math.log1p(-min(excesses.sum(), 0.99)),
+        "silenced_senders.error": math.sqrt(excesses @ excesses + 2 * weights.max() ** 2),
     }
 
 

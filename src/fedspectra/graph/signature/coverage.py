@@ -9,6 +9,11 @@ from fedspectra.protocol.signature import Signature
 MIN_ID_DENSITY = 0.25
 """Sparser ids are not one bank's counter, and their gaps say nothing."""
 TIME_BIN_COUNT = 50
+HOUR = 3600
+WEEK_HOURS = 168
+BIN_HOURS = (1, 2, 4, 6, 12, 24)
+MIN_BIN_ROWS = 6
+MIN_WEEK_COUNT, MAX_WEEK_COUNT = 2, 200
 FENCE_MULTIPLE = 5
 """A timestamp this many interquartile ranges outside the quartiles is a placeholder."""
 
@@ -35,7 +40,8 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
             bin_width = max(gaps[0], span / TIME_BIN_COUNT)
             scores["time_resolution"] = gaps[0] / bin_width
             # Nights and weekends recur, so only the excess over the next gap is a hole.
-            scores["time_gaps"] = -np.log1p(-min((gaps[-1] - gaps[-2]) / span, 0.99))
+            missing_share = max((gaps[-1] - gaps[-2]) / span, _measure_weekly_holes(times, gaps[0]))
+            scores["time_gaps"] = -np.log1p(-min(missing_share, 0.99))
             scores["time_span"] = np.log(span)
             scores["time_coverage"] = np.log(np.minimum(gaps, bin_width).sum())
     if transfers.transfer_key is not None and transfers.transfer_key.any():
@@ -44,3 +50,21 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
         if density >= MIN_ID_DENSITY:
             scores["id_gaps"] = max(-np.log(density), 0.0)
     return scores
+
+
+def _measure_weekly_holes(times: Floats, resolution: float) -> float:
+    """Return the share of rows missing from empty hours, judged by those hours of other weeks."""
+    hour_count = (times[-1] - times[0]) / HOUR
+    if not MIN_WEEK_COUNT <= hour_count / WEEK_HOURS <= MAX_WEEK_COUNT:
+        return 0.0
+    shortest = max(resolution / HOUR, MIN_BIN_ROWS * hour_count / len(times))
+    hours = next((each for each in BIN_HOURS if each >= shortest), BIN_HOURS[-1])
+    counts = np.bincount(((times - times[0]) // (hours * HOUR)).astype(np.intp))
+    period = WEEK_HOURS // hours
+    weeks = np.pad(counts.astype(np.float64), (0, -len(counts) % period), constant_values=np.nan)
+    weeks = weeks.reshape(-1, period)
+    usual = np.nanmedian(weeks, axis=0)
+    # An hour with rows in only one week, such as a payday's, is not usual.
+    is_usual = (np.count_nonzero(weeks > 0, axis=0) > 1) & (usual >= MIN_BIN_ROWS / 2)
+    missing_count = float((is_usual * usual) @ np.count_nonzero(weeks == 0, axis=0))
+    return missing_count / (missing_count + len(times))

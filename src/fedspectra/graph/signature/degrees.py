@@ -12,7 +12,10 @@ from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, Signature
 
 EXACT_ROW_COUNT = 1 << 24
 SPACED_ROW_COUNT = 1 << 19
-ACCOUNTS_PER_HUB = 100
+MIN_CAP = 3
+FLAT_NODE_COUNT = 16
+USUAL_SPREAD = 1.0
+"""In Poisson deviations, the least by which the largest degrees differ without a cap."""
 
 
 def compute_degree_laplacian(graph: Graph) -> float:
@@ -49,55 +52,31 @@ def measure_degrees(graph: Graph) -> Signature:
         for degrees in (graph.out_degree, graph.in_degree)
     )
     silent_share = np.count_nonzero(own_out == 0) / (graph.account_count + 1)
-    scores = {
-        "degree_cap": measure_cap(
-            graph.transfer_count, graph.out_degree, graph.in_degree, own_out, own_in
-        ),
-        "sending_hubs": _measure_hubs(graph, graph.out_degree),
-        "receiving_hubs": _measure_hubs(graph, graph.in_degree),
-        "silent_senders": -math.log1p(-silent_share),
-    }
-    isolated_count, leaf_count = _count_degrees(own_out + own_in, 2)
+    own_degrees = own_out + own_in
+    sequences = graph.out_degree, graph.in_degree, own_out, own_in, own_degrees
+    scores = measure_caps(graph.transfer_count, *sequences)
+    scores["silent_senders"] = -math.log1p(-silent_share)
+    isolated_count, leaf_count = (np.count_nonzero(own_degrees == degree) for degree in (0, 1))
     if leaf_count >= MIN_ACCOUNT_COUNT:
         scores["isolated_accounts"] = math.log1p(isolated_count / leaf_count)
-    return scores | _measure_silent_receivers(own_out[own_in > 0])
+    return scores
 
 
-def _measure_silent_receivers(out_degrees: NDArray[np.uint32]) -> Signature:
-    """Return the excess of receivers that send nothing. Dormant accounts are not among them."""
-    if len(out_degrees) < MIN_ACCOUNT_COUNT:
-        return {}
-    zeros, ones, twos = _count_degrees(out_degrees, 3)
-    # Poisson counts at any mixture of rates have at least this many zeros.
-    expected_zeros = min(ones * ones / (2 * twos + 2), len(out_degrees))
-    variance = zeros + expected_zeros**2 * (4 / (ones + 1) + 1 / (twos + 1))
-    active_count = len(out_degrees) + 1 - zeros + expected_zeros
-    return {
-        "silent_excess": math.log((len(out_degrees) + 1) / active_count),
-        "silent_excess.error": math.sqrt(variance + 1) / active_count,
-    }
-
-
-def _count_degrees(degrees: NDArray[np.uint32], limit: int) -> list[int]:
-    return [int(np.count_nonzero(degrees == degree)) for degree in range(limit)]
-
-
-def measure_cap(row_count: int, *degree_sequences: NDArray[Any]) -> float:
-    """Return the largest share of `row_count` rows that belongs to nodes at a common limit."""
-    return max(map(_count_capped_rows, degree_sequences)) / row_count
-
-
-def _measure_hubs(graph: Graph, degrees: NDArray[np.uint32]) -> float:
-    hub_count = graph.account_count // ACCOUNTS_PER_HUB + 1
-    hub_row_count = int(np.partition(degrees, -hub_count)[-hub_count:].sum())
-    return -math.log1p(-hub_row_count / (graph.transfer_count + 1))
-
-
-def _count_capped_rows(degrees: NDArray[Any]) -> int:
-    """Return the rows of the nodes that tie at the largest degree, beyond chance ties."""
-    largest = int(degrees.max(initial=0))
-    tie_count = int(np.count_nonzero(degrees == largest))
-    return max(tie_count - int(np.count_nonzero(degrees == max(largest - 1, 0))) - 2, 0) * largest
+def measure_caps(row_count: int, *degree_sequences: NDArray[Any]) -> Signature:
+    """Return the strongest traces of a common limit on any of `degree_sequences`."""
+    capped_count, flatness = 0, 0.0
+    for degrees in degree_sequences:
+        largest = int(degrees.max(initial=0))
+        if largest < MIN_CAP:
+            continue
+        shortfalls = np.sort(largest - degrees[degrees >= largest // 2])
+        tie_count, next_count = np.diff(shortfalls.searchsorted([0, 1, 2])).tolist()
+        capped_count = max(capped_count, (tie_count - next_count - 2) * largest)
+        # Capped nodes lose other rows too, so they may differ, but by less than chance.
+        if len(shortfalls) >= FLAT_NODE_COUNT:
+            spread = (int(shortfalls[FLAT_NODE_COUNT - 1]) + 0.5) / math.sqrt(largest)
+            flatness = max(flatness, 1 - spread / USUAL_SPREAD)
+    return {"degree_cap": capped_count / row_count, "flat_hubs": flatness}
 
 
 def _read_degrees(degrees: NDArray[np.uint32], nodes: NDArray[np.uint32]) -> NDArray[np.float64]:

@@ -10,7 +10,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.grouping import Floats, Groups, Keys, group_rows, hash_columns
+from fedspectra.graph.signature.grouping import (
+    Floats,
+    Groups,
+    Keys,
+    Mask,
+    find_members,
+    group_rows,
+    hash_columns,
+)
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 
@@ -63,6 +71,16 @@ class WeightedSample(Sample):
         self.reverse_keys = hash_pairs(graph, incoming.dst, incoming.src)
         """The pair keys of the senders' incoming transfers, with the endpoints swapped."""
 
+    @cached_property
+    def is_reciprocated(self) -> Mask:
+        """Whether the reverse of each row's pair exists."""
+        return find_members(self.pair_keys, self.reverse_keys)
+
+    def order_pairs(self, first_row: int) -> NDArray[np.intp]:
+        """Return the pairs in hash order, those with a row from `first_row` on before the rest."""
+        has_priority = np.bincount(self.pairs.index, self.transfers.row >= first_row) > 0
+        return np.argsort(~has_priority, kind="stable")
+
     def sum_by_sender(self, values: Floats) -> Floats:
         """Return the sum of `values` over each sender's rows."""
         return np.asarray(np.bincount(self.sender_indices, values), np.float64)
@@ -76,6 +94,13 @@ def hash_pairs(graph: Graph, src: NDArray[Any], dst: NDArray[Any]) -> Keys:
 def choose_nodes(graph: Graph, share: float) -> NDArray[np.intp]:
     """Return about `share` of the nodes. A smaller share chooses a subset."""
     return np.flatnonzero(graph.node_keys <= np.uint64(min(int(share * 2**64), 2**64 - 1)))
+
+
+def choose_accounts(graph: Graph, count: int) -> NDArray[np.uint32]:
+    """Return the nodes of about `count` accounts, or of all if there are fewer, in key order."""
+    nodes = choose_nodes(graph, count / max(graph.account_count, 1))
+    nodes = nodes[graph.account_rows[nodes] >= 0]
+    return nodes[np.argsort(graph.node_keys[nodes])].astype(np.uint32)
 
 
 def sample_graph(graph: Graph, row_count: int = 2 * SAMPLE_ROW_COUNT) -> Sample:

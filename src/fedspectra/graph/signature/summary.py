@@ -9,8 +9,9 @@ import numpy as np
 
 from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.signature.affinity import score_structure
-from fedspectra.graph.signature.energy import score_energies
+from fedspectra.graph.signature.energy import score_energy
 from fedspectra.graph.signature.grouping import Floats, Mask
+from fedspectra.graph.signature.mixture import score_mixtures
 from fedspectra.graph.signature.redundancy import score_redundancy
 from fedspectra.graph.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import (
@@ -45,7 +46,8 @@ def merge_concurrently(*functions: Callable[[], dict[str, T]]) -> dict[str, T]:
 def score_rows(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     """Return every per-row score. The costly ones prefer the rows from `first_row` on."""
     return merge_concurrently(
-        lambda: score_energies(sample, first_row),
+        lambda: score_mixtures(sample, first_row),
+        lambda: score_energy(sample, first_row),
         lambda: score_redundancy(sample),
         lambda: score_structure(sample),
     )
