@@ -24,9 +24,9 @@ Banks = SimpleNamespace
 
 _ZERO_IF_ABSENT = get_indices(
     *("foreign_rows", "degree_cap", "new.repeated_ids", "new.identical_rows", "new.near_copies"),
-    *("new.foreign_rows", "new.degree_cap"),
+    *("new.foreign_rows", "new.degree_cap", "silent_ids"),
 )
-_COUNTS = get_indices("volume", "repeat_volume", "new.volume", "new.growth")
+_COUNTS = get_indices("volume", "repeat_volume", "new.growth")
 
 
 class Residuals(NamedTuple):
@@ -102,9 +102,10 @@ class Reference:
 
         residuals = Residuals(r.swapaxes(0, 1), self._compute_variances(parent), peers)
         size, variance = self.estimate_tests(residuals)
-        self._z = size / np.sqrt(variance)
-        n = self.z_count = count_present(self._z)
-        self._tail = np.where(n >= 5, select_rank(self._z, n - 3 - n // 10) / 1.2, 0)
+        self._sizes = replace_absent(size)
+        z = size / np.sqrt(variance)
+        n = self.z_count = count_present(z)
+        self.tail = np.where(n >= 5, np.maximum(select_rank(z, n - 3 - n // 10) / 1.2, 1), 1)
 
     def compute_residuals(self, banks: Banks) -> Residuals:
         peers = self._find_peers(banks)
@@ -112,23 +113,23 @@ class Reference:
             self._subtract_expectations(banks, peers), self._compute_variances(banks), peers
         )
 
-    def compute_calibration(self, residuals: Residuals) -> np.ndarray:
-        """Return K by bank and test."""
-        local = replace_absent(compute_median(np.abs(self._z)[residuals.peers.T])) / 0.7
-        scale = np.maximum(np.maximum(self._tail, 1), local * (self.z_count >= 5))
-        return scale**2 * (1 + 10 / np.maximum(self.z_count, 10))
+    def compute_expected(self, baseline: np.ndarray) -> np.ndarray:
+        return np.where(IS_NEW & np.isnan(baseline), self._middle - self.shift, baseline)
 
-    def estimate_tests(
-        self, residuals: Residuals, compute_extra=None
-    ) -> tuple[np.ndarray, np.ndarray]:
+    def compute_peer_sizes(self, peers: np.ndarray) -> np.ndarray:
+        """Return the value of "The same size at peers" by bank and test."""
+        k = peers.shape[1]
+        if k < 4:
+            return np.zeros((len(peers), len(TESTS)))
+        return np.maximum(np.sort(self._sizes[peers], axis=1)[:, k - 2 - k // 6], 0)
+
+    def estimate_tests(self, residuals: Residuals) -> tuple[np.ndarray, np.ndarray]:
         """Return `size` and `variance` by bank and test."""
         size, variance = np.empty((2, residuals.values.shape[1], len(TESTS)))
         for tests, statistics, loadings in TEST_GROUPS:
             comparisons = COLUMNS.comparison[tests, None]
             r = residuals.values.swapaxes(0, 1)[:, comparisons, statistics]
             v = residuals.variances.swapaxes(0, 1)[:, comparisons, statistics]
-            if compute_extra:
-                v = v + compute_extra(tests, statistics, r)
             is_present = ~np.isnan(r)
             a, r = loadings * is_present, replace_absent(r)
             matrix = self._covariance[
@@ -150,13 +151,13 @@ class Reference:
             :, get_indices(*PROFILE)
         ]
         is_absent = np.isnan(x[:, get_indices("equal_amounts", "time_resolution")])
-        return np.hstack([np.rint(64 * np.clip(scaled, -4, 4)), 64 * is_absent])
+        return np.hstack([np.rint(64 * np.clip(scaled, -4, 4)), 128 * is_absent])
 
     def _find_peers(self, banks: Banks) -> np.ndarray:
         count = len(self._profiles)
         offsets = self._compute_profiles(banks.latest)[:, None] - self._profiles
         distances = np.where(banks.index[:, None] == np.arange(count), np.inf, (offsets**2).sum(-1))
-        peer_count = min(math.isqrt(count) + 3, 17, count - 1)
+        peer_count = min(math.isqrt(count) + 3, 13, count - 1)
         return np.argsort(distances, axis=1, kind="stable")[:, :peer_count]
 
     def _subtract_expectations(self, banks: Banks, peers: np.ndarray) -> np.ndarray:
@@ -164,13 +165,13 @@ class Reference:
         unaccepted = np.where(banks.accepted[:, None], np.nan, x)
         peer_median = compute_median(self._latest[peers.T])
         peer_median[:, np.isnan(self._middle)] = np.nan
-        return np.stack(
-            [x - banks.baseline - self.shift, unaccepted - self._middle, unaccepted - peer_median]
-        )
+        change = x - self.compute_expected(banks.baseline) - self.shift
+        return np.stack([change, unaccepted - self._middle, unaccepted - peer_median])
 
     def _compute_variances(self, banks: Banks) -> np.ndarray:
         s, population, typical = compute_sampling_variance(banks), self._variance, self._sampling
         slope = (population / np.maximum(typical, population))[:, None]
         v = np.maximum(population[:, None] + slope * np.maximum(s - typical[:, None], 0), s / 4)
         v[HISTORY] += (2 * s + 0.03 * population[CONSORTIUM]) / (1 + self._count[HISTORY])
+        v[HISTORY] = np.maximum(v[HISTORY], v[CONSORTIUM] * np.isnan(banks.baseline))
         return v

@@ -6,7 +6,7 @@ import numpy as np
 
 from tests.faults.checker.detector.reference import Banks, Reference, replace_absent
 from tests.faults.checker.detector.scores import Assessment, assess_banks
-from tests.faults.checker.detector.specification import CONSORTIUM, HISTORY, INDEX, IS_NEW, NAMES
+from tests.faults.checker.detector.specification import INDEX, NAMES, TESTS
 
 
 def _create_absent() -> np.ndarray:
@@ -32,6 +32,8 @@ class Bank:
     errors: np.ndarray = field(default_factory=_create_absent)
     baseline: np.ndarray = field(default_factory=_create_absent)
     previous: np.ndarray = field(default_factory=_create_absent)
+    volatility: np.ndarray = field(default_factory=lambda: np.zeros(len(TESTS)))
+    """By test. The coefficient is 0 outside the history tests."""
     baseline_count: int = 0
     flag_count: int = 0
     flag_kind: int = 0
@@ -54,8 +56,8 @@ def _stack_banks(banks: list[Bank]) -> Banks:
 def _assess_each(reference: Reference, banks: list[Bank]) -> list[Assessment]:
     if not banks:
         return []
-    *values, deviations = assess_banks(reference, _stack_banks(banks))
-    return [Assessment(*row) for row in zip(*values, deviations.swapaxes(0, 1), strict=True)]
+    columns = assess_banks(reference, _stack_banks(banks))
+    return [Assessment(*row) for row in zip(*columns, strict=True)]
 
 
 class Detector:
@@ -93,7 +95,7 @@ class Detector:
             if bank.index >= 0 and entry["client_id"] not in manifest["accepted_baselines"]
         ]
         for bank, assessment in zip(archived, _assess_each(reference, archived), strict=True):
-            _archive_snapshot(bank, assessment, reference.shift, settings)
+            _archive_snapshot(bank, assessment, reference, settings)
         for bank, entry in changed:
             bank.record_snapshot(entry, version)
 
@@ -118,11 +120,12 @@ class Detector:
         for bank in banks.values():
             bank.baseline = _round_values(bank.baseline + drift)
             bank.previous = _round_values(bank.previous + drift)
+            bank.volatility = _round_values(bank.volatility)
         return results
 
 
 def _archive_snapshot(
-    bank: Bank, assessment: Assessment, shift: np.ndarray, settings: dict
+    bank: Bank, assessment: Assessment, reference: Reference, settings: dict
 ) -> None:
     is_lasting = (
         bank.flag_count + 1 >= settings["rebaseline_snapshots"]
@@ -132,17 +135,17 @@ def _archive_snapshot(
         bank.flag_count, bank.flag_kind = bank.flag_count + 1, assessment.kind
         return
     bank.flag_count = bank.flag_kind = 0
-    y = bank.latest - shift
-    d = y - bank.baseline
+    y, expected = bank.latest - reference.shift, reference.compute_expected(bank.baseline)
+    d = y - expected
     restarts = is_lasting or abs(d[INDEX["accounts"]]) > 0.1
     bank.baseline_count = 1 if restarts else bank.baseline_count + 1
     is_outlier = np.abs(assessment.deviations) > 3
     is_repeated = np.abs(y - bank.previous) < np.abs(d) / 2
-    gain = np.where(is_outlier[HISTORY], is_repeated, max(1 / bank.baseline_count, 0.2))
-    gain = gain * (assessment.suspicion < 2.5)
-    baseline = np.where(
-        restarts | np.isnan(bank.baseline), y, bank.baseline + gain * replace_absent(d)
-    )
-    if is_outlier[CONSORTIUM, INDEX["new.growth"]]:
-        baseline[IS_NEW & np.isnan(bank.previous)] = np.nan
-    bank.baseline, bank.previous = baseline, y
+    is_trusted = assessment.suspicion < 3
+    gain = is_trusted * np.where(is_outlier, is_repeated, max(1 / bank.baseline_count, 0.2))
+    bank.baseline = np.where(restarts | np.isnan(expected), y, expected + gain * replace_absent(d))
+    bank.previous = y
+    if restarts or is_trusted:
+        square = np.minimum(np.abs(assessment.sizes), 3 * assessment.allowances) ** 2
+        gain = max(1 / max(bank.baseline_count - 1, 1), 0.1)
+        bank.volatility = bank.volatility + gain * (square - bank.volatility)

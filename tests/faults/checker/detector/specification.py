@@ -1,4 +1,4 @@
-"""The table of tests, read from docs/weighting.md so that the page itself is under test."""
+"""The tables of docs/weighting.md, read from the page so that it is itself under test."""
 
 import re
 from pathlib import Path
@@ -12,50 +12,60 @@ COMPARISONS = HISTORY, CONSORTIUM, PEERS = range(3)
 COVARIATES = ("accounts", "internal_share", "inbound_share", "repeat_depth", "repeat_volume")
 PROFILE = (*COVARIATES, "time_resolution")
 
-_AFFINITIES = (
-    *("pair_recurrence", "pair_collision", "reciprocity", "feature_affinity", "two_hop_affinity"),
-    *("sender_activity", "receiver_activity"),
+_WITH_BOTH_FORMS = (
+    *("pair_recurrence", "pair_collision", "reciprocity", "feature_affinity", "partner_affinity"),
+    *("account_affinity", "sender_activity", "receiver_activity", "identical_rows", "near_copies"),
+    *("far_copies", "equal_amounts", "double_pairs", "silenced_senders"),
 )
 _WITH_NEW_FORM = (
-    *_AFFINITIES,
-    *("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts"),
-    *("double_pairs", "foreign_rows", "volume", "degree_cap", "silenced_senders", "time_gaps"),
-    "id_gaps",
+    *_WITH_BOTH_FORMS,
+    *("repeated_ids", "foreign_rows", "degree_cap", "flat_hubs", "time_gaps", "id_gaps"),
 )
-_WITH_ERROR = (*_AFFINITIES, "silent_excess", "far_copies", "double_pairs", "silenced_senders")
+_WITH_ERROR = (*_WITH_BOTH_FORMS, "silent_sender_excess", "silent_receiver_excess")
 
 
 class Test(NamedTuple):
     kind: int
     comparison: int
     loadings: dict[str, float]
-    is_new: bool
+    scale: float
     floor: float
-    volume_effect: float
     unreported_shift: float
-    relative_shift: float
     mark: str
+
+
+def _read_rows(column_count: int) -> list[list[str]]:
+    """Return the rows of the page's tables that have `column_count` columns, without headers."""
+    bodies = re.findall(r"^\|[-|]+\n((?:\|.*\n)+)", PAGE.read_text(), re.MULTILINE)
+    rows = [line.split("|")[1:-1] for body in bodies for line in body.splitlines()]
+    return [[cell.strip() for cell in row] for row in rows if len(row) == column_count]
 
 
 def _read_tests() -> list[Test]:
     tests = []
-    for line in PAGE.read_text().splitlines():
-        cells = [cell.strip() for cell in line.split("|")[1:-1]]
-        if len(cells) != 9 or cells[0] not in KINDS:
-            continue
-        loadings = {name: float(a) for name, a in re.findall(r"`([\w.]+)` ([-\d.]+)", cells[1])}
+    for kind, terms, *margins, shift, mark in _read_rows(7):
+        loadings = {name: float(a) for name, a in re.findall(r"`([\w.]+)` ([-\d.]+)", terms)}
         new = {f"new.{name}": max(a, -1) for name, a in loadings.items() if name in _WITH_NEW_FORM}
-        effects = [float(cell or 0) for cell in cells[5:8]]
-        for comparison, floor in zip(COMPARISONS, cells[2:5], strict=True):
-            for form in filter(None, (loadings, new) if floor else ()):
+        for comparison, margin in zip(COMPARISONS, margins, strict=True):
+            if not margin:
+                continue
+            numbers = [float(number) for number in (*margin.split(","), shift)]
+            for form in (loadings, new) if new and comparison == HISTORY else (loadings,):
                 has_covariates = comparison == PEERS and len(form) > 1
                 used = form | dict.fromkeys(COVARIATES if has_covariates else (), 0.0)
-                kind, is_new = KINDS.index(cells[0]), form is new
-                tests.append(Test(kind, comparison, used, is_new, float(floor), *effects, cells[8]))
+                tests.append(Test(KINDS.index(kind), comparison, used, *numbers, mark))
     return tests
 
 
+def _read_coefficients(test: Test) -> list[float]:
+    """Return the test's coefficient in each row of the allowance's table."""
+    cells = [row[2 + test.comparison] for row in _read_rows(5)]
+    return [getattr(test, cell.strip("`")) if "`" in cell else float(cell) for cell in cells]
+
+
 TESTS = _read_tests()
+COEFFICIENTS = np.array([_read_coefficients(test) for test in TESTS]).T
+"""Indexed by the allowance's cause and by test."""
 NAMES = sorted(
     {name for test in TESTS for name in test.loadings}
     | {*PROFILE, "sampled_rows", "new.sampled_rows"}
