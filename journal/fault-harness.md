@@ -106,6 +106,30 @@ after 4,000 rounds: 88, 85 and 81 MiB, and 89, 85 and 82 MiB. A soak of that com
 2,991 rounds and 224 faults; the full soak and the separate machines ran just before it, on the source
 of `ae7a51f`.
 
+Two runs of 10,000 rounds after that fix passed, but still rose at the end. `mallinfo2`, sampled every
+30 s in each replica, showed steps of 2 MiB in the arenas' size and not in the bytes in use.
+`tracemalloc` found no growing Python allocation, and one block of that size: the table of interned
+strings, which `pathlib` churns with each new file name. The likely mechanism is that the table is
+rebuilt in whichever thread fills it, and that this thread's arena keeps the old one. With one arena for
+all threads the steps are gone.
+
+| Arenas | Three replicas' memory by quarter, MiB | Last over second |
+|---|---|---|
+| One per thread | 246, 256, 262, 290 | 1.14 |
+| One per thread, with the sampling | 246, 256, 262, 276 | 1.08 |
+| One, with the sampling | 237, 243, 252, 255 | 1.05 |
+
+A suspected leak of closed connections in the `tracemalloc` difference was a wrong guess: they were live
+connections that had replaced ones from before the tracing began.
+
+One arena could have made the threads contend. `benchmarks.coordinator` ran alternately without and with
+it, twice, on a machine with a load average of 42, so only a large cost would have shown.
+
+| Workload | Median round, s: per thread | One arena | Peak MiB: per thread | One arena |
+|---|---|---|---|---|
+| 1,000 x 64 KB | 0.63, 0.51 | 0.47, 0.52 | 332, 327 | 306, 298 |
+| 400 x 1 MB | 1.36, 1.30 | 1.38, 1.33 | 358, 377 | 327, 334 |
+
 ## Earlier figures
 
 At `7bc0eaf` the soak had no violation in 15,597 rounds and 550 faults. At `bfe63c6`, separate machines
