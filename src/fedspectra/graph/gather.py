@@ -54,16 +54,14 @@ def gather_values(values: NDArray[Scalar], indices: NDArray[np.uint32]) -> NDArr
 def _gather_words(
     start: int, stop: int, words: NDArray[Any], indices: NDArray[np.uint32], target: NDArray[Any]
 ) -> None:
-    width = words.shape[1]
+    if words.shape[1] == 1:
+        values = words.reshape(-1)
+        _copy_rows(indices[start:stop], values, values[:0], target.reshape(-1)[start:stop])
+        return
     for index in range(start, stop):
         prefetch(words, indices[min(index + PREFETCH_DISTANCE, stop - 1)])
-        source = indices[index]
-        target[index, 0] = words[source, 0]
-        if width == 2:
-            target[index, 1] = words[source, 1]
-        elif width > 2:
-            for column in range(width):
-                target[index, column] = words[source, column]
+        for column in range(words.shape[1]):
+            target[index, column] = words[indices[index], column]
 
 
 def gather_columns(
@@ -129,13 +127,24 @@ def _gather_in_order(
 @compile_kernel
 def _gather_columns(start: int, stop: int, rows: NDArray[np.uint32], triples: Any) -> None:
     for stored, added, result in triples:
-        width = np.uint64(len(result) // len(rows))
-        for index in range(start, stop if width else start):
-            prefetch(stored, rows[min(index + 2 * PREFETCH_DISTANCE, stop - 1)] * width)
-            source, target = rows[index] * width, np.uint64(index) * width
-            last = width - np.uint64(1)
-            if source < len(stored):
-                result[target], result[target + last] = stored[source], stored[source + last]
-            else:
-                source -= np.uint64(len(stored))
-                result[target], result[target + last] = added[source], added[source + last]
+        if len(result) == len(rows):
+            _copy_rows(rows[start:stop], stored, added, result[start:stop])
+        elif len(result):
+            stored_values, added_values = stored.view(np.uint64), added.view(np.uint64)
+            values = result.view(np.uint64)[start:stop]
+            _copy_rows(rows[start:stop], stored_values, added_values, values)
+
+
+@compile_kernel
+def _copy_rows(
+    rows: NDArray[np.uint32], stored: NDArray[Any], added: NDArray[Any], result: NDArray[Any]
+) -> None:
+    """Loops this short keep more loads in flight by themselves than they do with a prefetch."""
+    if len(stored):
+        last_row = np.uint32(len(stored) - 1)
+        for index in range(len(rows)):
+            result[index] = stored[min(rows[index], last_row)]
+    if len(added):
+        for index in range(len(rows)):
+            if rows[index] >= len(stored):
+                result[index] = added[rows[index] - len(stored)]
