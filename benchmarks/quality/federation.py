@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from benchmarks.quality.robust_rules import ROBUST_RULES
-from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_block
+from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_updates
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
@@ -77,7 +77,10 @@ class Federation:
         if self._robust_rule:
             return self._robust_rule(np.stack(deltas))
         value_count = self._layout.value_count
-        return sum_block(self.contributors, lambda client_id: deltas[int(client_id)], value_count)
+        coefficients = {
+            each.client_id: each.weight * each.clip_factor for each in self.contributors
+        }
+        return sum_updates(coefficients, lambda client_id: deltas[int(client_id)], value_count)
 
     def _train_bank(self, index: int) -> tuple[Contribution, np.ndarray]:
         graph, policy = self._graphs[index], self._policy
