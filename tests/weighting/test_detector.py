@@ -65,7 +65,7 @@ def test_spike_of_one_bank_does_not_become_its_baseline(consortium):
 def test_erratic_bank_is_not_flagged_for_a_drop_that_flags_a_steady_one(consortium):
     for volume in (0.05, -0.03) * 8:
         consortium.run_snapshots(1, {4: {"volume": volume}})
-    consortium.run_snapshots(1, {index: {"volume": -0.085} for index in (4, 5)})
+    consortium.run_snapshots(1, {index: {"volume": -0.1} for index in (4, 5)})
     assert list_flagged(consortium.run_round()) == [5]
 
 

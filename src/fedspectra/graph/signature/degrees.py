@@ -10,7 +10,7 @@ from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, Signature
 
-EXACT_ROW_COUNT = 1 << 24
+EXACT_ROW_COUNT = 1 << 22
 SPACED_ROW_COUNT = 1 << 19
 MIN_CAP = 3
 FLAT_NODE_COUNT = 16
