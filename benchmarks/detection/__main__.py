@@ -8,34 +8,21 @@ import argparse
 import json
 import operator
 import os
-from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from multiprocessing import get_context
 from pathlib import Path
 
 import polars as pl
 
-from benchmarks.detection.consortia import Source, list_jobs
-from benchmarks.detection.generators.public import PUBLIC_GRAPHS
+from benchmarks.detection.consortia import (
+    FAMILIES,
+    SMALL_BANK_COUNT,
+    Source,
+    create_executor,
+    list_jobs,
+)
 from benchmarks.detection.replay import replay_consortium
 from benchmarks.detection.summary import add_detection_columns, summarize_rows, tabulate_recall
 
-FAMILIES = {
-    "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
-    "held_out_appends": [("held_out", "append")],
-    "windows": [
-        ("product", "sliding"),
-        ("contacts", "disjoint"),
-        ("urn", "cumulative"),
-        ("gravity", "sliding"),
-        ("churn", "sliding"),
-        ("segments", "disjoint"),
-        ("economy", "sliding"),
-    ],
-    "appends": [("product", "append"), ("segments", "append"), ("economy", "append")],
-    "public": [("public", name) for name in PUBLIC_GRAPHS],
-}
-SMALL_BANK_COUNT = 10
 PUBLIC_SEED_MULTIPLE = 2
 """A public graph has few banks, so it is partitioned more often."""
 
@@ -82,15 +69,8 @@ def main():
     families = arguments.families or [
         name for name in FAMILIES if name != "public" or arguments.data
     ]
-    for name in (
-        "OMP_NUM_THREADS",
-        "NUMBA_NUM_THREADS",
-        "POLARS_MAX_THREADS",
-        "OPENBLAS_NUM_THREADS",
-    ):
-        os.environ[name] = "1"
     results = {}
-    with ProcessPoolExecutor(arguments.processes, get_context("spawn")) as executor:
+    with create_executor(arguments.processes) as executor:
         for family in families:
             settings = run_family(family, arguments, executor)
             results[family] = {name: summarize_rows(rows) for name, rows in settings.items()}

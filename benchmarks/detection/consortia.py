@@ -1,7 +1,10 @@
 """The consortia of the benchmark, each as a list of cases."""
 
+import os
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
+from multiprocessing import get_context
 
 from benchmarks.detection import held_out
 from benchmarks.detection.cases import (
@@ -14,11 +17,27 @@ from benchmarks.detection.cases import (
 )
 from benchmarks.detection.generators import economy
 from benchmarks.detection.generators.export import generate_bank
-from benchmarks.detection.generators.public import BANK_COUNT, partition_public
+from benchmarks.detection.generators.public import BANK_COUNT, PUBLIC_GRAPHS, partition_public
 from fedspectra.simulation.dataset import Snapshot
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
+FAMILIES = {
+    "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
+    "held_out_appends": [("held_out", "append")],
+    "windows": [
+        ("product", "sliding"),
+        ("contacts", "disjoint"),
+        ("urn", "cumulative"),
+        ("gravity", "sliding"),
+        ("churn", "sliding"),
+        ("segments", "disjoint"),
+        ("economy", "sliding"),
+    ],
+    "appends": [("product", "append"), ("segments", "append"), ("economy", "append")],
+    "public": [("public", name) for name in PUBLIC_GRAPHS],
+}
+SMALL_BANK_COUNT = 10
 SNAPSHOT_COUNT = 6
 PRODUCT_STEPS = {"sliding": 0.25, "disjoint": 1.0, "append": 0.1}
 
@@ -30,6 +49,13 @@ class Source:
     generator: str
     mode: str
     seed: int
+
+
+def create_executor(process_count):
+    """Return a pool of single-threaded processes."""
+    for name in ("OMP_NUM", "NUMBA_NUM", "POLARS_MAX", "OPENBLAS_NUM"):
+        os.environ[name + "_THREADS"] = "1"
+    return ProcessPoolExecutor(process_count, get_context("spawn"))
 
 
 def list_jobs(source, bank_count, data_directory, has_updates):

@@ -37,7 +37,7 @@ def replay_trial(cases, corrupted, round_count):
         rounds = []
         for _ in range(round_count):
             contributions = [
-                _create_contribution(index, snapshot, report, version)
+                create_contribution(index, snapshot, report, version)
                 for index, report in enumerate(reports)
             ]
             result = weigh_round(contributions, state, POLICY, version)
@@ -74,7 +74,7 @@ def replay_trial(cases, corrupted, round_count):
     return pl.DataFrame(rows, infer_schema_length=None).with_columns(**baselines)
 
 
-def _create_contribution(index, snapshot, report, version):
+def create_contribution(index, snapshot, report, version):
     return Contribution(
         client_id=f"{index:04d}",
         update_id="",

@@ -119,6 +119,15 @@ def test_uniform_phantoms_are_counted_without_history_or_repeats(accounts, one_o
     assert faulty == pytest.approx(-SIZE, abs=0.03)
 
 
+def test_unlikely_pairs_are_listed_only_if_there_are_many(accounts, one_off_transfers):
+    assert "unlikely_pairs" not in find_suspect_rows(build_graph(accounts, one_off_transfers))
+    src, dst = np.random.default_rng(3).integers(ACCOUNT_COUNT, size=(2, 3000))
+    rows = pl.concat([one_off_transfers, pl.DataFrame({"src": src, "dst": dst})])
+    suspects = find_suspect_rows(build_graph(accounts, rows))["unlikely_pairs"]
+    assert len(suspects) > 100
+    assert (suspects >= one_off_transfers.height).mean() > 0.95
+
+
 def test_graph_without_structure_has_no_partner_affinity(accounts, one_off_transfers):
     scores = compute_signature(build_graph(accounts, one_off_transfers))
     assert scores["partner_affinity"] < math.log(0.1)
