@@ -10,7 +10,7 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.signature import compute_signature, degrees
 from fedspectra.protocol.signature import validate_signature
 
-NODE_COUNT = 12
+GRAPH_SIZE = 12
 
 
 def build_from_edges(edges, account_count=8):
@@ -20,14 +20,14 @@ def build_from_edges(edges, account_count=8):
 
 def compute_with_scipy(edges):
     src, dst = np.array(edges, np.int64).reshape(-1, 2).T
-    directed = scipy.sparse.coo_array((np.ones(len(src)), (src, dst)), (NODE_COUNT, NODE_COUNT))
+    directed = scipy.sparse.coo_array((np.ones(len(src)), (src, dst)), (GRAPH_SIZE, GRAPH_SIZE))
     adjacency = (directed + directed.T).tocsr()
     degree = adjacency.sum(axis=1)
     return degree @ laplacian(adjacency) @ degree / (degree @ degree) if edges else 0.0
 
 
 @settings(derandomize=True, deadline=None, max_examples=60)
-@given(st.lists(st.tuples(*[st.integers(0, NODE_COUNT - 1)] * 2), max_size=60))
+@given(st.lists(st.tuples(*[st.integers(0, GRAPH_SIZE - 1)] * 2), max_size=60))
 def test_degree_laplacian_agrees_with_scipy(edges):
     scores = compute_signature(build_from_edges(edges))
     validate_signature(scores)

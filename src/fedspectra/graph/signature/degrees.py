@@ -6,11 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, Signature
 
-EXACT_ROW_COUNT = 1 << 22
+EXACT_ROW_COUNT = 1 << 24
 SPACED_ROW_COUNT = 1 << 19
 MIN_CAP = 3
 FLAT_NODE_COUNT = 16
@@ -31,8 +32,10 @@ def compute_degree_laplacian(graph: Graph) -> float:
     if graph.transfer_count <= EXACT_ROW_COUNT:
         energy = 0.0
         for chunk in graph.iter_transfers(columns=()):
-            differences = _read_degrees(degrees, chunk.src) - _read_degrees(degrees, chunk.dst)
-            energy += float(np.square(differences).sum())
+            src, dst = (np.require(each, np.uint32, ["C", "W"]) for each in (chunk.src, chunk.dst))
+            energy += sum(
+                run_in_parallel(_sum_energy, len(src), src, dst, degrees, chunk_size=1 << 20)
+            )
         return energy / squares
     rows = np.linspace(0, graph.snapshot_row_count - 1, SPACED_ROW_COUNT).astype(np.uint32)
     if graph.overlay is not None and len(removed := graph.overlay.removed_rows):
@@ -77,6 +80,20 @@ def measure_caps(row_count: int, *degree_sequences: NDArray[Any]) -> Signature:
             spread = (int(shortfalls[FLAT_NODE_COUNT - 1]) + 0.5) / math.sqrt(largest)
             flatness = max(flatness, 1 - spread / USUAL_SPREAD)
     return {"degree_cap": capped_count / row_count, "flat_hubs": flatness}
+
+
+@compile_kernel
+def _sum_energy(
+    start: int,
+    stop: int,
+    src: NDArray[np.uint32],
+    dst: NDArray[np.uint32],
+    degrees: NDArray[np.uint32],
+) -> float:
+    energy = 0.0
+    for row in range(start, stop):
+        energy += (float(degrees[src[row]]) - float(degrees[dst[row]])) ** 2
+    return energy
 
 
 def _read_degrees(degrees: NDArray[np.uint32], nodes: NDArray[np.uint32]) -> NDArray[np.float64]:
