@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.detection.generators.economy import Settings
 from fedspectra import weighting
+from fedspectra.protocol.policy import WeightingPolicy
 from tests.faults.checker.audit import compare_fields
 from tests.faults.checker.detector import scores
 from tests.faults.checker.weights import WeightModel
@@ -13,7 +14,7 @@ from tests.faults.cluster import create_policy
 from tests.faults.cohorts import create_rounds
 
 
-def create_manifests(mode, bank_count, snapshot_count) -> Iterator[dict]:
+def create_manifests(mode, bank_count, snapshot_count, **weighting_settings) -> Iterator[dict]:
     """Banks are absent, join late, are revoked, and have their baselines accepted."""
     settings = Settings(
         bank_count=bank_count,
@@ -24,7 +25,10 @@ def create_manifests(mode, bank_count, snapshot_count) -> Iterator[dict]:
         corrupted_fraction=0.3,
         fault_rates=(0.2, 0.5),
     )
-    policy, random, state = create_policy(), Random(0), weighting.create_initial_state()
+    policy = msgspec.structs.replace(
+        create_policy(), weighting=WeightingPolicy(**weighting_settings)
+    )
+    random, state = Random(0), weighting.create_initial_state()
     for parent_version, contributions in enumerate(create_rounds(settings)):
         present = [each for each in contributions if random.random() < 0.9]
         absent = [each.client_id for each in contributions if each not in present]
@@ -58,6 +62,7 @@ def find_mismatches(manifests) -> Iterator[str]:
         ("disjoint", 20, 12),
         ("append", 20, 12),
         pytest.param("append", 4, 6, id="no-center-and-too-few-peers"),
+        pytest.param("append", 5, 6, id="minimum-peer-count"),
         pytest.param("sliding", 7, 16, id="few-banks-and-minimum-volatility-gain"),
         pytest.param("append", 130, 2, id="maximum-peer-count"),
     ],
@@ -67,6 +72,11 @@ def test_documentation_gives_the_weights_of_real_signatures(mode, bank_count, sn
     assert list(find_mismatches(manifests)) == []
     flags = {entry["flagged"] for manifest in manifests for entry in manifest["contributors"]}
     assert flags == {False, True}
+
+
+def test_documentation_gives_the_weights_after_a_lasting_change():
+    manifests = create_manifests("sliding", 20, 8, rebaseline_snapshots=2)
+    assert list(find_mismatches(manifests)) == []
 
 
 def test_omitting_any_cause_of_the_allowance_is_a_mismatch(monkeypatch):
