@@ -163,10 +163,24 @@ def test_hubs_that_lose_rows_after_their_truncation_are_still_flat(accounts, tra
     assert compute_signature(build_graph(accounts, transfers))["flat_hubs"] == 0
 
 
-def test_several_gaps_add_up(accounts, transfers):
+@pytest.mark.parametrize("unit", [1, 1000], ids=["seconds", "milliseconds"])
+def test_several_gaps_add_up(accounts, transfers, unit):
     is_lost = (pl.col("timestamp") // 86_400).is_in([3.0, 8.0, 13.0, 19.0, 25.0])
-    change = measure_change(accounts, transfers, transfers.filter(~is_lost))
+    times = (pl.col("timestamp") + 1.7e9) * unit
+    before, after = (rows.with_columns(times) for rows in (transfers, transfers.filter(~is_lost)))
+    change = measure_change(accounts, before, after)
     assert change["time_gaps"] == pytest.approx(SIZE, abs=0.02)
+
+
+def test_closed_accounts_in_their_own_id_range_are_no_dropped_partition(accounts, transfers):
+    rows = transfers.filter(pl.col("src") >= 400, pl.col("dst") >= 400)
+    assert compute_signature(build_graph(accounts, rows))["silent_ids"] == 0
+
+
+def test_append_of_few_senders_reports_only_its_size(accounts, transfers):
+    previous = build_graph(accounts, transfers)
+    graph = build_graph(accounts, transfers.filter(pl.col("src") < 19), previous, append=True)
+    assert [name for name in compute_signature(graph) if name.startswith("new.")] == ["new.growth"]
 
 
 def test_nights_and_weekends_are_no_gap(accounts, transfers):

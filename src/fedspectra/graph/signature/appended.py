@@ -29,8 +29,9 @@ def measure_appended(graph: Graph) -> Signature:
         np.concatenate([getattr(chunk, name) for chunk in chunks]) for name in ("row", "src", "dst")
     )
     scores = {"growth": math.log(len(rows) / max(graph.transfer_count - len(rows), 1))}
-    if len(rows) >= MIN_ROW_COUNT:
-        senders, out_degrees = np.unique_counts(src)
+    senders, out_degrees = np.unique_counts(src)
+    # The rows of fewer senders describe individuals.
+    if len(senders) >= MIN_ROW_COUNT:
         scores |= measure_caps(len(rows), out_degrees, np.unique_counts(dst).counts)
         spaced_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
         scores |= measure_coverage(graph.read_transfers(spaced_rows), len(rows))

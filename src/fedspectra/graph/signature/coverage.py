@@ -1,5 +1,7 @@
 """Holes in the sequences of timestamps and transfer ids."""
 
+import math
+
 import numpy as np
 
 from fedspectra.graph.signature.grouping import Floats, Mask
@@ -54,12 +56,14 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
 
 def _measure_weekly_holes(times: Floats, resolution: float) -> float:
     """Return the share of rows missing from empty hours, judged by those hours of other weeks."""
-    hour_count = (times[-1] - times[0]) / HOUR
+    # The size of a time since 1970 shows whether it counts seconds, milliseconds or less.
+    hour = HOUR * 1000 ** max(int(math.log10(max(times[0], 1)) - 8) // 3, 0)
+    hour_count = (times[-1] - times[0]) / hour
     if not MIN_WEEK_COUNT <= hour_count / WEEK_HOURS <= MAX_WEEK_COUNT:
         return 0.0
-    shortest = max(resolution / HOUR, MIN_BIN_ROWS * hour_count / len(times))
+    shortest = max(resolution / hour, MIN_BIN_ROWS * hour_count / len(times))
     hours = next((each for each in BIN_HOURS if each >= shortest), BIN_HOURS[-1])
-    counts = np.bincount(((times - times[0]) // (hours * HOUR)).astype(np.intp))
+    counts = np.bincount(((times - times[0]) // (hours * hour)).astype(np.intp))
     period = WEEK_HOURS // hours
     weeks = np.pad(counts.astype(np.float64), (0, -len(counts) % period), constant_values=np.nan)
     weeks = weeks.reshape(-1, period)

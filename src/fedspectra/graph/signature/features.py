@@ -21,14 +21,16 @@ def read_features(graph: Graph, account_rows: AccountRows) -> tuple[Signals, Acc
     distinct_rows, inverse = np.unique(account_rows[is_account], return_inverse=True)
     indices = np.full_like(account_rows, -1)
     indices[is_account] = inverse
-    signals = standardize_columns(graph.features.take(distinct_rows, axis=0))
-    if signals.shape[1] > SIGNAL_WIDTH:
-        columns = [signals[:, start::SIGNAL_WIDTH].sum(axis=1) for start in range(SIGNAL_WIDTH)]
-        signals = standardize_columns(np.column_stack(columns))
+    signals = _standardize_columns(graph.features[distinct_rows, :SIGNAL_WIDTH])
+    if graph.features.shape[1] > SIGNAL_WIDTH:
+        for start in range(SIGNAL_WIDTH, graph.features.shape[1], SIGNAL_WIDTH):
+            block = graph.features[distinct_rows, start : start + SIGNAL_WIDTH]
+            signals[:, : block.shape[1]] += _standardize_columns(block)
+        signals = _standardize_columns(signals)
     return np.pad(signals, ((0, 1), (0, 0))), indices
 
 
-def standardize_columns(values: Signals) -> Signals:
+def _standardize_columns(values: Signals) -> Signals:
     """Return `values` with heavy tails compressed, unit variance, and the mean where missing."""
     values = np.copysign(np.sqrt(np.sqrt(np.abs(values))), values)
     spaced = values[:: len(values) // SCALE_ROW_COUNT + 1].astype(np.float64)

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.ids import recover_codes
 from fedspectra.graph.signature.features import Signals, read_features
-from fedspectra.graph.signature.grouping import Keys, Mask
+from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_accounts
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import ERROR_SUFFIX, MIN_ACCOUNT_COUNT, Signature
@@ -28,41 +28,37 @@ def measure_silence(graph: Graph) -> Signature:
     nodes = choose_accounts(graph, ACCOUNT_COUNT)
     sent, received = graph.out_degree[nodes], graph.in_degree[nodes]
     signals, indices = read_features(graph, graph.account_rows[nodes])
-    scores = {"silent_ids": measure_silent_ids(graph.node_keys[nodes], sent > 0, received > 0)}
+    codes = recover_codes(graph.node_keys[nodes])
+    scores: Signature = {}
+    silent_shares = []
     for name, degrees, reverse_degrees in (
         ("silent_sender_excess", sent, received),
         ("silent_receiver_excess", received, sent),
     ):
-        # Dormant accounts are silent in both directions.
+        silent_shares += [_measure_classes(codes % modulus, degrees > 0) for modulus in MODULI]
+        # Dormant accounts are silent in both directions, and often have their own range of ids.
         used = np.flatnonzero(reverse_degrees)
-        if len(used) * ACTIVE_SHARE >= MIN_ACCOUNT_COUNT:
-            is_active = _predict_active(
-                degrees[used], reverse_degrees[used], signals[indices[used]]
-            )
-            scores[name], scores[name + ERROR_SUFFIX] = _estimate_excess(degrees[used[is_active]])
-    return scores
+        if len(used) * ACTIVE_SHARE < MIN_ACCOUNT_COUNT:
+            continue
+        degrees, ranks = degrees[used], np.argsort(np.argsort(codes[used]))
+        silent_shares += [
+            _measure_classes(ranks * count // len(used), degrees > 0) for count in RANGE_COUNTS
+        ]
+        is_active = _predict_active(degrees, reverse_degrees[used], signals[indices[used]])
+        scores[name], scores[name + ERROR_SUFFIX] = _estimate_excess(degrees[is_active])
+    return scores | {"silent_ids": -math.log1p(-min(max(silent_shares), 0.99))}
 
 
-def measure_silent_ids(keys: Keys, *activities: Mask) -> float:
-    """Return -ln(1 - share of `keys` in id ranges or residue classes that are wholly inactive).
-
-    The result is the largest lower confidence bound over the partitionings and `activities`.
-    """
-    codes = recover_codes(keys)
-    ranks = np.argsort(np.argsort(codes))
-    partitionings = [codes % modulus for modulus in MODULI]
-    partitionings += [ranks * count // max(len(keys), 1) for count in RANGE_COUNTS]
-    largest = 0.0
-    for is_active in (each for each in activities if np.count_nonzero(each) >= MIN_ACCOUNT_COUNT):
-        for classes in partitionings:
-            sizes = np.bincount(classes)
-            chances = (1 - is_active.mean()) ** sizes
-            excess = sizes @ ((np.bincount(classes, is_active) == 0) - chances)
-            deviation = math.sqrt(np.square(sizes) @ (chances * (1 - chances)))
-            excess -= CHANCE_DEVIATIONS * deviation
-            excess -= sizes.max() * min(chances.sum() / NEGLIGIBLE_CHANCE, 1)
-            largest = max(largest, excess / len(keys))
-    return -math.log1p(-min(largest, 0.99))
+def _measure_classes(classes: NDArray[np.int64], is_active: Mask) -> float:
+    """Return a lower confidence bound on the share of accounts in wholly inactive `classes`."""
+    if np.count_nonzero(is_active) < MIN_ACCOUNT_COUNT:
+        return 0.0
+    sizes = np.bincount(classes)
+    chances = (1 - is_active.mean()) ** sizes
+    excess = sizes @ ((np.bincount(classes, is_active) == 0) - chances)
+    excess -= CHANCE_DEVIATIONS * math.sqrt(np.square(sizes) @ (chances * (1 - chances)))
+    excess -= sizes.max() * min(chances.sum() / NEGLIGIBLE_CHANCE, 1)
+    return max(float(excess) / len(classes), 0.0)
 
 
 def _predict_active(
