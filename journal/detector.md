@@ -1,5 +1,8 @@
 # How signatures become flags
 
+This is the first design. [detector-margins.md](detector-margins.md) replaced its constants, and the
+generator that is called held-out here is now the tuning generator `economy`.
+
 ## Problem
 
 Healthy banks differ by more than a fault changes them, they form several kinds with heavy tails, and
@@ -135,9 +138,3 @@ one would fit the detector to the generator that reports it. The better design i
 these two tests only for banks without timestamps, and to keep the allowance for a common shift while
 fewer than five banks report a statistic. **A detector that uses this section needs a new held-out
 generator.**
-
-## Not solved
-
-- False flags on the held-out appends and in consortia of 10: see the previous section.
-- Evidence does not accumulate over snapshots, which would help small appends most.
-- A bank has no variance of its own, so one with an erratic volume is flagged in its quiet periods.

@@ -1,5 +1,8 @@
 # Which statistics the signature has
 
+[mixture-bound.md](mixture-bound.md) and [detector-margins.md](detector-margins.md) have the later
+additions and removals.
+
 ## Problem
 
 FedSDR's score d'Ld / d'd mostly measures a bank's largest hubs. Among unlike banks it says little

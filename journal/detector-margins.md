@@ -1,0 +1,94 @@
+# Fitting the detector's margins
+
+## Problem
+
+The first detector had about 110 constants that were set by hand on six generators, and it flagged
+2.6% of the healthy appends of a seventh. [detector.md](detector.md) has its design.
+
+## Method
+
+A test's score is its size over a root sum of squares of causes. With each cause recorded per test,
+bank and round, the coefficients can be fitted by gradient descent on a smoothed recall less a multiple
+of the smoothed false flags. The record depends on the coefficients through the baselines, so replay
+and fit alternated five times.
+
+The final data were 13 generators and 4 public graphs: 64 consortia of 160 banks and 6 snapshots, 5 of
+100 banks and 24 snapshots, and 32 partitions into 20 banks. Each was replayed with one and two rounds
+per snapshot, and in consortia of 10. Six generators were written for this without reading the
+detector; commit b69a46c has them. `benchmarks.detection.tuning` is the same fit in a shorter
+form, on the generators that the repository keeps, so it does not return the same table.
+
+Figures are percent false flags / recall in the first affected snapshot, on windows with two rounds
+per snapshot, one run each. "Cross-validated" means three folds of whole generators.
+
+## Steps
+
+On 10 generators:
+
+| Detector | Windows | Appends | 10 banks |
+|---|---|---|---|
+| Hand-set, before 2f31052 | 0.97 / 73.9 | 1.95 / 58.0 | 1.96 / 66.9 |
+| Plus the new statistics, hand-set | 2.10 / 79.3 | 3.44 / 65.7 | 3.13 / 72.4 |
+| Fitted, 12 causes, in sample | 0.24 / 84.4 | 0.39 / 70.4 | 0.68 / 78.9 |
+| The same, cross-validated | 0.60 / 83.2 | 0.57 / 69.7 | 1.77 / 77.9 |
+| 8 causes, fewer coefficients, cross-validated | 0.55 / 81.8 | 0.49 / 67.4 | 1.41 / 77.0 |
+| Monotone boosted trees over those scores, cross-validated | 0.76 / 83.7 | 0.69 / 70.9 | 1.75 / 79.2 |
+
+The fit's own figures use a threshold of 4 throughout and omit banks after a fault, so a replay has
+more false flags (0.86% against 0.62% in one step). At equal false flags the trees gained one point, so
+a maximum over tests loses little, and it can be written down.
+
+Three further generators were harder, mostly through erratic volumes and large paydays. On all 13,
+cross-validated, as the objective's weighted recall at 0.5% and 1% false flags over all settings:
+
+| Change | At 0.5% | At 1% |
+|---|---|---|
+| Every candidate test | 66.3 | 72.3 |
+| Without the tests that caught almost nothing alone | 68.9 | 74.1 |
+| Plus a cost on healthy scores near the threshold, and on small margins | 69.8 | 74.1 |
+| That, without the peers' size as a cause | 68.9 | 73.7 |
+| That, without the bank's own volatility | 69.1 | 73.9 |
+| That, without a rise in volume as a cause | 69.7 | 74.1 |
+| That, without requiring a drop to lower the volume | 70.1 | 74.4 |
+
+The last two causes were removed. I had expected the volume requirement to matter, and shares of a
+statistic's level too; neither did. The chosen detector has 0.70 / 80.1 on windows, 1.02 / 63.4 on
+appends and 1.25 / 75.8 among 10 banks when cross-validated. Its replay in sample has 0.53 / 81.3,
+0.60 / 64.3 and 0.85 / 76.2.
+
+Left alone, the fit shrinks every margin that no generator tests. The allowances for an unreported
+payday therefore have lower limits: without them, 11-18% of the banks of five consortia were flagged in
+one first round. With them the worst is 15%, then 10%.
+
+## Structure
+
+| Change, by itself | Windows | Kept |
+|---|---|---|
+| None | 0.80 / 82.0 | |
+| Release threshold 3.9 instead of 3 | 0.67 / 82.0 | as 3.5, which keeps some hysteresis |
+| A snapshot moves the baseline up to a suspicion of 3.9 instead of 2.5 | 0.75 / 82.0 | as 3; ramps in appends lose 2 points at 3.9 |
+| At most 11 peers instead of 17 | 0.77 / 82.0 | as 13 |
+| Least baseline gain 0.4; outliers from 5; tail degrees 4; shift gain 0.1 | within 0.02 / 0.1 | no |
+
+- **First appends.** A payday in a bank's first append became its baseline, and every later append was a
+  drop. The consortium now stands in for the absent baseline. That also replaced the consortium test
+  of `new.growth`, which would have locked out a bank with a longer window than the others.
+- **Discarding the baseline of a bank that only its peers flag,** since it probably has the same fault,
+  raised restored trust on the public graphs from 96.7% to 98.3%, and lowered it on generated windows
+  from 98.7% to 98.5%. Not kept.
+
+## Statistics that changed
+
+| Statistic | Result |
+|---|---|
+| Silent excess in the most active quarter | 1.5 to 5 times the signal over noise where activity is predictable, and a half to 1.3 times elsewhere |
+| Silent id ranges and residue classes | 0 at nearly every healthy bank, and 0.2 for a partition of 20%. A review found that closed accounts in their own range triggered it, so ranges now count only accounts that are active in the other direction |
+| A pile-up within 25% of the largest degree | Flagged equal-sized employers on a payday, and missed soft limits. Replaced by `flat_hubs` |
+| Share of rows at hubs; silenced receivers; silent ids and time span of appends | Removed: their false flags cost more than they caught alone |
+
+## Not solved
+
+- Evidence does not accumulate over snapshots.
+- A bank's volatility is learned only from unflagged snapshots, so slowly. Generators with erratic
+  banks still have 1-2.6% false flags.
+- A local holiday, and a range of ids that only receives, are flagged as drops.
