@@ -130,6 +130,13 @@ it, twice, on a machine with a load average of 42, so only a large cost would ha
 | 1,000 x 64 KB | 0.63, 0.51 | 0.47, 0.52 | 332, 327 | 306, 298 |
 | 400 x 1 MB | 1.36, 1.30 | 1.38, 1.33 | 358, 377 | 327, 334 |
 
+The remaining rise, about 1 MiB per replica in 1,000 rounds, was garbage after all: the tracebacks of
+requests that a fault had failed, 200 to 2,200 objects a minute, which waited for the collector's raised
+threshold of 100,000. With a collection each minute, a replica's allocated blocks stayed at 243,000. The
+soak's small model hid how much such cycles can hold. With a 1 MiB model, 20 banks and continuous pauses,
+partitions and resets, a collection after 30 s freed 7 to 37 MiB in 2,200 to 3,600 objects, and took 4 to
+27 ms. By extrapolation the threshold allowed about 1 GiB. A replica now also collects every 60 s.
+
 ## Earlier figures
 
 At `7bc0eaf` the soak had no violation in 15,597 rounds and 550 faults. At `bfe63c6`, separate machines

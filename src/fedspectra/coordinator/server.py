@@ -23,6 +23,9 @@ _THREAD_COUNT = 32
 _COLLECTION_THRESHOLD = 100_000
 """Above the objects of a round's requests, which reference counting frees. At Python's default
 of 700, the cycle collector traverses every waiting request several times per round."""
+_COLLECTION_INTERVAL = 60.0
+"""The traceback of a failed request is a reference cycle of a few objects that can hold megabytes
+of payload, so the threshold alone does not bound the memory."""
 _DESCRIPTOR_LIMIT = 1 << 16
 _CONNECTION_BACKLOG = 4096
 
@@ -49,6 +52,7 @@ async def run_replica(config: ReplicaConfig) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, _DESCRIPTOR_LIMIT), hard_limit))
     gc.freeze()
     gc.set_threshold(_COLLECTION_THRESHOLD)
+    _collect_garbage_periodically()
     await serve_https(Replica(config))
 
 
@@ -64,6 +68,11 @@ async def serve_https(replica: Replica) -> None:
                 tasks.create_task(replica.run())
     except ExceptionGroup as group:
         raise _find_expected_error(group) or group from None
+
+
+def _collect_garbage_periodically() -> None:
+    gc.collect()
+    asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL, _collect_garbage_periodically)
 
 
 def _open_listener(config: ReplicaConfig) -> socket.socket:
