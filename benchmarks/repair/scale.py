@@ -171,7 +171,7 @@ def time_repair(store: GraphStore, trusted: Graph | None, parameters: Tensors) -
     ):
         started_at = time.monotonic()
         result = repair_graph(snapshot, trusted, diagnosis, parameters, MODEL)
-        repaired = store.publish_overlay(snapshot, result.overlay)
+        repaired = store.publish_graph(result.graph)
         compute_signature(repaired)
         write_repair_report(directory / "report.parquet", snapshot, result)
     rows = {change.reason: len(change.rows) for change in result.changes}

@@ -96,7 +96,7 @@ class GlobalModel:
         self, snapshot: Graph, trusted: Graph | None, diagnosis: Diagnosis, previous: Graph | None
     ) -> tuple[Graph, RepairResult]:
         result = repair_graph(snapshot, trusted, diagnosis, self.parameters, self.spec, previous)
-        return snapshot.with_overlay(result.overlay) if result.overlay else snapshot, result
+        return result.graph, result
 
 
 class HeldOutSource:

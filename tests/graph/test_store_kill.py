@@ -54,7 +54,7 @@ def test_sigkill_leaves_a_whole_snapshot_and_the_pinned_version(bank):
     windows = [select_window(bank.directory, snapshot) for snapshot in range(PART_COUNT)]
     expected = [digest_graph(build_graph(*read_tables(window))) for window in windows]
     overlay = Overlay(np.array([3], np.uint32))
-    pinned = bank.store.publish_overlay(bank.store.ingest(windows[1]), overlay)
+    pinned = bank.store.publish_graph(bank.store.ingest(windows[1]).with_overlay(overlay))
     pinned_digest, first_size = digest_graph(pinned), bank.measure_store_bytes()
 
     generator = random.Random(0)

@@ -50,7 +50,7 @@ def test_kept_overlay_keeps_its_snapshot_and_other_versions_are_deleted(bank):
     node = np.array([1], np.uint32)
     added = Transfers(node, node, node, np.ones(1))
     overlay = Overlay(np.array([5, 2], np.uint32), added, np.array([9], np.uint64))
-    repaired = bank.store.publish_overlay(bank.ingest(), overlay)
+    repaired = bank.store.publish_graph(bank.ingest().with_overlay(overlay))
     assert (repaired.snapshot, repaired.transfer_count) == (1, 299)
     assert repaired.version != repaired.snapshot_id
     versions = []
@@ -141,7 +141,7 @@ def test_readers_see_whole_versions_during_ingest_and_clean_up(bank):
 
 def test_kill_before_any_file_operation_leaves_a_usable_store(bank, monkeypatch):
     bank.add_transfers(100)
-    pinned = bank.store.publish_overlay(bank.ingest(), Overlay(np.array([3], np.uint32)))
+    pinned = bank.store.publish_graph(bank.ingest().with_overlay(Overlay(np.array([3], np.uint32))))
     bank.add_transfers(40)
     old_description = describe_graph(bank.ingest())
     bank.add_accounts(2)

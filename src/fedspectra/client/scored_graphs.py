@@ -148,7 +148,7 @@ class ScoredGraphs:
         )
         graph, repaired_scores = snapshot, None
         if result.overlay is not None:
-            graph = self.store.publish_overlay(snapshot, result.overlay)
+            graph = self.store.publish_graph(result.graph)
             repaired_scores = compute_signature(graph, previous)
         report = replace(
             record.report, graph_version=graph.version, repaired_scores=repaired_scores

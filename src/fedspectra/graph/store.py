@@ -33,7 +33,6 @@ from fedspectra.graph.storage.records import (
 from fedspectra.graph.storage.segments import compact_transfers, estimate_compaction_bytes
 from fedspectra.graph.storage.snapshot import LoadedSnapshot
 from fedspectra.graph.tables import BankSource
-from fedspectra.graph.transfers import Overlay
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import IncompleteFileError, StorageError
 from fedspectra.protocol.files import sync_directory
@@ -105,9 +104,8 @@ class GraphStore:
                     raise create_damage_error(overlay_path, "does not match its digest")
             return self._track_graph(graph)
 
-    def publish_overlay(self, snapshot: Graph, overlay: Overlay) -> Graph:
-        """Store and return the version that applies `overlay` to the snapshot."""
-        graph = snapshot.with_overlay(overlay)
+    def publish_graph(self, graph: Graph) -> Graph:
+        """Store and return `graph`, which has an overlay on one of this store's snapshots."""
         assert graph.overlay is not None
         with self._lock_file("delete.lock", fcntl.LOCK_SH), self._translate_errors():
             name = f"{graph.snapshot_id}-{graph.version}.safetensors"

@@ -59,7 +59,10 @@ def create_graph(transfers, accounts=None, **options):
 
 def repair_snapshot(snapshot, trusted, kind, rate, previous=None):
     diagnosis = Diagnosis(kind=kind, rate=rate, first_snapshot=1, evidence={})
-    return repair_graph(snapshot, trusted, diagnosis, PARAMETERS, MODEL, previous)
+    result = repair_graph(snapshot, trusted, diagnosis, PARAMETERS, MODEL, previous)
+    expected = snapshot.with_overlay(result.overlay) if result.overlay else snapshot
+    assert result.graph.version == expected.version
+    return result
 
 
 def get_changed_rows(result, reason):

@@ -59,6 +59,8 @@ class RepairResult:
     decisions: tuple[ChangeDecision, ...]
     earlier_snapshot: Graph | None
     """The snapshot that added rows come from."""
+    graph: Graph
+    """The snapshot with `overlay`. It keeps the adjacency that the guard has built."""
 
 
 def create_overlay(snapshot: Graph, history: History | None, changes: Sequence[Change]) -> Overlay:

@@ -2,6 +2,7 @@
 
 import logging
 
+from fedspectra.graph.transfers import Overlay
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.changes import (
     Change,
@@ -57,7 +58,7 @@ def repair_graph(
     No graph may have an overlay. `diagnosis` sizes the statistical steps, and may be wrong.
     """
     if snapshot.transfer_count == 0:
-        return RepairResult(None, (), (), None)
+        return RepairResult(None, (), (), None, snapshot)
     history = _select_history(snapshot, trusted, previous, diagnosis)
     analysis = RowAnalysis(snapshot, history)
     repair = _Repair(analysis, diagnosis, Guard(snapshot, parameters, model))
@@ -79,6 +80,7 @@ def repair_graph(
 
     phantom_count = repair.count_unexplained_rows("phantom")
     if repair.is_significant(phantom_count):
+        repair.release_version()
         rows = select_phantoms(analysis, phantom_count, parameters, model)
         repair.try_change(Change("phantom", rows))
     if row_source is not None:
@@ -133,6 +135,8 @@ class _Repair:
         self._changes: list[Change] = []
         self._decisions: list[ChangeDecision] = []
         self._precisions: Precisions | None = None
+        self._last_version: tuple[Overlay, Graph] | None = None
+        """That of `_changes`, if it is the last one that was built."""
 
     def is_significant(self, row_count: float) -> bool:
         return row_count > _MIN_CHANGED_SHARE * self._snapshot.transfer_count
@@ -166,11 +170,14 @@ class _Repair:
         is_significant = self.is_significant(len(change.rows))
         if len(change.rows) == 0 or not (is_applied or is_significant):
             return
-        precisions, z_score = None, None
+        precisions, z_score, self._last_version = None, None, None
         if is_significant and self.guard.has_enough_labels and change.reason in REQUIRED_Z_SCORES:
             if self._precisions is None:
-                self._precisions = self._measure_precisions(self._changes)
-            precisions = self._measure_precisions([*self._changes, change])
+                self._precisions = self.guard.measure_precisions(
+                    self._apply_changes(self._changes)[1] if self._changes else self._snapshot
+                )
+            self._last_version = self._apply_changes([*self._changes, change])
+            precisions = self.guard.measure_precisions(self._last_version[1])
             z_score = compute_z_score(self._precisions, precisions)
             is_applied = z_score >= REQUIRED_Z_SCORES[change.reason]
         decision = ChangeDecision(change.reason, len(change.rows), is_applied, z_score)
@@ -179,15 +186,21 @@ class _Repair:
         if is_applied:
             self._changes.append(change)
             self._precisions = precisions
+        else:
+            self._last_version = None
 
     def create_result(self) -> RepairResult:
         changes, history = tuple(self._changes), self._history
-        overlay = create_overlay(self._snapshot, history, changes) if changes else None
         trusted = None if history is None else history.graph
-        return RepairResult(overlay, changes, tuple(self._decisions), trusted)
+        if not changes:
+            return RepairResult(None, changes, tuple(self._decisions), trusted, self._snapshot)
+        overlay, graph = self._last_version or self._apply_changes(self._changes)
+        return RepairResult(overlay, changes, tuple(self._decisions), trusted, graph)
 
-    def _measure_precisions(self, changes: list[Change]) -> Precisions:
-        graph = self._snapshot
-        if changes:
-            graph = graph.with_overlay(create_overlay(graph, self._history, changes))
-        return self.guard.measure_precisions(graph)
+    def release_version(self) -> None:
+        """Free the last graph version, before a step that needs the memory."""
+        self._last_version = None
+
+    def _apply_changes(self, changes: list[Change]) -> tuple[Overlay, Graph]:
+        overlay = create_overlay(self._snapshot, self._history, changes)
+        return overlay, self._snapshot.with_overlay(overlay)
