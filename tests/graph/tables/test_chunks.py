@@ -4,6 +4,8 @@ import csv
 import io
 import itertools
 import random
+import subprocess
+import sys
 import threading
 import time
 
@@ -131,3 +133,13 @@ def test_read_ahead_raises_in_order_and_ends_its_threads():
         with pytest.raises(KeyError):
             next(results)
     assert set(threading.enumerate()) <= threads
+
+
+def test_abandoned_reader_does_not_block_the_exit_of_the_process(tmp_path):
+    (tmp_path / "t.csv").write_text("src,dst\n" + "1,2\n" * 10_000)
+    program = (
+        "import pathlib, fedspectra.graph.tables as tables; tables.csv_file._BLOCK_SIZE = 256; "
+        "options = tables.TableOptions(settle_seconds=0); "
+        "frames = tables.iter_transfers(pathlib.Path('t.csv'), options); next(frames)"
+    )
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True, timeout=120)

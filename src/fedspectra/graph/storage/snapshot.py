@@ -7,6 +7,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
@@ -48,7 +49,11 @@ class LoadedSnapshot:
     @cached_property
     def account_rows(self) -> NDArray[np.int32]:
         rows = np.full(len(self.node_keys), -1, np.int32)
-        rows[self.account_nodes] = np.arange(len(self.account_nodes), dtype=np.int32)
+
+        def write_rows(start: int, stop: int) -> None:
+            rows[self.account_nodes[start:stop]] = np.arange(start, stop, dtype=np.int32)
+
+        run_in_parallel(write_rows, len(self.account_nodes), chunk_size=1 << 19)
         return rows
 
     @cached_property

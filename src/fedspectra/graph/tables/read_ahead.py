@@ -4,6 +4,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Generic, Self, TypeVar
@@ -47,7 +48,6 @@ class ReadAhead(Generic[T]):
     def __exit__(self, *exception: object) -> None:
         with self._condition:
             self._streams.clear()
-            self._condition.notify_all()
         self._pool.shutdown()
 
     def iter_next_stream(self) -> Iterator[T]:
@@ -56,18 +56,19 @@ class ReadAhead(Generic[T]):
         while True:
             with self._condition:
                 self._condition.wait_for(lambda: stream.results or stream.is_exhausted)
-                self._condition.notify_all()
-                if not stream.results:
+                result = stream.results.popleft() if stream.results else None
+                if result is None:
                     self._streams.popleft()
-                    return
-                result = stream.results.popleft()
+                self._add_worker()
+            if result is None:
+                return
             yield result.result()
 
     def _add_worker(self) -> None:
-        # Workers are added one per task, so that a small file does not start them all.
-        if self._streams and self._worker_count < self._thread_count:
-            self._worker_count += 1
+        # Workers are added one at a time, so that a small file does not start them all.
+        if self._worker_count < self._thread_count and self._select_stream():
             self._pool.submit(self._run_tasks)
+            self._worker_count += 1
 
     def _select_stream(self) -> _Stream[T] | None:
         limit = _RESULTS_PER_THREAD * self._thread_count
@@ -83,10 +84,10 @@ class ReadAhead(Generic[T]):
     def _run_tasks(self) -> None:
         while True:
             with self._condition:
-                while (stream := self._select_stream()) is None:
-                    if not self._streams:
-                        return
-                    self._condition.wait()
+                if (stream := self._select_stream()) is None:
+                    # A worker that waited for an abandoned consumer would block the process's exit.
+                    self._worker_count -= 1
+                    return
                 stream.is_busy = True
             self._run_next_task(stream)
 
@@ -101,6 +102,7 @@ class ReadAhead(Generic[T]):
             stream.is_busy, stream.is_exhausted = False, task is None
             if task or result.done():
                 stream.results.append(result)
+            with suppress(RuntimeError):  # The interpreter is exiting, but the task must run.
                 self._add_worker()
             self._condition.notify_all()
         if task:
