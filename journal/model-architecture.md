@@ -23,7 +23,7 @@ a figure by 1 to 2.7 points and the mean of the sets by up to 0.4, so smaller di
 | amlsim | Public `amlsim_fanin`, 20 banks | 86.9 | 87.4 |
 
 The public sets were tuned on with other partitions and withheld labels than the reported ones, but
-they are the same graphs. The held-out generator was never used to choose anything about the model.
+they are the same graphs. The economy generator was never used to choose anything about the model.
 
 ## Architectures and inputs, one change at a time
 
@@ -103,4 +103,4 @@ extrapolated from 4M. About 30 s of that is reading sampled transfers from the m
 The partners' features were another random read of a mapped file per edge. Encoding them once into an
 int8 table in anonymous memory cut that step from 53-65 ns to 13 ns per edge at 4M accounts, for 1 s
 of one core to build the table. Keeping the first pass's samples would avoid the second read, but
-costs about 10 GB at that size, and was not built.
+costs about 10 GB at that size, and was not built. [background-work.md](background-work.md) continues from here.

@@ -88,6 +88,28 @@ first and last matched rows, with checks for order, match share and a step, foun
 injector, which draws a fault anew for each export, that raised the recovery of uniform phantoms
 from 8% to 67% and of random drops from 0 to 64%. A deterministic fault gains nothing from it.
 
+## Phantoms in appended rows
+An append has a trusted history but no overlap with it. The last third of each bank's rows was
+appended with a fault (2 seeds, shared model, AUPRC):
+
+| Design | Tuning, uniform | Tuning, wrong join | AMLSim, uniform | AMLSim, wrong join |
+|---|---|---|---|---|
+| *Clean; corrupted* | *0.575; 0.528* | *0.575; 0.522* | *0.729; 0.715* | *0.729; 0.701* |
+| The product: density ratio, sparing, guarded | 0.531 | 0.524 | 0.724 | 0.701 |
+| The same without the guard | 0.529 | 0.521 | 0.726 | 0.686 |
+| Hide every appended one-off row that is not fraud-like | 0.531 | 0.527 | 0.743 | 0.692 |
+| Hide every appended one-off row | 0.510 | 0.504 | 0.709 | 0.673 |
+| Average the log-scores with and without those rows | 0.540 | 0.525 | 0.726 | 0.696 |
+| Roll back to the trusted snapshot | 0.496 | 0.496 | 0.512 | 0.512 |
+| Average the log-scores with those of the trusted snapshot | 0.538 | 0.524 | 0.651 | 0.638 |
+| Oracle: hide exactly the injected rows | 0.575 | 0.545 | 0.729 | 0.695 |
+| No repair, model adapted to the bank (clean: 0.600, 0.751) | 0.569 | 0.550 | 0.741 | 0.718 |
+
+No way of choosing rows gains in all four columns. Averaging comes closest, but recovers a quarter at
+best on the generator and doubles inference. After a wrong join even the oracle recovers less than
+half, because the real rows are gone. Adapting the model helps everywhere, and is now part of
+prediction ([adaptation.md](adaptation.md)). It lifts the clean figure too, so this remains a miss.
+
 ## Duplicates
 Equal ids are exact. Otherwise a copy is a row that follows an equal row sooner than legitimate
 repeats do. With a trusted snapshot, each class of delay loses only its excess, and repair hid
@@ -107,7 +129,7 @@ optimistic for `phantom`, whose sparing is fitted on them, which is why that ste
 Restoration is guarded too: after the fix of an undetected fault, the trusted snapshot is the wrong
 one.
 
-## What the held-out generator showed
+## What the economy generator showed, which was held out
 It was run twice. The first run (commit 737c984, seeds 100-104) recovered 100% of duplicates, 81% of
 drops and **46% of phantoms** with a sliding window. A healthy bank whose trusted snapshot had an
 undetected fault lost 0.012 ± 0.010. Two changes followed, so the reported run (commit 047680f,
@@ -135,5 +157,4 @@ formatted every id, and 1.1 s with details for only the first million rows of a 
 At ten times the size I expected about 50 s, and the second version took 121-129 s at about 850
 CPU-seconds: 1.4 µs per row, against about 0.35 µs at 4M. It was not profiled at that size. The
 likely cause is that each of about 14 random accesses per row then misses the TLB as well as the
-cache. The next design to try partitions the rows by sender in one sequential pass, instead of
-gathering them through the adjacency index.
+cache. [background-work.md](background-work.md) has the profile at that size and what followed.
