@@ -13,6 +13,7 @@ from benchmarks.bank_scale.processes import emit_event
 from benchmarks.bank_scale.rooflines import time_call
 from benchmarks.repair.scale import time_repair
 from fedspectra.client.config import ClientConfig, load_client_config
+from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
@@ -31,8 +32,9 @@ def measure_background(store: GraphStore, parameters: Tensors) -> None:
     graph = store.get_latest()
 
     def score_accounts() -> None:
-        adapted = adapt_parameters(graph, parameters, POLICY.model, POLICY.training)
-        predict_scores(graph, adapted, POLICY.model, store.directory.parent)
+        with lock_whole_graph_work(store.directory.parent):
+            adapted = adapt_parameters(graph, parameters, POLICY.model, POLICY.training)
+            predict_scores(graph, adapted, POLICY.model, store.directory.parent)
 
     stages = {
         "signature": lambda: compute_signature(graph),

@@ -3,6 +3,8 @@ from datetime import datetime
 from zoneinfo import ZoneInfo
 
 import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedspectra.graph.tables import (
@@ -91,6 +93,12 @@ def test_parquet_timestamp_with_time_zone_is_unix_seconds(tmp_path):
     time = datetime(2024, 1, 31, 14, 45, tzinfo=ZoneInfo("Europe/Prague"))
     pl.DataFrame({"src": [1], "dst": [2], "timestamp": [time]}).write_parquet(tmp_path / "t")
     assert next(iter_transfers(tmp_path / "t", OPTIONS))["timestamp"][0] == time.timestamp()
+
+
+def test_parquet_timestamp_with_a_fixed_offset_is_unix_seconds(tmp_path):
+    times = pa.array([5000, None], pa.timestamp("ms", "+05:30"))
+    pq.write_table(pa.table({"src": [1, 1], "dst": [2, 2], "timestamp": times}), tmp_path / "t")
+    assert next(iter_transfers(tmp_path / "t", OPTIONS))["timestamp"][0] == 5
 
 
 @pytest.mark.parametrize("kept_size", [0, 4, 5000, -1])

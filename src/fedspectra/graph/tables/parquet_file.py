@@ -1,5 +1,6 @@
 """Streams a Parquet file."""
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -16,6 +17,9 @@ PARQUET_MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
 _MAX_GROUP_CELL_COUNT = 1 << 23
 _MIN_BATCH_SIZE = 1 << 15
+
+# Polars panics on a column with an offset such as +05:30. Only the instant is read, never the zone.
+os.environ.setdefault("POLARS_IGNORE_TIMEZONE_PARSE_ERROR", "1")
 
 
 class ParquetFile:
