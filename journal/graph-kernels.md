@@ -17,7 +17,8 @@ graph kernels compile in about 4 s.
 
 The pool first had a thread per machine core. Each thread keeps a malloc arena, and a client
 confined to 8 of 32 cores grew to 1.35 GiB in nine rounds. With 8 threads it stays at 0.94 GiB.
-`MALLOC_ARENA_MAX=2` gave 0.65 GiB, but a library cannot set it.
+The client process now limits glibc to one arena, which took 1.0 GiB to 0.66 GiB at 1M accounts and
+1.2 GiB to 0.91 GiB at 4M. One arena for Polars' jemalloc changed nothing.
 
 ## Sampling every node, fanout 32
 
@@ -41,16 +42,21 @@ kept rows to a stored position. Preparing that for 10% hidden rows takes 0.2 to 
 
 ## Adjacency
 
-A radix partition needs 8 bytes of temporary memory per row. Instead each thread scans all rows and
-sorts those of its own node range, balanced by a sample. That is stable, needs no atomics and no
-temporary copy, and takes 0.4 to 0.6 s for both directions.
+| Design | User time, both directions | Temporary memory |
+|---|---|---|
+| Each thread scans all rows and sorts those of its own node range (before commit 806ee45) | 1.2 to 1.9 s | None, but both directions' results while they are written |
+| **Blocks of 2^18 rows are grouped by ranges of 2^14 nodes, then each range is sorted** | 0.5 s | 4 bytes per row; the result is written in pieces |
+
+I had ruled out a radix partition because it needs 8 bytes per row. But within a block and a range,
+the row and the node fit one word. Both passes work in a core's cache, so the old bound of six random
+accesses per transfer was no bound.
 
 ## The steady round
 
 | Change | Effect |
 |---|---|
 | Independent parts of the signature on several threads | 0.85 s to 0.45 s, same values |
-| Training beside the signature instead of after it | 0.65 to 1.3 s against 0.55 to 0.63 s, on a loaded machine. Not adopted: no gain was seen, and a round would train before its scores exist |
+| Training beside the signature instead of after it | No gain in a first trial on a loaded machine. On a slow machine without other work, 0.87 to 1.13 s against 1.33 to 1.35 s at 1M accounts, and 0.99 to 1.35 s against 1.20 to 1.28 s at 4M. Adopted: the result is used only if that same graph is then published with its scores |
 
 A kernel for the mean over all neighbours was written first and removed: inference samples its
 neighbours as training does.
@@ -79,7 +85,4 @@ Medians of three alternating runs, as PyG's time over the client's:
 | 4b93f66 | Contended host, no bytecode cache | 2.5x | 3.9x |
 | 890335c | Shared | 2.6x | 5.8x |
 
-The first update misses 4x. From files that are not cached, a 4.6 s ingest spends 0.6 s reading
-Parquet footers one by one for the disk check, 0.4 s initializing Numba, 1.9 s in the pipeline, 0.9 s
-on the indexes and 0.7 s in the final fsync. Untried: reading the footers in parallel, and training
-before the fsync, which a store that can be rebuilt would allow.
+[The first update](first-update.md) has the work that followed.

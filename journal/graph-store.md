@@ -46,8 +46,7 @@ The first table held only a node index per slot and compared through the key arr
 prefetching to hide the second access. It hid only that of the first probe, and lookups took 15 of
 the 38 s of a 40M ingest. With 12-byte slots the id mapping runs at the machine's random-access rate.
 
-CSV costs four times as much as Parquet. Reading several batches ahead of each part changed nothing
-measurable there: the time is in conversions that check every cell, in many short calls.
+[The first update](first-update.md) describes the pipeline that replaced this one.
 
 ## Ids
 
@@ -70,6 +69,6 @@ third table keeps duplicate account ids an error.
   never read again, so one flipped bit crashed every start or gave wrong scores for good. A sum of
   position-weighted words can be extended by an append and verified in parallel, which a CRC chain
   cannot: 0.08 s for 2.4 GB in the page cache. Without the page cache it adds about 4 s to a restart
-  at 40M.
+  at 40M, which is the time that the disk needs.
 - Read-only mappings would enforce immutability, but Numba compiles each kernel again for read-only
   arrays. Copy-on-write mappings protect the files and keep one specialization.

@@ -9,7 +9,7 @@ the same frames as a clean file, without ever guessing.
 |---|---|---|
 | Polars `scan_parquet` with `collect_batches` | 59M rows in one file: 0.35-0.52 s, against 0.65-1.24 s for `read_parquet`. Resident memory stayed at 447 MB behind a consumer that slept 0.2 s per batch | Parquet |
 | Polars for CSV | 8M rows in 0.3 s with timestamps left as text, but a short row is padded with nulls, so a file cut in its last row would be read silently | Not used |
-| PyArrow's streaming CSV reader, all columns as text | Reports short rows, decompresses and transcodes. One thread | CSV |
+| PyArrow's streaming CSV reader, all columns as text | Reports short rows, decompresses and transcodes. One thread | CSV, later [in blocks](#parallel-chunks) |
 
 Timings are on 4 threads of a shared machine. 60 part files of 1M rows took 1.1 s against 0.57 s
 for bare decoding; the difference is per-file work, and ingest reads parts in parallel.
@@ -21,6 +21,31 @@ feature columns one at a time took 4.2 s, and 0.7 s as one query.
 
 Type inference by the parser was never an option: it turns `007` into 7, and decides from the
 first rows. Text becomes an integer only if the integer prints as the same text.
+
+## Parallel chunks
+CSV took 27 s at 4M accounts against 11 s for Parquet, and a single file used little more than one
+core. A file is now cut into blocks at row ends, and each block is parsed and converted on its own.
+
+| Problem | Options | Choice |
+|---|---|---|
+| Where a row ends | Counting quotes fails on `5" disk`, where the quote is an ordinary character | A scan that follows the parser's rule. It also found that a quote left open in the last column swallowed the following rows silently |
+| Row numbers and formats depend on earlier blocks | Waiting for each file's first block leaves the other cores idle once per file | Convert with what is known, and repeat a block if it fails or if its formats differ |
+| Compressed parts are serial | One splitting thread would limit a directory of `.gz` files to one core | A thread takes a block from the earliest file that no other thread is in |
+
+One block of 16 MB of transfers, on one thread:
+
+| Parser | Time |
+|---|---|
+| PyArrow as text, then Polars' casts (chosen) | 22 ms, 6 ms to convert the strings and 16 ms for the casts |
+| PyArrow with types | 32 ms, and it turns `007` into 7 |
+| Polars with types | 17 ms and 5 ms for the timestamps; it also pads short rows |
+
+Checking an integer id by its first characters replaced printing it again. Plain numeric features
+are cast in one query, before any sampling for dates or Booleans. Skipping the UTF-8 validation of
+ASCII blocks and a copy of the first column took 8.2 s of user time to 7.2 s at 1M accounts.
+
+Text ids took 4.5 s of user time at 1M accounts. Hashing 8 bytes per load (26 ns to 13 ns per id,
+same values) and skipping the clean-up of ids whose bytes need none (23 ns) gave 3.1 s.
 
 ## Header and separator
 A sniffer guesses. Instead, the header is the first line that has the required column names under
