@@ -208,3 +208,19 @@ def test_adaptation_shrinks_with_the_number_of_fraud_labels():
         adapted = adapt_parameters(graph, parameters, MODEL, TrainingSpec())
         distances.append(sum(np.abs(adapted[name] - parameters[name]).sum() for name in adapted))
     assert distances[0] == 0 < 4 * distances[1] < distances[2]
+
+
+def test_adaptation_is_independent_of_node_numbering():
+    accounts, transfers = create_frames(1)
+    earlier = build_graph(accounts.reverse(), transfers[:1000])
+    graphs = [
+        build_graph(accounts, transfers),
+        build_graph(accounts, transfers[1000:], earlier, True),
+    ]
+    assert not np.array_equal(graphs[0].node_keys, graphs[1].node_keys)
+    parameters = create_initial_parameters(MODEL, seed=0)
+    expected, actual = (
+        predict_scores(graph, adapt_parameters(graph, parameters, MODEL, TrainingSpec()), MODEL)
+        for graph in graphs
+    )
+    np.testing.assert_allclose(actual, expected, atol=1e-4)

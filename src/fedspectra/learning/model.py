@@ -74,7 +74,8 @@ class FederatedModel(nn.Module):
         if generator is None:
             states = self.network.encode(inputs.index_select(0, torch.from_numpy(indices)))
         else:
-            states = self.network.encode(gather_with_dropout(inputs, indices, dropout, generator))
+            inputs = gather_with_dropout(inputs, indices, subgraph.input_keys, dropout, generator)
+            states = self.network.encode(inputs)
         for hop, (target_indices, block) in enumerate(subgraph.hops):
             if generator is not None:
                 edge_inputs = apply_dropout(

@@ -24,6 +24,8 @@ class Subgraph:
     shared_inputs: Tensor
     input_indices: NDArray[np.int64]
     """The rows of `shared_inputs` that are the sources of the first hop."""
+    input_keys: NDArray[np.uint64]
+    """Their node keys. Dropout by key is the same after an append and after a rebuild."""
     hops: list[tuple[Tensor, Block]]
     """Per hop: the index of each target among the hop's sources, and the edges."""
     other_label_counts: Tensor
@@ -71,7 +73,8 @@ def sample_subgraphs(
             blocks.append((torch.from_numpy(target_indices), block))
         input_indices = np.searchsorted(nodes, hops[0].sources)
         label_counts = builder.count_other_labels(batches[index])
-        return Subgraph(torch.from_numpy(inputs), input_indices, blocks, label_counts)
+        keys = builder.graph.node_keys[hops[0].sources]
+        return Subgraph(torch.from_numpy(inputs), input_indices, keys, blocks, label_counts)
 
     return run_in_parallel(build_subgraph, len(batches), chunk_size=1)
 
