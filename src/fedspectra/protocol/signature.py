@@ -61,6 +61,7 @@ APPENDED_NAMES = (
     "flat_hubs",
     "silenced_senders",
     "time_gaps",
+    "time_holes",
     "id_gaps",
     "sampled_rows",
 )
@@ -73,6 +74,7 @@ STATISTIC_NAMES = (
     "silent_sender_excess",
     "silent_receiver_excess",
     "silent_ids",
+    "stopped_hubs",
     "isolated_accounts",
     "time_span",
     "time_coverage",
@@ -84,6 +86,7 @@ STATISTIC_NAMES = (
     *APPENDED_NAMES,
     *(NEW_PREFIX + name for name in APPENDED_NAMES),
     NEW_PREFIX + "growth",
+    NEW_PREFIX + "rate",
 )
 _NOISY_NAMES = (
     *AFFINITY_NAMES,
@@ -95,6 +98,7 @@ _NOISY_NAMES = (
     "silent_sender_excess",
     "silent_receiver_excess",
     "silenced_senders",
+    "rate",
 )
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,
