@@ -61,7 +61,6 @@ APPENDED_NAMES = (
     "flat_hubs",
     "silenced_senders",
     "time_gaps",
-    "time_holes",
     "id_gaps",
     "sampled_rows",
 )
@@ -74,7 +73,6 @@ STATISTIC_NAMES = (
     "silent_sender_excess",
     "silent_receiver_excess",
     "silent_ids",
-    "stopped_hubs",
     "isolated_accounts",
     "time_span",
     "time_coverage",
@@ -86,7 +84,6 @@ STATISTIC_NAMES = (
     *APPENDED_NAMES,
     *(NEW_PREFIX + name for name in APPENDED_NAMES),
     NEW_PREFIX + "growth",
-    NEW_PREFIX + "rate",
 )
 _NOISY_NAMES = (
     *AFFINITY_NAMES,
@@ -98,7 +95,6 @@ _NOISY_NAMES = (
     "silent_sender_excess",
     "silent_receiver_excess",
     "silenced_senders",
-    "rate",
 )
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,

@@ -185,7 +185,4 @@ HYPOTHESES = (
     Hypothesis("drop", {"time_coverage": -1}, history=Margin(1.5, 0.007)),
     Hypothesis("drop", {"time_span": -1}, consortium=Margin(1.4, 0.041)),
     Hypothesis("drop", {"id_gaps": 1}, history=Margin(1.1, 0.007), consortium=Margin(1.4, 0.004)),
-    Hypothesis("drop", {"time_holes": 1}, history=Margin(2, 0.012), consortium=Margin(2, 0.012)),
-    Hypothesis("drop", {"stopped_hubs": 2}, history=Margin(2, 0.03), consortium=Margin(2, 0.03)),
-    Hypothesis("drop", {"new.rate": -1}, history=Margin(1.5, 0.02), unreported_shift=1, fix_response="count"),
 )

@@ -14,7 +14,6 @@ from fedspectra.graph.signature.sampling import (
     draw_sender_sample,
 )
 from fedspectra.graph.signature.summary import MIN_ROW_COUNT, score_rows, summarize_rows
-from fedspectra.graph.signature.timing import measure_append_rate
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import NEW_PREFIX, Signature
 
@@ -35,10 +34,7 @@ def measure_appended(graph: Graph) -> Signature:
     if len(senders) >= MIN_ROW_COUNT:
         scores |= measure_caps(len(rows), out_degrees, np.unique_counts(dst).counts)
         spaced_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
-        spaced = graph.read_transfers(spaced_rows)
-        scores |= measure_coverage(spaced, len(rows))
-        if spaced.timestamp is not None:
-            scores |= measure_append_rate(graph, spaced.timestamp, len(rows))
+        scores |= measure_coverage(graph.read_transfers(spaced_rows), len(rows))
 
         nodes = choose_nodes(graph, COMPARED_NODE_COUNT / graph.node_count)
         indices = np.minimum(np.searchsorted(senders, nodes), len(senders) - 1)

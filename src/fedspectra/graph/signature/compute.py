@@ -24,7 +24,6 @@ from fedspectra.graph.signature.summary import (
     score_rows,
     summarize_rows,
 )
-from fedspectra.graph.signature.timing import measure_stopped_hubs
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import (
     AFFINITY_NAMES,
@@ -52,7 +51,6 @@ def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
             partial(_measure_rows, graph),
             partial(measure_degrees, graph),
             partial(measure_silence, graph),
-            partial(measure_stopped_hubs, graph),
         ]
         if graph.new_row_start:
             tasks.append(partial(measure_appended, graph))
