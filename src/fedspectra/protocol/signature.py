@@ -60,7 +60,6 @@ APPENDED_NAMES = (
     "degree_cap",
     "flat_hubs",
     "silenced_senders",
-    "time_gaps",
     "id_gaps",
     "sampled_rows",
 )
@@ -75,6 +74,7 @@ STATISTIC_NAMES = (
     "silent_ids",
     "isolated_accounts",
     "time_span",
+    "time_gaps",
     "time_coverage",
     "lost_rows",
     "late_rows",

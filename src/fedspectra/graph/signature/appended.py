@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from fedspectra.graph.signature.continuity import measure_silenced
-from fedspectra.graph.signature.coverage import measure_coverage
+from fedspectra.graph.signature.coverage import measure_id_gaps
 from fedspectra.graph.signature.degrees import measure_caps
 from fedspectra.graph.signature.redundancy import measure_double_pairs
 from fedspectra.graph.signature.sampling import (
@@ -34,7 +34,7 @@ def measure_appended(graph: Graph) -> Signature:
     if len(senders) >= MIN_ROW_COUNT:
         scores |= measure_caps(len(rows), out_degrees, np.unique_counts(dst).counts)
         spaced_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
-        scores |= measure_coverage(graph.read_transfers(spaced_rows), len(rows))
+        scores |= measure_id_gaps(graph.read_transfers(spaced_rows, ["transfer_key"]), len(rows))
 
         nodes = choose_nodes(graph, COMPARED_NODE_COUNT / graph.node_count)
         indices = np.minimum(np.searchsorted(senders, nodes), len(senders) - 1)

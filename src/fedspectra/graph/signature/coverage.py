@@ -46,12 +46,16 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
             scores["time_gaps"] = -np.log1p(-min(missing_share, 0.99))
             scores["time_span"] = np.log(span)
             scores["time_coverage"] = np.log(np.minimum(gaps, bin_width).sum())
-    if transfers.transfer_key is not None and transfers.transfer_key.any():
-        ids = transfers.transfer_key[transfers.transfer_key != 0]
-        density = row_count / (int(ids.max()) - int(ids.min()) + 1)
-        if density >= MIN_ID_DENSITY:
-            scores["id_gaps"] = max(-np.log(density), 0.0)
-    return scores
+    return scores | measure_id_gaps(transfers, row_count)
+
+
+def measure_id_gaps(transfers: Transfers, row_count: int) -> Signature:
+    """Return the share of a counter's ids that `row_count` rows lack, given a sample of them."""
+    if transfers.transfer_key is None or not transfers.transfer_key.any():
+        return {}
+    ids = transfers.transfer_key[transfers.transfer_key != 0]
+    density = row_count / (int(ids.max()) - int(ids.min()) + 1)
+    return {"id_gaps": max(-math.log(density), 0.0)} if density >= MIN_ID_DENSITY else {}
 
 
 def _measure_weekly_holes(times: Floats, resolution: float) -> float:

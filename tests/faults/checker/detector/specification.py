@@ -19,7 +19,7 @@ _WITH_BOTH_FORMS = (
 )
 _WITH_NEW_FORM = (
     *_WITH_BOTH_FORMS,
-    *("repeated_ids", "foreign_rows", "degree_cap", "flat_hubs", "time_gaps", "id_gaps"),
+    *("repeated_ids", "foreign_rows", "degree_cap", "flat_hubs", "id_gaps"),
 )
 _WITH_ERROR = (*_WITH_BOTH_FORMS, "silent_sender_excess", "silent_receiver_excess")
 
