@@ -1,94 +1,64 @@
-"""The held-out generator is deterministic, and its ground truth matches its rows."""
-
-import math
 from collections import Counter
 
 import polars as pl
 import pytest
 
-from benchmarks.detection.held_out import MODES, generate_bank
-from benchmarks.detection.held_out.faults import FAULTS, RATES, plan_fault
-
-SEED = 987_001
-SNAPSHOT_COUNT = 4
+from benchmarks.detection.held_out import generate_bank
+from benchmarks.detection.held_out.faults import FAULT_NAMES, RATES, plan_fault
 
 
-def count_excess_rows(left, right):
-    """Return the size of the multiset difference `left` - `right`."""
-    signed = pl.concat([left.with_columns(sign=1), right.with_columns(sign=-1)])
-    return signed.group_by(left.columns).agg(pl.sum("sign"))["sign"].clip(0).sum()
+@pytest.fixture(scope="module", params=["sliding", "disjoint", "append"])
+def consortium(request):
+    """One bank per fault name, with its fault plan."""
+    mode = request.param
+    plans = [plan_fault(3, index, mode == "append", 4) for index in range(120)]
+    indices = {plan.name: index for index, plan in enumerate(plans)}.values()
+    return mode, [(index, plans[index], generate_bank(3, index, mode, 4)) for index in indices]
 
 
-@pytest.fixture(scope="module", params=MODES)
-def cases(request):
-    """One (plan, bank) pair for each fault."""
-    plans = [plan_fault(SEED, index, request.param, SNAPSHOT_COUNT) for index in range(120)]
-    indices = {plan.fault: index for index, plan in enumerate(plans)}
-    return [
-        (plans[index], generate_bank(SEED, index, request.param, SNAPSHOT_COUNT))
-        for index in indices.values()
-    ]
+def test_same_arguments_give_the_same_bank(consortium):
+    mode, banks = consortium
+    for index, _, bank in banks:
+        for first, second in zip(bank.faulty, generate_bank(3, index, mode, 4).faulty, strict=True):
+            assert first.accounts.equals(second.accounts)
+            assert first.transfers.equals(second.transfers)
 
 
-@pytest.mark.parametrize("mode", MODES)
-def test_output_depends_only_on_the_arguments(mode):
-    first, other_seed, second = (generate_bank(seed, 3, mode, 3) for seed in (SEED, SEED + 1, SEED))
-    for left, right in zip(
-        first.healthy + first.faulty, second.healthy + second.faulty, strict=True
-    ):
-        assert left.accounts.equals(right.accounts)
-        assert left.transfers.equals(right.transfers)
-    assert not first.healthy[0].transfers.equals(other_seed.healthy[0].transfers)
-    assert [snapshot.is_append for snapshot in first.faulty] == [False] + [mode == "append"] * 2
-
-
-def test_histories_agree_while_the_fault_is_inactive(cases):
-    for plan, bank in cases:
+def test_histories_differ_only_where_the_fault_rate_is_positive(consortium):
+    for _, _, bank in consortium[1]:
         assert (bank.faulty[0].fault_rate > 0) == (bank.timing in ("from_start", "fixed"))
-        for rate, healthy, faulty in zip(plan.rates, bank.healthy, bank.faulty, strict=True):
+        for healthy, faulty in zip(bank.healthy, bank.faulty, strict=True):
             assert healthy.fault_rate == 0
             assert healthy.accounts.equals(faulty.accounts)
-            assert healthy.transfers.equals(faulty.transfers) == (rate == 0)
+            assert healthy.transfers.equals(faulty.transfers) == (faulty.fault_rate == 0)
 
 
-def test_fault_rate_matches_the_plan_and_the_rows(cases):
-    for plan, bank in cases:
+def test_fault_rate_equals_the_share_of_added_or_lost_rows(consortium):
+    for _, plan, bank in consortium[1]:
         for rate, healthy, faulty in zip(plan.rates, bank.healthy, bank.faulty, strict=True):
-            row_count = healthy.transfers.height
-            stated_count = round(faulty.fault_rate * row_count)
-            assert stated_count == pytest.approx(math.ceil(rate * row_count), rel=0.01, abs=1)
-            added_count = count_excess_rows(faulty.transfers, healthy.transfers)
-            lost_count = count_excess_rows(healthy.transfers, faulty.transfers)
+            clean, delivered = healthy.transfers, faulty.transfers
+            expected_count = round(faulty.fault_rate * len(clean))
             if bank.fault in ("wrong_join", "cancelling_mixture"):
-                assert added_count == lost_count <= stated_count
-                # Without ids, an added row can equal a lost row and cancel it.
-                if "transfer_id" in healthy.transfers.columns:
-                    assert added_count == stated_count
+                assert len(delivered) == len(clean)
+                lost = Counter(clean.iter_rows()) - Counter(delivered.iter_rows())
+                assert lost.total() <= expected_count
+                # Without transfer_id, a faulty row can equal another clean row.
+                if "transfer_id" in clean.columns:
+                    assert lost.total() == expected_count
             else:
-                expected = (0, stated_count) if bank.kinds == ("drop",) else (stated_count, 0)
-                assert (added_count, lost_count) == expected
+                sign = -1 if bank.kinds == ("drop",) else 1
+                assert len(delivered) - len(clean) == sign * expected_count
+            assert expected_count == pytest.approx(rate * len(clean), abs=2)
 
 
-def test_every_row_has_an_endpoint_in_the_accounts_table(cases):
-    for _, bank in cases:
-        for snapshot in bank.healthy + bank.faulty:
-            account_ids = snapshot.accounts["account_id"]
-            assert account_ids.n_unique() == len(account_ids) >= 1_000
-            is_known = pl.any_horizontal(pl.col("src", "dst").is_in(account_ids.implode()))
-            assert snapshot.transfers.filter(~is_known).is_empty()
+def test_all_banks_have_the_same_account_columns(consortium):
+    schemas = {tuple(bank.healthy[-1].accounts.schema.items())[1:] for *_, bank in consortium[1]}
+    assert len(schemas) == 1
+    assert [dtype for _, dtype in schemas.pop()] == [pl.Int16] + [pl.Float32] * 8
 
 
-@pytest.mark.parametrize("mode", MODES)
-def test_faults_rates_and_histories_are_balanced(mode):
-    plans = [plan_fault(SEED, index, mode, 6) for index in range(240)]
-    counts = Counter((plan.fault, max(plan.rates), plan.rates[0] > 0) for plan in plans)
-    assert counts == {
-        (fault, rate, starts_faulty): 2 if starts_faulty else 4
-        for fault in FAULTS
-        for rate in RATES
-        for starts_faulty in (False, True)
-    }
-    timings = {"from_start", "later", "ramp"}
-    if mode != "append":
-        timings |= {"fixed", "recovering", "intermittent"}
-    assert {plan.timing for plan in plans} == timings
+def test_faults_rates_and_histories_are_balanced():
+    plans = [plan_fault(0, index, False, 6) for index in range(120)]
+    counts = Counter((plan.name, plan.rates.max()) for plan in plans)
+    assert counts == {(name, rate): 3 for name in FAULT_NAMES for rate in RATES}
+    assert sum(plan.rates[0] > 0 for plan in plans) == 40

@@ -1,25 +1,22 @@
-"""A held-out generator of bank histories, written without knowledge of the detector.
-
-Do not tune the detector on it. Its mechanisms are in journal/held-out-generator.md.
-"""
+"""A generator of banks that shares no code with the detector and must never be tuned on."""
 
 from dataclasses import dataclass, replace
 
+import numpy as np
 import polars as pl
 
-from .consortium import MODES, draw_calendar
-from .export import Exporter
-from .faults import FaultInjector, plan_fault
+from .faults import KINDS_BY_DEFECT, FaultInjector, plan_fault
 from .ledger import build_ledger
-from .profiles import draw_profile
-from .sampling import create_rng
+from .population import Population, build_population
+from .schedule import MODES, PAYROLL_DURATION, Schedule, build_schedule
+from .tables import TableExporter
 
-__all__ = ["MODES", "Bank", "Snapshot", "generate_bank"]
+__all__ = ["Bank", "Snapshot", "generate_bank"]
 
 
 @dataclass(frozen=True)
 class Snapshot:
-    """One delivery. `fault_rate` is max(added rows, lost rows) / clean rows of this delivery."""
+    """`fault_rate` is added or lost rows over clean rows; a replaced row counts once."""
 
     accounts: pl.DataFrame
     transfers: pl.DataFrame
@@ -30,7 +27,7 @@ class Snapshot:
 
 @dataclass(frozen=True)
 class Bank:
-    """One bank's snapshots without and with one fault. `kinds` lists the correct diagnoses."""
+    """The same bank's snapshots without and with one fault. `kinds` are the correct diagnoses."""
 
     healthy: list[Snapshot]
     faulty: list[Snapshot]
@@ -39,36 +36,51 @@ class Bank:
     timing: str
 
 
-def generate_bank(seed: int, bank_index: int, mode: str, snapshot_count: int) -> Bank:
-    """Generate bank `bank_index` of consortium `seed`, deterministically and independently."""
-    if mode not in MODES:
-        raise ValueError(f"mode must be one of {MODES}, got {mode!r}")
-    if snapshot_count < 2:
-        raise ValueError(f"snapshot_count must be at least 2, got {snapshot_count}")
-    calendar = draw_calendar(seed, mode, snapshot_count)
-    rng = create_rng("bank", seed, bank_index)
-    ledger = build_ledger(rng, draw_profile(rng), calendar)
-    exporter = Exporter(rng, ledger.parties)
-    plan = plan_fault(seed, bank_index, mode, snapshot_count)
-    injector = FaultInjector(rng, plan.fault, ledger.parties, calendar)
+def get_event_name(population: Population, schedule: Schedule, index: int) -> str | None:
+    if index == 0:
+        return None
+    previous_end, end = schedule.ends[index - 1 : index + 1]
+    duration = 2 if population.event in ("growth", "fraud_wave") else 1
+    if population.event and 0 <= index - population.event_index < duration:
+        return population.event
+    has_payroll = (schedule.paydays < end) & (schedule.paydays + PAYROLL_DURATION > previous_end)
+    return "payday" if has_payroll.any() else None
 
+
+def generate_bank(seed: int, bank_index: int, mode: str, snapshot_count: int) -> Bank:
+    """Generate one bank of consortium `seed`; `mode` is "sliding", "disjoint" or "append"."""
+    if mode not in MODES:
+        raise ValueError(f"mode is {mode!r}; expected one of {MODES}")
+    if snapshot_count < 1:
+        raise ValueError(f"snapshot_count is {snapshot_count}; expected at least 1")
+    schedule = build_schedule(seed, mode, snapshot_count)
+    rng = np.random.default_rng([seed, 1, bank_index])
+    population = build_population(rng, schedule)
+    ledger, mule_times = build_ledger(rng, population, schedule)
+    exporter = TableExporter(rng, population, schedule, ledger, mule_times)
+    fault = plan_fault(seed, bank_index, schedule.is_append_mode, snapshot_count)
+    injector = FaultInjector(fault, population, ledger)
+
+    # After a merger, a full window may or may not include the acquired accounts' earlier rows.
+    migrates_history = rng.random() < 0.5
+    visible_from = np.minimum(population.joined[ledger["src"]], population.joined[ledger["dst"]])
+    times = ledger["time"].copy()
     healthy, faulty = [], []
-    for index, rate in enumerate(plan.rates):
-        rows = ledger.select_rows(calendar, index)
+    for index, (start, end) in enumerate(zip(schedule.starts, schedule.ends, strict=True)):
+        interval = slice(*times.searchsorted([start, end]))
+        is_visible = visible_from[interval] < (end if migrates_history else times[interval])
+        rows = ledger[interval].compress(is_visible)
         snapshot = Snapshot(
-            accounts=exporter.export_accounts(index),
+            accounts=exporter.export_accounts(rng, end),
             transfers=exporter.export_transfers(rows),
-            is_append=calendar.is_append(index),
+            is_append=schedule.is_append_mode and index > 0,
             fault_rate=0.0,
-            event=ledger.events.get(index) or calendar.get_event(index),
+            event=get_event_name(population, schedule, index),
         )
         healthy.append(snapshot)
-        if rate > 0 and rows.height > 0:
-            corrupted_rows, faulty_row_count = injector.inject_fault(rows, rate, index)
-            snapshot = replace(
-                snapshot,
-                transfers=exporter.export_transfers(corrupted_rows),
-                fault_rate=faulty_row_count / rows.height,
-            )
+        if fault.rates[index] > 0 and len(rows) > 0:
+            rows, rate = injector.inject_fault(rows, index, start, end, snapshot.is_append)
+            snapshot = replace(snapshot, transfers=exporter.export_transfers(rows), fault_rate=rate)
         faulty.append(snapshot)
-    return Bank(healthy, faulty, plan.fault, injector.kinds, plan.timing)
+    kinds = tuple(KINDS_BY_DEFECT[defect] for defect in fault.defects)
+    return Bank(healthy, faulty, fault.name, kinds, fault.timing)

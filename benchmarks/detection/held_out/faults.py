@@ -1,193 +1,183 @@
-"""Ingest faults: their schedule, and their effect on the rows of one delivery."""
+"""Defects of an ingest job, and the snapshots in which they are active."""
 
 import math
 from dataclasses import dataclass
 
 import numpy as np
 import polars as pl
-from numpy.typing import NDArray
 
-from .consortium import Calendar
-from .sampling import Integers, create_rng, draw_log_uniform, draw_salt, hash_uniform
+from .population import Population
+from .rows import hash_integers, hash_to_unit_interval
 
-DIAGNOSES = {
-    "replayed_batch": "duplicate",
-    "duplicate_new_id": "duplicate",
-    "duplicate_jittered": "duplicate",
-    "uniform_phantom": "phantom",
+KINDS_BY_DEFECT = {
+    "replayed_batches": "duplicate",
+    "duplicates_with_new_ids": "duplicate",
+    "jittered_duplicates": "duplicate",
+    "uniform_phantoms": "phantom",
     "wrong_join": "phantom",
-    "random_drop": "drop",
-    "dropped_partition": "drop",
-    "dropped_time_window": "drop",
+    "random_drops": "drop",
+    "dropped_partitions": "drop",
+    "dropped_time_windows": "drop",
     "truncated_hubs": "drop",
 }
-FAULTS = (*DIAGNOSES, "cancelling_mixture")
+FAULT_NAMES = (*KINDS_BY_DEFECT, "cancelling_mixture")
 RATES = (0.05, 0.1, 0.2, 0.5)
 
 
 @dataclass(frozen=True)
-class FaultPlan:
-    fault: str
+class Fault:
+    name: str
+    defects: tuple[str, ...]
     timing: str
-    rates: list[float]
+    rates: np.ndarray  # Per snapshot.
+    salt: int
+    is_deterministic: bool  # Overlapping windows have the same faulty rows.
+    uses_variant: bool  # Selects between the two forms that some defects have.
+    block_count: int  # Batches, partitions or intervals per snapshot.
+    jitter: float  # Mean, in seconds.
 
 
-def plan_fault(seed: int, bank_index: int, mode: str, snapshot_count: int) -> FaultPlan:
-    """Each aligned block of 120 banks has every (fault, rate) 3 times, once without history."""
-    shape = (len(FAULTS), len(RATES), 3)
-    block, offset = divmod(bank_index, math.prod(shape))
-    cell = create_rng("strata", seed, block).permutation(math.prod(shape))[offset]
-    fault_index, rate_index, history_index = map(int, np.unravel_index(cell, shape))
-    rng = create_rng("plan", seed, bank_index)
-    if history_index == 0:
-        timings = ["from_start"] if mode == "append" else ["from_start", "from_start", "fixed"]
-    else:
-        timings = ["later", "later", "ramp"]
-        timings += [] if mode == "append" else ["recovering", "intermittent"]
-    timing = str(rng.choice(timings))
-
-    # Half of the banks share a vendor, whose defective release reaches all of them at once.
-    onset_rng = create_rng("vendor", seed, fault_index) if rng.random() < 0.5 else rng
-    midpoint = snapshot_count // 2
-    last_onset = max(1, midpoint - 1) if timing == "recovering" else midpoint
-    onset = 0 if history_index == 0 else min(int(onset_rng.integers(1, midpoint + 1)), last_onset)
+def draw_rate_factors(rng: np.random.Generator, timing: str, snapshot_count: int) -> np.ndarray:
     indices = np.arange(snapshot_count)
+    if timing == "from_start":
+        return np.ones(snapshot_count)
+    onset = rng.integers(1, max(2, snapshot_count - (1 if timing == "later" else 2)))
+    if timing == "fixed":
+        return 1.0 * (indices < onset)
     if timing == "ramp":
-        levels = (indices - onset + 1) / (snapshot_count - onset)
-    elif timing == "intermittent":
-        levels = ((indices - onset) % 2 == 0).astype(np.float64)
-    elif timing in ("recovering", "fixed"):
-        levels = (indices < max(onset + 1, midpoint)).astype(np.float64)
+        return np.maximum(indices - onset + 1, 0) / max(1, snapshot_count - onset)
+    if timing == "recovering":
+        return 1.0 * ((indices >= onset) & (indices < onset + rng.integers(1, 3)))
+    if timing == "intermittent":
+        period = rng.integers(2, 4) if onset + 3 < snapshot_count else 2
+        return 1.0 * ((indices >= onset) & ((indices - onset) % period == 0))
+    return 1.0 * (indices >= onset)
+
+
+def plan_fault(seed: int, bank_index: int, is_append_mode: bool, snapshot_count: int) -> Fault:
+    # Each block of 120 banks has every combination of fault, rate and history exactly once.
+    shape = (len(FAULT_NAMES), len(RATES), 3)
+    block, offset = divmod(bank_index, math.prod(shape))
+    combination = np.random.default_rng([seed, 2, block]).permutation(math.prod(shape))[offset]
+    name_index, rate_index, history_index = np.unravel_index(combination, shape)
+    rng = np.random.default_rng([seed, 3, bank_index])
+    if history_index == 0:
+        timings = ["from_start"] * 3 + ([] if is_append_mode else ["fixed"])
     else:
-        levels = np.ones(snapshot_count)
-    rates = RATES[rate_index] * levels * (indices >= onset)
-    return FaultPlan(FAULTS[fault_index], timing, rates.tolist())
+        timings = ["later"] * 3 + ["ramp"]
+        timings += [] if is_append_mode else ["recovering", "intermittent"]
+    timing = str(rng.choice(timings))
+    name = FAULT_NAMES[name_index]
+    defects: tuple[str, ...] = (name,)
+    if name == "cancelling_mixture":
+        addition = rng.choice(["replayed_batches", "duplicates_with_new_ids", "uniform_phantoms"])
+        loss = rng.choice(["random_drops", "dropped_partitions", "dropped_time_windows"])
+        defects = (str(loss), str(addition))
+    return Fault(
+        name=name,
+        defects=defects,
+        timing=timing,
+        rates=RATES[rate_index] * draw_rate_factors(rng, timing, snapshot_count),
+        salt=int(rng.integers(2**60)),
+        is_deterministic=bool(rng.random() < 0.6),
+        uses_variant=bool(rng.random() < 0.5),
+        block_count=int(rng.choice([8, 16, 32, 64])),
+        jitter=float(10 ** rng.uniform(0, 3.3)),
+    )
 
 
+@dataclass(frozen=True)
 class FaultInjector:
-    """Applies one bank's fault. Its parameters are constant over the bank's snapshots."""
+    fault: Fault
+    population: Population
+    ledger: np.ndarray
 
-    def __init__(
-        self, rng: np.random.Generator, fault: str, parties: pl.DataFrame, calendar: Calendar
-    ) -> None:
-        self.components = [fault]
-        if fault == "cancelling_mixture":
-            self.components = [
-                str(rng.choice(["random_drop", "dropped_partition", "dropped_time_window"])),
-                str(rng.choice(["replayed_batch", "duplicate_new_id", "uniform_phantom"])),
-            ]
-        self.kinds = tuple(DIAGNOSES[component] for component in self.components)
-        self.calendar = calendar
-        self.is_internal = parties["is_internal"].to_numpy()
-        self.first_snapshot = parties["first_snapshot"].to_numpy()
-        self.salt = draw_salt(rng)
-        # A deterministic defect affects the same rows each time a window is exported again.
-        self.is_deterministic = rng.random() < 0.6
-        self.batch_count = draw_log_uniform(rng, 8, 100)
-        self.jitter_seconds = draw_log_uniform(rng, 2, 900)
-        self.jitter_keeps_id = rng.random() < 0.4
-        self.phantoms_are_internal = rng.random() < 0.5
-        partition_count = rng.choice([16, 32, 64])
-        self.partitions_by_branch = rng.random() < 0.5
-        partition_keys = (
-            parties["position"].to_numpy()
-            if self.partitions_by_branch
-            else rng.random(parties.height)
-        )
-        self.partitions = (partition_keys * partition_count).astype(np.int64)
-
-    def inject_fault(self, rows: pl.DataFrame, rate: float, index: int) -> tuple[pl.DataFrame, int]:
-        """Return the corrupted `rows` of snapshot `index`, and max(added, lost) row count."""
-        count = math.ceil(rate * rows.height)
-        salt = self.salt + (0 if self.is_deterministic else index << 40)
-        if self.components == ["wrong_join"]:
-            return self.permute_destinations(rows, count, salt)
-        remaining, added = rows, []
-        for component in self.components:
-            # The second component of a mixture reads the rows that the first one kept.
-            source = remaining if remaining.height >= count else rows
-            order = self.order_rows(component, source, index, salt)
-            salt += 1 << 50
-            if DIAGNOSES[component] == "drop":
-                remaining = source[np.sort(order[count:])]
+    def inject_fault(
+        self, rows: np.ndarray, snapshot_index: int, start: float, end: float, is_append: bool
+    ) -> tuple[np.ndarray, float]:
+        """Return the faulty version of the non-empty `rows`, in time order, and its fault rate."""
+        fault, clean_count = self.fault, len(rows)
+        count = math.ceil(fault.rates[snapshot_index] * clean_count)
+        if len(fault.defects) > 1:
+            count = min(count, clean_count // 2)  # The added rows derive from surviving rows.
+        for defect_index, defect in enumerate(fault.defects):
+            salt = fault.salt + (defect_index << 48)
+            salt += 0 if fault.is_deterministic else snapshot_index << 40
+            priority = self.compute_priority(defect, rows, salt, end - start, is_append)
+            selected = np.sort(priority.argsort(kind="stable")[:count])
+            if KINDS_BY_DEFECT[defect] == "drop":
+                rows = np.delete(rows, selected)
+            elif defect == "wrong_join":
+                rows, count = self.permute_destinations(rows, priority, count, salt)
             else:
-                added.append(self.derive_rows(component, source[order[:count]], index, salt))
-        return pl.concat([remaining, *added]), count
+                added = self.derive_rows(defect, rows.take(selected), salt, end)
+                rows = np.concatenate([rows, added])
+        return rows.take(rows["time"].argsort(kind="stable")), count / clean_count
 
-    def order_rows(self, component: str, rows: pl.DataFrame, index: int, salt: int) -> Integers:
-        """Return the row indices in the order in which `component` affects them."""
-        src, dst, groups = (rows[name].to_numpy() for name in ("src", "dst", "serial"))
-        if component == "truncated_hubs":
-            # A per-account result limit loses the latest rows of the busiest accounts.
-            degrees = np.bincount(np.concatenate([src, dst]), minlength=len(self.is_internal))
-            degrees *= self.is_internal
-            accounts = pl.DataFrame({"account": np.where(degrees[src] >= degrees[dst], src, dst)})
-            ranks = accounts.select(pl.int_range(pl.len()).over("account")).to_series().to_numpy()
-            return np.argsort(hash_uniform(groups, salt) - ranks, kind="stable")
-        if component in ("replayed_batch", "dropped_time_window"):
-            start, end = self.calendar.get_interval(index)
-            groups = (rows["posted"].to_numpy() * self.batch_count / (end - start)).astype(np.int64)
-        elif component == "dropped_partition":
-            use_src = self.is_internal[src] | (not self.partitions_by_branch)
-            groups = self.partitions[np.where(use_src, src, dst)]
-        return np.argsort(hash_uniform(groups, salt), kind="stable")
+    def get_owners(self, rows: np.ndarray) -> np.ndarray:
+        """The own account under which the source system stores each row."""
+        return np.where(rows["src"] < self.population.own_count, rows["src"], rows["dst"])
 
-    def derive_rows(
-        self, component: str, rows: pl.DataFrame, index: int, salt: int
-    ) -> pl.DataFrame:
-        """Return one duplicate or phantom for each of `rows`."""
-        if component == "replayed_batch":
-            return rows
-        serials = rows["serial"].to_numpy()
-        if not (component == "duplicate_jittered" and self.jitter_keeps_id):
-            rows = rows.with_columns(serial="spare_serial")
-        if component == "duplicate_new_id":
-            return rows
-        delays = self.jitter_seconds * hash_uniform(serials, salt)
-        if component == "uniform_phantom":
-            delays *= ~rows["is_batch"].to_numpy()
-            is_src_internal, is_dst_internal = (
-                self.is_internal[rows[name].to_numpy()] | self.phantoms_are_internal
-                for name in ("src", "dst")
-            )
-            rows = rows.with_columns(
-                src=self.select_uniform_parties(serials, is_src_internal, index, salt + (1 << 34)),
-                dst=self.select_uniform_parties(serials, is_dst_internal, index, salt + (1 << 35)),
-                amount=np.roll(rows["amount"].to_numpy(), 1),
-            )
-        # No exported timestamp lies after the end of the snapshot.
-        delays *= rows["posted"].to_numpy() + delays < self.calendar.ends[index]
-        return rows.with_columns(pl.col("time", "posted") + delays)
-
-    def select_uniform_parties(
-        self, keys: Integers, is_internal: NDArray[np.bool_], index: int, salt: int
-    ) -> Integers:
-        """Map `keys` to parties that exist in snapshot `index`, uniformly and stably."""
-        selected = np.empty_like(keys)
-        pending = np.arange(len(keys))
-        # Rejection sampling keeps a key's party unchanged when other accounts are opened.
-        while len(pending):
-            parties = (hash_uniform(keys[pending], salt) * len(self.is_internal)).astype(np.int64)
-            selected[pending] = parties
-            is_wrong_side = self.is_internal[parties] != is_internal[pending]
-            pending = pending[is_wrong_side | (self.first_snapshot[parties] > index)]
-            salt += 1 << 36
-        return selected
+    def compute_priority(
+        self, defect: str, rows: np.ndarray, salt: int, duration: float, is_append: bool
+    ) -> np.ndarray:
+        """The defect affects the rows with the lowest values."""
+        block_count = self.fault.block_count
+        if defect == "truncated_hubs":
+            # A per-account row limit. In append mode, rows already delivered count toward it.
+            counted = self.ledger[: rows["key"][-1] + 1] if is_append else rows
+            owners = pl.DataFrame({"owner": self.get_owners(counted)})
+            ranks = owners.select(pl.int_range(pl.len()).over("owner")).to_series().to_numpy()
+            return -(ranks[rows["key"]] if is_append else ranks)
+        if defect == "replayed_batches":
+            groups = rows["key"] // 2 ** max(0, round(math.log2(len(rows) / block_count)))
+        elif defect == "dropped_time_windows":
+            groups = rows["time"] // (duration / block_count)
+        elif defect == "dropped_partitions":
+            owners = self.get_owners(rows)
+            shards = hash_integers(owners, self.fault.salt) % block_count
+            groups = self.population.region[owners] if self.fault.uses_variant else shards
+        else:
+            groups = rows["key"]
+        return hash_integers(groups, salt)
 
     def permute_destinations(
-        self, rows: pl.DataFrame, count: int, salt: int
-    ) -> tuple[pl.DataFrame, int]:
-        """Permute `dst` among random rows until `count` rows differ, or all rows are used."""
-        order = np.argsort(hash_uniform(rows["serial"].to_numpy(), salt), kind="stable")
-        original = rows["dst"].to_numpy()
-        selected_count = count
+        self, rows: np.ndarray, priority: np.ndarray, count: int, salt: int
+    ) -> tuple[np.ndarray, int]:
+        """Return rows with unchanged in-degrees and out-degrees, and the count of changed rows."""
+        candidates, selected_count = priority.argsort(), count
         while True:
-            permuted, selected = original.copy(), order[:selected_count]
-            # Separate cycles for internal and external `dst` keep an internal endpoint per row.
-            for internal in (False, True):
-                cycle = selected[self.is_internal[original[selected]] == internal]
-                permuted[cycle] = np.roll(original[cycle], 1)
-            changed_count = int((permuted != original).sum())
-            if changed_count >= count or selected_count >= rows.height:
-                return rows.with_columns(dst=permuted), changed_count
+            # A join on row position pairs rows that are close in time; a wrong key does not.
+            order = np.sort(candidates[:selected_count])
+            if not self.fault.uses_variant:
+                order = order[hash_integers(rows["key"][order], salt + (1 << 32)).argsort()]
+            result = rows.copy()
+            result["dst"][order] = rows["dst"][np.roll(order, 1)]
+            # A row that receives its own destination again is not faulty.
+            changed_count = int((result["dst"] != rows["dst"]).sum())
+            if changed_count >= count or selected_count >= len(rows):
+                return result, changed_count
             selected_count += count - changed_count
+
+    def derive_rows(self, defect: str, rows: np.ndarray, salt: int, end: float) -> np.ndarray:
+        """Turn `rows`, a copy of the selected rows, into the rows that `defect` adds."""
+        uniforms = [hash_to_unit_interval(rows["key"], salt + (i << 32)) for i in range(1, 5)]
+        if defect in ("jittered_duplicates", "uniform_phantoms"):
+            delayed = rows["time"] - self.fault.jitter * np.log1p(-uniforms[0])
+            rows["time"] = np.minimum(delayed, end - (end - rows["time"]) * uniforms[0])
+        if defect == "uniform_phantoms":
+            joined = self.population.joined
+            is_candidate = (joined == -np.inf) | (self.fault.uses_variant & (joined == np.inf))
+            own, candidates = np.flatnonzero(joined == -np.inf), np.flatnonzero(is_candidate)
+            first = own[(uniforms[1] * len(own)).astype(int)]
+            second = candidates[(uniforms[2] * len(candidates)).astype(int)]
+            is_outgoing = rows["key"] % 2 == 0
+            rows["src"] = np.where(is_outgoing, first, second)
+            rows["dst"] = np.where(is_outgoing, second, first)
+            rows["amount"] = self.ledger["amount"][(uniforms[3] * len(self.ledger)).astype(int)]
+        keeps_id = defect == "replayed_batches" or (
+            defect == "jittered_duplicates" and self.fault.uses_variant
+        )
+        if not keeps_id:
+            rows["key"] += len(self.ledger)
+        return rows
