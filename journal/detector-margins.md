@@ -86,6 +86,31 @@ one first round. With them the worst is 15%, then 10%.
 | A pile-up within 25% of the largest degree | Flagged equal-sized employers on a payday, and missed soft limits. Replaced by `flat_hubs` |
 | Share of rows at hubs; silenced receivers; silent ids and time span of appends | Removed: their false flags cost more than they caught alone |
 
+## The second held-out generator
+
+Commit fc4dca8 has a generator that was written without reading the detector. It was run once, on
+c848e4b, with 6 consortia of windows and 3 of appends, 400 banks each and two rounds per snapshot. (An
+earlier run was stopped unread, to fix a review's findings.)
+
+| | False flags | With history, 10% or more | From the start, 20% or more | All rates | 10 banks, false flags |
+|---|---|---|---|---|---|
+| Windows | 0.9 | 88.6 | 60.7 | 70.8 | 1.4 |
+| Appends of 1.5 to 12 hours | 1.9 | 40.8 | 64.7 | 44.2 | 4.4 |
+
+Its misses were wrong joins without history (0-20%), time windows that are lost in many small batches,
+limits that remove an account's latest rows, and every drop in an append, whose size varies by 30-100%
+with the bank's daily cycle. I then read it and tried three statistics; commit 1e77977 has them.
+
+| Statistic | By itself | In the fit on 14 generators, without it |
+|---|---|---|
+| The longest pause of the busiest nodes | Up to 0.23 at healthy banks; 0.06-0.5 for truncated hubs | 81.4 against 81.4 |
+| Gaps that are long for the rate on both sides | Finds some batches that the weekly comparison misses: 0.39 against 0.02 in one case | 81.3 against 81.4; appends 63.0 against 63.4, with fewer false flags |
+| An append's size against the same hours of earlier weeks | Spread 0.05 instead of 0.14-0.24 on one generator, 0.3-0.9 instead of 0.3-1.0 on this one, unchanged on four | Appends 63.5 against 63.4 |
+
+None was kept, and a refit changed no figure, so the margins stayed. One test was removed: time gaps
+within an append gave a third of this generator's false flags on appends. Having been read, the
+generator was replaced by a third, which [held-out-generator.md](held-out-generator.md) describes.
+
 ## Not solved
 
 - Evidence does not accumulate over snapshots.
