@@ -37,11 +37,14 @@ banks and 30 labels. The public sets have other partitions than the reported one
 A cross-validated choice per bank was not built. The shared model has seen every training label,
 and the held-out tenth has about 3 fraud cases.
 
+Dropout masks first followed the node numbering, so an appended graph and its rebuild gave different
+scores, which a test of the simulation caught. They now follow the node's key.
+
 ## Result
 
-On the reported seeds, tolokers rose from 0.539 to 0.561 (trees: 0.567), which is two thirds of the
-gain on the tuning partitions. The economy generator, on which nothing was tuned, rose from 0.775 to
-0.781. A downweighted bank with 50% phantoms rose from 0.33 to 0.40 there, still below the 0.51 that
+On the reported seeds, tolokers rose from 0.537 to 0.560 (trees: 0.567), which is two thirds of the
+gain on the tuning partitions. The economy generator, on which nothing was tuned, rose from 0.777 to
+0.784. A downweighted bank with 50% phantoms rose from 0.33 to 0.39 there, still below the 0.51 that
 it has under FedAvg. The cost is three rounds of training per `predict`.
 
 The share that repair recovers is now measured against the adapted model, whose loss is smaller. On

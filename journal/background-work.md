@@ -22,6 +22,7 @@ reads about 1 GB/s):
 | 9 GiB | Stopped after 160 s | 20 s |
 | `MADV_RANDOM`, so that a miss reads 4 KB | Stopped after 200 s | 40 s |
 | A round and the guard read in one batch (48081eb) | About 210 s | 30 s |
+| Every change below, with a quarter of the limit on added rows (another machine) | 113 s | 36 s |
 
 I expected `MADV_RANDOM` to be the fix. It read half the bytes, but 8 threads have only 8 small reads
 in flight, and a round with a cold cache took 18 s instead of 1.5 s. Large reads stay. The design
@@ -44,7 +45,9 @@ Before the second, fourth and fifth of these (154e94c), the benchmark gave at 40
 | None; 112M rows hidden (2 runs) | 64 s, 57 s | 77 s, 85 s | 1.1 s, 12.5 s | 62 GB, 54 GB |
 | A full trusted export; 30% of the payees shuffled | About 245 s, 14.3 GiB | Stopped after 200 s | 1.1 s, 80 s | 512 GB |
 
-The second row needs two stores, 42 GB, so no schedule keeps it in the cache.
+The second row needs two stores, 42 GB, so no schedule keeps it in the cache. The final version was
+run only at a quarter of that size, in 9 GiB. There the second case finished, in 171 s with
+inference, and read 105 GB; the first took 54 s, read 17 GB, and its slowest round took 7.6 s.
 
 ## Roofline
 

@@ -83,7 +83,7 @@ def main() -> None:
                 for history in list(options.history) * options.repeats:
                     results[history].append(_run_child(directory, history))
                     print(history, results[history][-1], flush=True)
-        print(json.dumps({"account_count": account_count, **results}))
+        print(json.dumps(results))
 
 
 def _run_child(directory: Path, role: str, *arguments: object) -> dict:
@@ -148,6 +148,7 @@ def time_rounds(directory: Path, *, use_trusted: bool) -> None:
         while wait([repair, inference], _ROUND_INTERVAL).not_done:
             seconds.append(run_round(repair.result() if repair.done() else snapshot))
     figures = {
+        "account_count": snapshot.account_count,
         "total_s": round(time.monotonic() - started_at, 1),
         "idle_round_s": idle_seconds,
         "median_round_s": statistics.median(seconds) if seconds else None,
