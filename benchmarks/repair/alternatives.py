@@ -14,7 +14,7 @@ from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning import LinkScorer
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.model import instantiate_model
+from fedspectra.learning.model import LINK_EMBEDDING_SIZE, instantiate_model
 from fedspectra.learning.repair import guard, procedure, row_inputs
 from fedspectra.learning.repair.phantoms import PhantomScorer, select_phantoms
 from fedspectra.learning.repair.row_analysis import RowAnalysis
@@ -133,7 +133,7 @@ def _score_pruning_designs(trial: Trial, model: GlobalModel, snapshot: Graph, _t
         with mock.patch.object(row_inputs, "_get_amounts", get_values):
             yield f"  the same, {name}", prune_rows(select_phantoms(analysis, *arguments))
     with mock.patch.object(
-        LinkScorer, "embed_nodes", lambda _, nodes: np.zeros((len(nodes), 2, 1))
+        LinkScorer, "embed_nodes", lambda _, nodes: np.zeros((len(nodes), 2, LINK_EMBEDDING_SIZE))
     ):
         yield "  the same, without link head", prune_rows(select_phantoms(analysis, *arguments))
     yield "oracle pruning", prune_rows(np.flatnonzero(trial.current.is_spurious))
