@@ -12,7 +12,7 @@ bank and round, the coefficients can be fitted by gradient descent on a smoothed
 of the smoothed false flags. The record depends on the coefficients through the baselines, so replay
 and fit alternated five times.
 
-The final data were 13 generators and 4 public graphs: 64 consortia of 160 banks and 6 snapshots, 5 of
+The data were 13 generators and 4 public graphs: 64 consortia of 160 banks and 6 snapshots, 5 of
 100 banks and 24 snapshots, and 32 partitions into 20 banks. Each was replayed with one and two rounds
 per snapshot, and in consortia of 10. Six generators were written for this without reading the
 detector; commit b69a46c has them. `benchmarks.detection.tuning` is the same fit in a shorter
@@ -52,8 +52,8 @@ cross-validated, as the objective's weighted recall at 0.5% and 1% false flags o
 | That, without requiring a drop to lower the volume | 70.1 | 74.4 |
 
 The last two causes were removed. I had expected the volume requirement to matter, and shares of a
-statistic's level too; neither did. The chosen detector has 0.70 / 80.1 on windows, 1.02 / 63.4 on
-appends and 1.25 / 75.8 among 10 banks when cross-validated. Its replay in sample has 0.53 / 81.3,
+statistic's level too; neither did. The detector at this point had 0.70 / 80.1 on windows, 1.02 / 63.4 on
+appends and 1.25 / 75.8 among 10 banks when cross-validated. Its replay in sample had 0.53 / 81.3,
 0.60 / 64.3 and 0.85 / 76.2.
 
 Left alone, the fit shrinks every margin that no generator tests. The allowances for an unreported
@@ -109,7 +109,33 @@ with the bank's daily cycle. I then read it and tried three statistics; commit 1
 
 None was kept, and a refit changed no figure, so the margins stayed. One test was removed: time gaps
 within an append gave a third of this generator's false flags on appends. Having been read, the
-generator was replaced by a third, which [held-out-generator.md](held-out-generator.md) describes.
+generator was replaced.
+
+## The third held-out generator
+
+Commit ef79329 has it. It was run once on that commit, in the same way:
+
+| | False flags | With history, 10% or more | From the start, 20% or more | All rates | 10 banks, false flags |
+|---|---|---|---|---|---|
+| Windows | 2.5 | 92.7 | 72.3 | 77.8 | 1.5 |
+| Appends of 0.3-2% of a window | 3.8 | 35.8 | 75.3 | 42.6 | 2.8 |
+
+That misses the false-flag limit, so I read it too. Nearly all of the flags were lasting ones, from
+tests against other banks: 2% of its banks have 5% legitimate near copies, which is past the 90th
+percentile that calibrates a test. A few had ids from a shared counter with a density of 0.3, and a
+suspicion above 20; `id_gaps` now needs a density of 0.45.
+
+Both unseen generators had their false flags in tests between banks. The margins were refitted on all
+15 generators, with a higher cost on healthy scores near the threshold in those tests:
+
+| Cost, as a multiple of that in history tests | Windows, cross-validated | Replay in sample | From the start, 20% or more |
+|---|---|---|---|
+| 1 | 0.82 / 79.6 | 0.72 / 80.3 | 79.2 |
+| 7 (chosen) | 0.70 / 78.6 | 0.65 / 79.3 | 76.6 |
+| 16 | 0.60 / 77.8 | 0.63 / 78.4 | 74.6 |
+
+The documented figures come from a fourth generator, which
+[held-out-generator.md](held-out-generator.md) describes. No change followed its run.
 
 ## Not solved
 

@@ -24,7 +24,7 @@ from benchmarks.detection.replay import POLICY, create_contribution, list_trials
 from fedspectra.protocol.signature import STATISTIC_NAMES
 from fedspectra.weighting.allowances import COEFFICIENTS
 from fedspectra.weighting.detector import PreparedRound, advance_state, decide_contributions
-from fedspectra.weighting.fault_tests import TESTS
+from fedspectra.weighting.fault_tests import IS_HISTORY, TESTS
 from fedspectra.weighting.history import create_first_state
 from fedspectra.weighting.hypotheses import COMPARISONS, HYPOTHESES
 from fedspectra.weighting.scoring import score_signatures
@@ -33,6 +33,8 @@ FALSE_FLAG_COST = 4.5
 """Points of recall that one point of false flags is worth."""
 NEAR_FLAG_COST = 0.2
 """The same for healthy scores just below the threshold, which other data would push over it."""
+BETWEEN_BANK_MULTIPLE = 7
+"""That cost is higher in tests against other banks, whose tails vary most between generators."""
 STEP_COST = 2e-4
 STEP_COUNT = 200
 ROUND_COUNT = 2
@@ -96,6 +98,8 @@ def fit_coefficients(healthy_weights, fault_weights, sizes, causes):
     initial, indices = torch.tensor(COEFFICIENTS, dtype=torch.float32), index_parameters()
     # An allowance for an event that no generator has must not shrink.
     lower_limits = initial * (torch.arange(initial.shape[1]) == 2)
+    multiples = torch.tensor(np.where(IS_HISTORY, 1, BETWEEN_BANK_MULTIPLE))
+    near_weights = weights[0, samples] * multiples[tests]
     steps = torch.zeros(int(indices.max()) + 1, requires_grad=True)
     optimizer = torch.optim.Adam([steps], 0.05)
     threshold, rates = POLICY.weighting.flag_threshold, []
@@ -105,7 +109,7 @@ def fit_coefficients(healthy_weights, fault_weights, sizes, causes):
         passes = torch.nn.functional.logsigmoid((threshold - scores) / temperature)
         flags = 1 - torch.zeros(weights.shape[1]).index_add(0, samples, passes).exp()
         false_flags, recall = weights @ flags
-        near_flags = weights[0, samples] @ (scores / threshold).clamp(max=1) ** 5
+        near_flags = near_weights @ (scores / threshold).clamp(max=1) ** 5
         loss = FALSE_FLAG_COST * false_flags + NEAR_FLAG_COST * near_flags - recall
         optimizer.zero_grad()
         (loss + STEP_COST * steps.square().sum()).backward()

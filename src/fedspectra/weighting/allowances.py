@@ -14,9 +14,9 @@ from fedspectra.weighting.variation import Estimate
 
 LEAST_BANK_COUNT = 8
 SHARED_COEFFICIENTS: dict[Comparison, tuple[float, float, float, float, float]] = {
-    "history": (1.3, 0.005, 0.33, 0.36, 0.51),
-    "consortium": (2.8, 0.005, 0.33, 0.87, 0),
-    "peers": (5.3, 0.007, 0.33, 0.64, 0),
+    "history": (1.5, 0.008, 0.35, 0.36, 0.58),
+    "consortium": (3.3, 0.013, 0.35, 0.87, 0),
+    "peers": (7.4, 0.026, 0.35, 1.09, 0),
 }
 """The coefficients of the last five causes, which do not depend on the hypothesis."""
 COEFFICIENTS = np.array(

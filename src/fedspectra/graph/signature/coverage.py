@@ -8,7 +8,7 @@ from fedspectra.graph.signature.grouping import Floats, Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.protocol.signature import Signature
 
-MIN_ID_DENSITY = 0.25
+MIN_ID_DENSITY = 0.45
 """Sparser ids are not one bank's counter, and their gaps say nothing."""
 TIME_BIN_COUNT = 50
 HOUR = 3600
