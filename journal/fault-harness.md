@@ -148,3 +148,8 @@ machine of 8 cores, the straggler benchmark gave a p99 of 1.55 s with stragglers
 Its rounds now take about 0.45 s longer at the median. Whether the machine or the code causes that was
 not determined. Failover p99 was 2.34 s over 50 losses, and a first run on separate machines had no
 violation in 331 rounds.
+
+At `ae7a51f`, before the weighing process and the replica's own HTTP server, the soak had no violation in
+15,662 rounds. Failover p99 was 2.36 s (maximum 2.87 s), and the straggler p99 was 2.35 s against 2.28 s.
+The failover and straggler figures in the manual are from `c8dc5e3`, as is its run of 10,000 rounds. Its
+full soak is from `72b4686`, before the periodic collection, and its etcd 3.5.30 soak from `27e1330`.
