@@ -1,183 +1,183 @@
-"""Defects of an ingest job, and the snapshots in which they are active."""
+"""The choice of a bank's fault, and its effect on one load of rows."""
 
-import math
 from dataclasses import dataclass
 
 import numpy as np
 import polars as pl
 
 from .population import Population
-from .rows import hash_integers, hash_to_unit_interval
+from .schedule import HOUR, Schedule
 
-KINDS_BY_DEFECT = {
-    "replayed_batches": "duplicate",
-    "duplicates_with_new_ids": "duplicate",
-    "jittered_duplicates": "duplicate",
-    "uniform_phantoms": "phantom",
-    "wrong_join": "phantom",
-    "random_drops": "drop",
-    "dropped_partitions": "drop",
-    "dropped_time_windows": "drop",
-    "truncated_hubs": "drop",
+DIAGNOSES = {
+    "replayed_batches": ("duplicate",),
+    "duplicates_with_new_ids": ("duplicate",),
+    "jittered_duplicates": ("duplicate",),
+    "uniform_phantoms": ("phantom",),
+    "wrong_join": ("phantom",),
+    "random_drops": ("drop",),
+    "dropped_partitions": ("drop",),
+    "dropped_time_windows": ("drop",),
+    "truncated_hubs": ("drop",),
+    "cancelling_mixture": (),
 }
-FAULT_NAMES = (*KINDS_BY_DEFECT, "cancelling_mixture")
 RATES = (0.05, 0.1, 0.2, 0.5)
+ADDING_FAULTS = ("replayed_batches", "duplicates_with_new_ids", "uniform_phantoms")
+DROPPING_FAULTS = ("random_drops", "dropped_partitions", "dropped_time_windows")
 
 
 @dataclass(frozen=True)
 class Fault:
+    """`variant` selects one of two forms of a component; `rates` has one entry per snapshot."""
+
     name: str
-    defects: tuple[str, ...]
+    components: tuple[str, ...]
+    kinds: tuple[str, ...]
     timing: str
-    rates: np.ndarray  # Per snapshot.
-    salt: int
-    is_deterministic: bool  # Overlapping windows have the same faulty rows.
-    uses_variant: bool  # Selects between the two forms that some defects have.
-    block_count: int  # Batches, partitions or intervals per snapshot.
-    jitter: float  # Mean, in seconds.
-
-
-def draw_rate_factors(rng: np.random.Generator, timing: str, snapshot_count: int) -> np.ndarray:
-    indices = np.arange(snapshot_count)
-    if timing == "from_start":
-        return np.ones(snapshot_count)
-    onset = rng.integers(1, max(2, snapshot_count - (1 if timing == "later" else 2)))
-    if timing == "fixed":
-        return 1.0 * (indices < onset)
-    if timing == "ramp":
-        return np.maximum(indices - onset + 1, 0) / max(1, snapshot_count - onset)
-    if timing == "recovering":
-        return 1.0 * ((indices >= onset) & (indices < onset + rng.integers(1, 3)))
-    if timing == "intermittent":
-        period = rng.integers(2, 4) if onset + 3 < snapshot_count else 2
-        return 1.0 * ((indices >= onset) & ((indices - onset) % period == 0))
-    return 1.0 * (indices >= onset)
-
-
-def plan_fault(seed: int, bank_index: int, is_append_mode: bool, snapshot_count: int) -> Fault:
-    # Each block of 120 banks has every combination of fault, rate and history exactly once.
-    shape = (len(FAULT_NAMES), len(RATES), 3)
-    block, offset = divmod(bank_index, math.prod(shape))
-    combination = np.random.default_rng([seed, 2, block]).permutation(math.prod(shape))[offset]
-    name_index, rate_index, history_index = np.unravel_index(combination, shape)
-    rng = np.random.default_rng([seed, 3, bank_index])
-    if history_index == 0:
-        timings = ["from_start"] * 3 + ([] if is_append_mode else ["fixed"])
-    else:
-        timings = ["later"] * 3 + ["ramp"]
-        timings += [] if is_append_mode else ["recovering", "intermittent"]
-    timing = str(rng.choice(timings))
-    name = FAULT_NAMES[name_index]
-    defects: tuple[str, ...] = (name,)
-    if name == "cancelling_mixture":
-        addition = rng.choice(["replayed_batches", "duplicates_with_new_ids", "uniform_phantoms"])
-        loss = rng.choice(["random_drops", "dropped_partitions", "dropped_time_windows"])
-        defects = (str(loss), str(addition))
-    return Fault(
-        name=name,
-        defects=defects,
-        timing=timing,
-        rates=RATES[rate_index] * draw_rate_factors(rng, timing, snapshot_count),
-        salt=int(rng.integers(2**60)),
-        is_deterministic=bool(rng.random() < 0.6),
-        uses_variant=bool(rng.random() < 0.5),
-        block_count=int(rng.choice([8, 16, 32, 64])),
-        jitter=float(10 ** rng.uniform(0, 3.3)),
-    )
+    rates: np.ndarray
+    variant: bool
+    is_incremental: bool
+    partition_seed: int
 
 
 @dataclass(frozen=True)
-class FaultInjector:
-    fault: Fault
-    population: Population
-    ledger: np.ndarray
+class Damage:
+    """`lost` holds ledger indices; an `added` row has the `index` of the row it derives from."""
 
-    def inject_fault(
-        self, rows: np.ndarray, snapshot_index: int, start: float, end: float, is_append: bool
-    ) -> tuple[np.ndarray, float]:
-        """Return the faulty version of the non-empty `rows`, in time order, and its fault rate."""
-        fault, clean_count = self.fault, len(rows)
-        count = math.ceil(fault.rates[snapshot_index] * clean_count)
-        if len(fault.defects) > 1:
-            count = min(count, clean_count // 2)  # The added rows derive from surviving rows.
-        for defect_index, defect in enumerate(fault.defects):
-            salt = fault.salt + (defect_index << 48)
-            salt += 0 if fault.is_deterministic else snapshot_index << 40
-            priority = self.compute_priority(defect, rows, salt, end - start, is_append)
-            selected = np.sort(priority.argsort(kind="stable")[:count])
-            if KINDS_BY_DEFECT[defect] == "drop":
-                rows = np.delete(rows, selected)
-            elif defect == "wrong_join":
-                rows, count = self.permute_destinations(rows, priority, count, salt)
-            else:
-                added = self.derive_rows(defect, rows.take(selected), salt, end)
-                rows = np.concatenate([rows, added])
-        return rows.take(rows["time"].argsort(kind="stable")), count / clean_count
+    lost: np.ndarray
+    added: pl.DataFrame
 
-    def get_owners(self, rows: np.ndarray) -> np.ndarray:
-        """The own account under which the source system stores each row."""
-        return np.where(rows["src"] < self.population.own_count, rows["src"], rows["dst"])
 
-    def compute_priority(
-        self, defect: str, rows: np.ndarray, salt: int, duration: float, is_append: bool
-    ) -> np.ndarray:
-        """The defect affects the rows with the lowest values."""
-        block_count = self.fault.block_count
-        if defect == "truncated_hubs":
-            # A per-account row limit. In append mode, rows already delivered count toward it.
-            counted = self.ledger[: rows["key"][-1] + 1] if is_append else rows
-            owners = pl.DataFrame({"owner": self.get_owners(counted)})
-            ranks = owners.select(pl.int_range(pl.len()).over("owner")).to_series().to_numpy()
-            return -(ranks[rows["key"]] if is_append else ranks)
-        if defect == "replayed_batches":
-            groups = rows["key"] // 2 ** max(0, round(math.log2(len(rows) / block_count)))
-        elif defect == "dropped_time_windows":
-            groups = rows["time"] // (duration / block_count)
-        elif defect == "dropped_partitions":
-            owners = self.get_owners(rows)
-            shards = hash_integers(owners, self.fault.salt) % block_count
-            groups = self.population.region[owners] if self.fault.uses_variant else shards
+def draw_rates(rng: np.random.Generator, timing: str, rate: float, count: int) -> np.ndarray:
+    index = np.arange(count)
+    onset = rng.integers(max(1, count // 3), count - 1)
+    recovery = rng.integers(onset + 1, count)
+    levels = {
+        "from_start": np.ones(count),
+        "fixed": index < onset,
+        "later": index >= onset,
+        "recovering": (index >= onset) & (index < recovery),
+        "ramp": np.maximum(index - onset + 1, 0) / (count - onset),
+        "intermittent": (index >= onset) & ((index - onset) % 2 == 0),
+    }
+    return rate * levels[timing]
+
+
+def choose_fault(rng: np.random.Generator, seed: int, bank_index: int, schedule: Schedule) -> Fault:
+    # Each block of banks covers every (fault, rate, history) cell once, in a random order.
+    shape = (len(DIAGNOSES), len(RATES), 3)
+    block, offset = divmod(bank_index, int(np.prod(shape)))
+    cell = np.random.default_rng([seed, 1, block]).permutation(np.prod(shape))[offset]
+    name_index, rate_index, history_index = np.unravel_index(cell, shape)
+    name = list(DIAGNOSES)[name_index]
+    if schedule.mode == "append":
+        timings = ["later", "later", "ramp"] if history_index else ["from_start"]
+    elif history_index:
+        timings = ["later", "later", "recovering", "ramp", "intermittent"]
+    else:
+        timings = ["from_start", "from_start", "fixed"]
+    timing = str(rng.choice(timings))
+    components = (name,)
+    if name == "cancelling_mixture":
+        components = (str(rng.choice(ADDING_FAULTS)), str(rng.choice(DROPPING_FAULTS)))
+    variant = bool(rng.random() < 0.5)
+    kinds = tuple(DIAGNOSES[component][0] for component in components)
+    return Fault(
+        name=name,
+        components=components,
+        kinds=("phantom", "drop") if name == "wrong_join" and variant else kinds,
+        timing=timing,
+        rates=draw_rates(rng, timing, RATES[rate_index], len(schedule.ends)),
+        variant=variant,
+        is_incremental=schedule.mode == "sliding"
+        and timing != "intermittent"
+        and rng.random() < 0.5,
+        partition_seed=int(rng.integers(2**32)),
+    )
+
+
+def rank_rows(
+    rng: np.random.Generator, fault: Fault, name: str, rows: pl.DataFrame, population: Population
+) -> np.ndarray:
+    """Return a priority for each row; component `name` affects the lowest ones."""
+    src, dst = rows["src"].to_numpy(), rows["dst"].to_numpy()
+    position = np.arange(rows.height)
+    if name == "replayed_batches" or (name == "duplicates_with_new_ids" and fault.variant):
+        batch_count = rng.integers(10, 100)
+        return rng.permutation(batch_count)[position * batch_count // rows.height]
+    if name == "dropped_time_windows":
+        outage_count = rng.integers(2, 6) if fault.variant else 1
+        return (position + rng.integers(rows.height)) % max(1, rows.height // outage_count)
+    if name == "dropped_partitions":
+        partition_rng = np.random.default_rng(fault.partition_seed)
+        shard = partition_rng.integers(64, size=population.count)
+        partition = population.region if fault.variant else shard
+        return partition_rng.permutation(64)[partition[np.where(src < population.count, src, dst)]]
+    if name == "truncated_hubs":
+        degree = np.bincount(np.append(src, dst))
+        degree[population.count :] = 0
+        hub = np.where(degree[src] >= degree[dst], src, dst)
+        rank = pl.DataFrame({"hub": hub}).select(pl.int_range(pl.len()).over("hub")).to_series()
+        return -rank.to_numpy() - rng.random(rows.height)
+    return rng.random(rows.height)
+
+
+def corrupt_load(
+    rng: np.random.Generator,
+    fault: Fault,
+    rate: float,
+    rows: pl.DataFrame,
+    population: Population,
+    accounts: np.ndarray,
+    first_serial: int,
+) -> Damage:
+    """Apply `fault` to `rows`; new transfer ids are numbered from `first_serial`."""
+    lost, added = np.empty(0, dtype=np.int64), rows.clear()
+    # Randomized rounding keeps the expected rate in appends of only a few rows.
+    count = int(rate * rows.height / len(fault.components) + rng.random())
+    for name in fault.components if count else ():
+        priority = rank_rows(rng, fault, name, rows, population)
+        chosen = rows[np.argsort(priority, kind="stable")[:count]]
+        if DIAGNOSES[name] == ("drop",):
+            lost = chosen["index"].to_numpy()
+            continue
+        renumbered = chosen.with_columns(serial=first_serial + np.arange(count))
+        if name == "replayed_batches":
+            added = chosen
+        elif name == "duplicates_with_new_ids":
+            added = renumbered
+        elif name == "jittered_duplicates":
+            delay = rng.exponential(HOUR / 12 if fault.variant else 5, count)
+            added = renumbered.with_columns(time=chosen["time"].to_numpy() + delay)
+        elif name == "uniform_phantoms":
+            # One variant draws from every known endpoint, the other from the accounts table.
+            pool = np.union1d(accounts, rows["dst"].to_numpy()) if fault.variant else accounts
+            added = renumbered.with_columns(
+                src=rng.choice(accounts, count),
+                dst=rng.choice(pool, count),
+                amount=rng.choice(rows["amount"].to_numpy(), count),
+            )
         else:
-            groups = rows["key"]
-        return hash_integers(groups, salt)
+            src, dst = chosen["src"].to_numpy(), chosen["dst"].to_numpy().copy()
+            # The join is per direction, so every row keeps an endpoint at this bank.
+            is_outgoing = np.isin(src, accounts)
+            for mask in (is_outgoing, ~is_outgoing):
+                dst[mask] = rng.permutation(dst[mask])
+            is_changed = dst != chosen["dst"].to_numpy()
+            added = (chosen if fault.variant else renumbered).with_columns(dst=dst)
+            if fault.variant:
+                added = added.filter(is_changed)
+                lost = added["index"].to_numpy()
+    return Damage(lost, added)
 
-    def permute_destinations(
-        self, rows: np.ndarray, priority: np.ndarray, count: int, salt: int
-    ) -> tuple[np.ndarray, int]:
-        """Return rows with unchanged in-degrees and out-degrees, and the count of changed rows."""
-        candidates, selected_count = priority.argsort(), count
-        while True:
-            # A join on row position pairs rows that are close in time; a wrong key does not.
-            order = np.sort(candidates[:selected_count])
-            if not self.fault.uses_variant:
-                order = order[hash_integers(rows["key"][order], salt + (1 << 32)).argsort()]
-            result = rows.copy()
-            result["dst"][order] = rows["dst"][np.roll(order, 1)]
-            # A row that receives its own destination again is not faulty.
-            changed_count = int((result["dst"] != rows["dst"]).sum())
-            if changed_count >= count or selected_count >= len(rows):
-                return result, changed_count
-            selected_count += count - changed_count
 
-    def derive_rows(self, defect: str, rows: np.ndarray, salt: int, end: float) -> np.ndarray:
-        """Turn `rows`, a copy of the selected rows, into the rows that `defect` adds."""
-        uniforms = [hash_to_unit_interval(rows["key"], salt + (i << 32)) for i in range(1, 5)]
-        if defect in ("jittered_duplicates", "uniform_phantoms"):
-            delayed = rows["time"] - self.fault.jitter * np.log1p(-uniforms[0])
-            rows["time"] = np.minimum(delayed, end - (end - rows["time"]) * uniforms[0])
-        if defect == "uniform_phantoms":
-            joined = self.population.joined
-            is_candidate = (joined == -np.inf) | (self.fault.uses_variant & (joined == np.inf))
-            own, candidates = np.flatnonzero(joined == -np.inf), np.flatnonzero(is_candidate)
-            first = own[(uniforms[1] * len(own)).astype(int)]
-            second = candidates[(uniforms[2] * len(candidates)).astype(int)]
-            is_outgoing = rows["key"] % 2 == 0
-            rows["src"] = np.where(is_outgoing, first, second)
-            rows["dst"] = np.where(is_outgoing, second, first)
-            rows["amount"] = self.ledger["amount"][(uniforms[3] * len(self.ledger)).astype(int)]
-        keeps_id = defect == "replayed_batches" or (
-            defect == "jittered_duplicates" and self.fault.uses_variant
-        )
-        if not keeps_id:
-            rows["key"] += len(self.ledger)
-        return rows
+def apply_damage(
+    fault: Fault, rows: pl.DataFrame, damages: list[Damage]
+) -> tuple[pl.DataFrame, float]:
+    """Return the delivered rows and their fault rate. A rewired row counts once."""
+    index = rows["index"].to_numpy()
+    is_lost = np.isin(index, np.concatenate([damage.lost for damage in damages]))
+    added = pl.concat([damage.added for damage in damages])
+    added = added.filter(np.isin(added["index"].to_numpy(), index))
+    faulty_count = added.height + (0 if fault.name == "wrong_join" else int(is_lost.sum()))
+    delivered = pl.concat([rows.filter(~is_lost), added]).sort("time", maintain_order=True)
+    return delivered, faulty_count / max(rows.height, 1)

@@ -1,166 +1,164 @@
-"""The true transfers of one bank over the whole observed period."""
+"""The true transfers of one bank over its whole history."""
 
 import numpy as np
+import polars as pl
 
-from .population import CIRCLE_SIZE, Population
-from .rows import build_rows
-from .schedule import DAY, HOUR, PAY_PERIOD, PAYROLL_DURATION, Schedule, draw_times
-
-COMMON_AMOUNTS = np.array([2.5, 4.99, 5, 9.99, 10, 15, 20, 25, 30, 50, 100, 200, 500])
+from .population import PAYROLL_DURATION, WAVE_DURATION, Population, perturb_share
+from .schedule import APPEND_INTERVAL, WINDOW, Schedule, draw_times
 
 
-class NodeSampler:
-    """Draws nodes in proportion to `weights`, by side (0 own, 1 external) and by region."""
-
-    def __init__(self, population: Population, weights: np.ndarray) -> None:
-        self.region_count = int(population.region.max()) + 1
-        side = np.arange(len(weights)) >= population.own_count
-        group = (side * self.region_count + population.region).astype(np.int8)
-        self.order = group.argsort(kind="stable")
-        self.cumulative = weights[self.order].cumsum()
-        self.bounds = np.append(0, np.bincount(group, weights).cumsum())
-
-    def draw_nodes(
-        self, rng: np.random.Generator, side: np.ndarray, region: np.ndarray | int = -1
-    ) -> np.ndarray:
-        """A `region` of -1 selects the whole side."""
-        first = side * self.region_count + np.maximum(region, 0)
-        last = first + np.where(region < 0, self.region_count, 1)
-        low, high = self.bounds[first], self.bounds[last]
-        indices = self.cumulative.searchsorted(low + (high - low) * rng.random(len(side)))
-        return self.order[np.minimum(indices, len(self.order) - 1)]
+def draw_weighted(rng: np.random.Generator, weights: np.ndarray, count: int) -> np.ndarray:
+    counts = rng.multinomial(count, weights / weights.sum())
+    return rng.permutation(np.repeat(np.arange(len(weights)), counts))
 
 
-class PaymentModel:
-    def __init__(self, rng: np.random.Generator, population: Population, schedule: Schedule):
-        self.rng, self.population, self.schedule = rng, population, schedule
-        self.payers = NodeSampler(population, population.activity)
-        self.payees = NodeSampler(population, population.popularity)
-        mean = population.business.cross_bank_share
-        self.cross_bank_share = rng.beta(12 * mean, 12 * (1 - mean))
-        self.locality = rng.uniform(0.3, 0.9)
-        self.log_price = rng.normal(population.business.log_amount, 0.7, len(population.region))
+def draw_local_partners(
+    rng: np.random.Generator, population: Population, owners: np.ndarray, weights: np.ndarray
+) -> np.ndarray:
+    """Draw an account by `weights` from the region of each of `owners`."""
+    cumulative = np.append(0, np.cumsum(weights))
+    bounds = cumulative[np.searchsorted(population.region, np.arange(population.region[-1] + 2))]
+    region = population.region[owners]
+    targets = rng.uniform(bounds[region], bounds[region + 1])
+    return np.minimum(np.searchsorted(cumulative, targets, side="right") - 1, population.count - 1)
 
-    def draw_payments(self, count: int, locality: float) -> np.ndarray:
-        """Draw independent (src, dst, amount) rows with no time."""
-        rng, population, business = self.rng, self.population, self.population.business
-        is_cross_bank = rng.random(count) < self.cross_bank_share
-        is_outgoing = rng.random(count) < business.outgoing_share
-        src = self.payers.draw_nodes(rng, is_cross_bank & ~is_outgoing)
-        region = np.where(rng.random(count) < locality, population.region[src], -1)
-        dst = self.payees.draw_nodes(rng, is_cross_bank & is_outgoing, region)
-        is_peer = ~is_cross_bank & (rng.random(count) < business.peer_share * locality)
-        peers = src[is_peer] // CIRCLE_SIZE * CIRCLE_SIZE
-        dst[is_peer] = peers + rng.integers(CIRCLE_SIZE, size=len(peers))
-        amount = np.exp(self.log_price[dst] + 0.2 * population.income[src] + rng.normal(size=count))
-        is_common = rng.random(count) < 0.2
-        amount[is_common] = rng.choice(COMMON_AMOUNTS, is_common.sum())
-        return build_rows(src, dst, amount, np.zeros(count))
 
-    def draw_unscheduled(self) -> np.ndarray:
-        """Payments along lasting relationships, and one-off payments."""
-        rng, business = self.rng, self.population.business
-        row_count = 0.85 * self.population.rows_per_window
-        times = draw_times(rng, self.schedule, row_count, business.weekend_factor)
-        share = rng.beta(15 * business.habitual_share, 15 * (1 - business.habitual_share))
-        is_habitual = rng.random(len(times)) < share
-        relationship_count = int(row_count * share / rng.uniform(0.8, 4)) + 1
-        relationships = self.draw_payments(relationship_count, self.locality)
-        frequency = rng.lognormal(0, 1, relationship_count)
-        counts = rng.multinomial(is_habitual.sum(), frequency / frequency.sum())
-        indices = rng.permutation(np.repeat(np.arange(relationship_count), counts))
-        habitual = relationships.take(indices)
-        has_variable_amount = rng.random(relationship_count) > rng.uniform(0.1, 0.4)
-        habitual["amount"] *= np.exp(
-            rng.normal(0, 0.4, len(indices)) * has_variable_amount[indices]
-        )
-        habitual["time"] = times[is_habitual]
-        one_off = self.draw_payments(len(times) - len(habitual), 0.7 * self.locality)
-        one_off["time"] = times[~is_habitual]
-        return np.concatenate([habitual, one_off])
+def draw_payments(
+    rng: np.random.Generator, schedule: Schedule, population: Population
+) -> pl.DataFrame:
+    """Draw everyday payments over persistent relationships and one-off pairs."""
+    profile = population.profile
+    times = draw_times(rng, schedule, population.rows_per_window, profile.weekend_volume)
+    relation_count = int(population.rows_per_window / rng.uniform(0.8, 3.5))
+    is_one_off = rng.random(len(times)) < perturb_share(rng, profile.one_off_share)
+    pair_count = relation_count + int(is_one_off.sum())
 
-    def draw_standing_orders(self) -> np.ndarray:
-        """Weekly and monthly orders with fixed amounts, posted in one batch a day."""
-        rng, schedule = self.rng, self.schedule
-        batch_time = rng.integers(1, 9) * HOUR
-        parts = []
-        for period, share in ((7 * DAY, rng.uniform(0, 0.04)), (PAY_PERIOD, rng.uniform(0, 0.1))):
-            count = int(share * self.population.rows_per_window * period / schedule.window)
-            orders = self.draw_payments(count, self.locality)
-            first_times = rng.integers(period // DAY, size=count) * DAY + batch_time
-            for offset in np.arange(0, schedule.ends[-1], period):
-                orders["time"] = first_times + offset
-                parts.append(orders.copy())
-        return np.concatenate(parts)
+    owner = draw_weighted(rng, population.activity, pair_count)
+    is_peer = rng.random(pair_count) < perturb_share(rng, profile.peer_share)
+    popularity = population.activity * np.where(population.is_business, 1, 0.03)
+    partner = draw_weighted(rng, popularity, pair_count)
+    locality = rng.uniform(0.25, 0.85)
+    is_local = (
+        rng.random(pair_count) < np.where(np.arange(pair_count) < relation_count, 1, 0.7) * locality
+    )
+    for mask, weights in ((~is_peer, popularity), (is_peer, np.sqrt(population.activity))):
+        rows = mask & is_local
+        partner[rows] = draw_local_partners(rng, population, owner[rows], weights)
+    rows = is_peer & ~is_local
+    partner[rows] = draw_weighted(rng, np.sqrt(population.activity), int(rows.sum()))
+    # Households and friends are adjacent indices, which produces triangles and reciprocal pairs.
+    rows = is_peer & is_local & (rng.random(pair_count) < rng.uniform(0.2, 0.7))
+    partner[rows] = (owner[rows] + rng.choice([-2, -1, 1, 2], rows.sum())) % population.count
+    is_external = rng.random(pair_count) < perturb_share(rng, profile.external_share)
+    is_external |= partner == owner
+    zipf = np.arange(3.0, population.external_count + 3) ** -rng.uniform(0.6, 1.15)
+    partner[is_external] = population.count + draw_weighted(rng, zipf, int(is_external.sum()))
+    rows = is_external & is_peer
+    partner[rows] = population.count + rng.integers(population.external_count, size=rows.sum())
+    price = profile.log_amount + rng.normal(0, 0.3) + 0.5 * population.wealth[owner]
+    price += rng.normal(size=pair_count)
+    price_spread = np.where(rng.random(pair_count) < rng.uniform(0.1, 0.4), 0, 0.5)
+    incoming_share = np.where(is_peer, 0.45, 0.05)
+    incoming_share[is_external & population.is_business[owner]] = 0.65
+    is_incoming = rng.random(pair_count) < incoming_share
+    is_batched = rng.random(pair_count) < perturb_share(rng, profile.batch_share)
 
-    def draw_payroll(self) -> np.ndarray:
-        """Each employer pays all its employees with one timestamp."""
-        rng, population = self.rng, self.population
-        consumers = np.flatnonzero(~population.is_business[: population.own_count])
-        count = min(len(consumers) * rng.uniform(0.2, 0.7), 0.2 * population.rows_per_window)
-        employees = rng.choice(consumers, int(count), replace=False)
-        employers = NodeSampler(population, population.popularity * (population.is_business + 1e-3))
-        is_external = rng.random(len(employees)) < self.cross_bank_share
-        src = employers.draw_nodes(rng, is_external, population.region[employees])
-        salary = np.exp(7.7 + 0.4 * population.income[employees])
-        delay = (rng.random(len(population.region)) * PAYROLL_DURATION)[src]
-        paydays = self.schedule.paydays
-        return np.concatenate([build_rows(src, employees, salary, day + delay) for day in paydays])
+    pair = np.empty(len(times), dtype=np.int64)
+    pair[is_one_off] = np.arange(relation_count, pair_count)
+    strength = rng.lognormal(0, rng.uniform(0.6, 1.3), relation_count)
+    pair[~is_one_off] = draw_weighted(rng, strength, int((~is_one_off).sum()))
+    is_reversed = is_incoming[pair] ^ (rng.random(len(pair)) < np.where(is_peer[pair], 0.25, 0.02))
+    amount = np.exp(price[pair] + price_spread[pair] * rng.normal(size=len(pair)))
+    round_amount = np.maximum(np.round(amount, -1), 5)
+    cycle = APPEND_INTERVAL / rng.choice([1, 2, 6])
+    return pl.DataFrame(
+        {
+            "src": np.where(is_reversed, partner[pair], owner[pair]),
+            "dst": np.where(is_reversed, owner[pair], partner[pair]),
+            "amount": np.where(is_peer[pair] & (amount * 1e3 % 1 < 0.5), round_amount, amount),
+            "time": np.where(is_batched[pair], times // cycle * cycle, times),
+        }
+    )
 
-    def draw_fraud(self, mules: np.ndarray, count: int, start: float, end: float) -> np.ndarray:
-        """Unrelated victims pay `mules`, which forward most payments to a few other accounts."""
-        rng, population = self.rng, self.population
-        victims = self.payers.draw_nodes(rng, rng.random(count) < self.cross_bank_share)
-        amount, times = rng.lognormal(5.8, 1, count), rng.uniform(start, end, count)
-        received = build_rows(victims, rng.choice(mules, count), amount, times)
-        sources = received[rng.random(count) < 0.6]
-        exits = rng.integers(population.own_count, len(population.region), len(mules))
-        targets = rng.choice(np.append(exits, mules[: len(mules) // 3]), len(sources))
-        times = sources["time"] + rng.exponential(2 * HOUR, len(sources))
-        forwarded = build_rows(sources["dst"], targets, 0.95 * sources["amount"], times)
-        return np.concatenate([received, forwarded])
 
-    def draw_follow_ups(self, rows: np.ndarray) -> np.ndarray:
-        """Refunds and repayments, and legitimate repeats such as two tickets paid separately."""
-        rng = self.rng
-        returns = rows.take(rng.integers(len(rows), size=int(len(rows) * rng.uniform(0.005, 0.05))))
-        returns["src"], returns["dst"] = returns["dst"].copy(), returns["src"].copy()
-        returns["time"] += rng.exponential(DAY, len(returns))
-        repeat_share = min(0.06, rng.lognormal(np.log(0.006), 1.1))
-        repeats = rows.take(rng.integers(len(rows), size=int(len(rows) * repeat_share)))
-        is_delayed = rng.random(len(repeats)) < rng.uniform(0.3, 0.9)
-        repeats["time"] += is_delayed * rng.exponential(300, len(repeats))
-        return np.concatenate([returns, repeats])
+def draw_payroll(
+    rng: np.random.Generator, schedule: Schedule, population: Population
+) -> list[pl.DataFrame]:
+    """Draw the same salaries on every payday, in one batch for each employer."""
+    consumers = np.flatnonzero(~population.is_business)
+    count = int(min(len(consumers) * rng.uniform(0.2, 0.6), 0.25 * population.rows_per_window))
+    employee = rng.choice(consumers, count, replace=False)
+    employer_count = count // 15 + 1
+    employers = np.where(
+        rng.random(employer_count) < population.profile.external_share,
+        population.count + rng.integers(population.external_count, size=employer_count),
+        draw_weighted(rng, population.activity * (population.is_business + 1e-9), employer_count),
+    )
+    employer = draw_weighted(rng, rng.lognormal(0, 1.3, employer_count), count)
+    delay = rng.uniform(0, PAYROLL_DURATION, employer_count)[employer]
+    salary = np.exp(7.7 + 0.4 * population.wealth[employee])
+    columns = {"src": employers[employer], "dst": employee, "amount": salary}
+    return [
+        pl.DataFrame({**columns, "time": payday + delay})
+        for payday in schedule.paydays
+        if schedule.starts[0] - PAYROLL_DURATION < payday < schedule.ends[-1]
+    ]
+
+
+def draw_fraud(
+    rng: np.random.Generator, population: Population, start: float, duration: float, share: float
+) -> pl.DataFrame:
+    """Draw victim-to-mule transfers, each followed by one to a mule or a cash-out endpoint."""
+    mules = np.flatnonzero(population.is_fraud)
+    count = int(population.rows_per_window * duration / WINDOW * share / 2) if len(mules) else 0
+    mule = rng.choice(mules, count)
+    endpoint_count = population.count + population.external_count
+    cash_out = rng.integers(population.count, endpoint_count, len(mules) // 3 + 1)
+    amount, times = rng.lognormal(6, 0.8, count), start + rng.uniform(0, duration, count)
+    return pl.DataFrame(
+        {
+            "src": np.append(rng.integers(endpoint_count, size=count), mule),
+            "dst": np.append(mule, rng.choice(np.append(mules[::4], cash_out), count)),
+            "amount": np.append(amount, amount * rng.uniform(0.85, 1, count)),
+            "time": np.append(times, times + rng.exponential(2_400, count)),
+        }
+    )
 
 
 def build_ledger(
-    rng: np.random.Generator, population: Population, schedule: Schedule
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return the rows in time order, and the time each own account became a mule (or infinity)."""
-    model = PaymentModel(rng, population, schedule)
+    rng: np.random.Generator, schedule: Schedule, population: Population
+) -> pl.DataFrame:
+    """Return rows in time order, with an `index` and the source system's `serial` number."""
     start, end = schedule.starts[0], schedule.ends[-1]
-    unscheduled = model.draw_unscheduled()
-    parts = [unscheduled, model.draw_follow_ups(unscheduled)]
-    parts += [model.draw_standing_orders(), model.draw_payroll()]
-
-    # A campaign is (first time, last time, share of accounts, share of rows).
-    campaigns = [(start, end, rng.uniform(0.005, 0.025), rng.uniform(0.002, 0.012))]
+    payments = draw_payments(rng, schedule, population)
+    # Repeated purchases and split batch items are equal in every column except the transfer id.
+    repeat_share = 10 ** rng.uniform(-3.5, -1.3)
+    parts = [payments, payments.filter(rng.random(payments.height) < repeat_share)]
+    parts += draw_payroll(rng, schedule, population)
+    parts.append(draw_fraud(rng, population, start, end - start, rng.uniform(0.003, 0.015)))
     if population.event == "fraud_wave":
-        wave_end = schedule.ends[min(population.event_index + 1, len(schedule.ends) - 1)]
-        intensity = rng.uniform(0.015, 0.06)
-        campaigns.append((population.event_time, wave_end, 0.4 * intensity, intensity))
-    mule_times = np.full(population.own_count, np.inf)
-    for first, last, account_share, row_share in campaigns:
-        mules = rng.integers(population.own_count, size=int(account_share * population.own_count))
-        mule_times[mules] = np.minimum(mule_times[mules], first)
-        count = int(row_share * population.rows_per_window * (last - first) / schedule.window)
-        parts.append(model.draw_fraud(mules, count, first, last))
+        share = rng.uniform(0.03, 0.15)
+        parts.append(draw_fraud(rng, population, population.event_time, WAVE_DURATION, share))
+    ledger = pl.concat(parts).sort("time", maintain_order=True)
 
-    rows = np.concatenate(parts)
-    src, dst, times = rows["src"], rows["dst"], rows["time"]
-    earliest = np.maximum(np.maximum(population.created[src], population.created[dst]), start)
-    indices = np.flatnonzero((times >= earliest) & (times < end) & (src != dst))
-    rows = rows.take(indices[times[indices].argsort()])
-    rows["amount"] = np.maximum(rows["amount"].round(2), 0.01)
-    rows["key"] = np.arange(len(rows))
-    return rows, mule_times
+    src, dst, times = (ledger[name].to_numpy() for name in ("src", "dst", "time"))
+    opened_at = np.pad(population.opened_at, (0, population.external_count))
+    is_original = np.pad(~population.is_acquired, (0, population.external_count))
+    ledger = ledger.with_columns(
+        pl.col("amount").round(2).clip(0.01), is_acquired=~(is_original[src] | is_original[dst])
+    ).filter((times >= np.maximum(opened_at[src], opened_at[dst])) & (src != dst))
+    # Declined payments and other products consume serial numbers too.
+    serial = np.cumsum(rng.geometric(rng.choice([1, 0.97, 0.85, 0.4]), ledger.height))
+    return ledger.with_columns(index=np.arange(ledger.height), serial=serial)
+
+
+def select_rows(
+    ledger: pl.DataFrame, schedule: Schedule, population: Population, index: int
+) -> pl.DataFrame:
+    """Return the clean rows that snapshot `index` should deliver."""
+    start, end = schedule.starts[index], schedule.ends[index]
+    first, last = np.searchsorted(ledger["time"].to_numpy(), [start, end])
+    rows = ledger[int(first) : int(last)]
+    if population.migrates_history and end > population.event_time:
+        return rows
+    return rows.filter(~pl.col("is_acquired") | (pl.col("time") >= population.event_time))

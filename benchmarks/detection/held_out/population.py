@@ -1,134 +1,138 @@
-"""One bank's business profile, its accounts and their counterparties at other banks."""
+"""One bank's business profile, accounts and benign events."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
-from .schedule import DAY, Schedule
-
-CIRCLE_SIZE = 8
-MAX_BASE_ROW_COUNT = 95_000
+from .schedule import DAY, HOUR, Schedule
 
 
-class BusinessType(NamedTuple):
-    probability: float
-    business_share: float  # Of the bank's accounts.
-    cross_bank_share: float  # Of its rows.
-    outgoing_share: float  # Of its cross-bank rows.
-    habitual_share: float  # Of its unscheduled payments.
-    peer_share: float  # Of its internal payments.
-    weekend_factor: float
+@dataclass(frozen=True)
+class Profile:
+    """Typical values for a business type; each bank draws its own values around them."""
+
+    business_share: float
     rows_per_account: float
+    external_share: float
+    one_off_share: float
+    peer_share: float
+    batch_share: float
+    weekend_volume: float
     log_amount: float
 
 
-BUSINESS_TYPES = {
-    "retail": BusinessType(0.35, 0.07, 0.60, 0.70, 0.60, 0.25, 0.8, 7, 3.5),
-    "cooperative": BusinessType(0.20, 0.08, 0.25, 0.60, 0.75, 0.35, 0.6, 5, 3.7),
-    "wallet": BusinessType(0.15, 0.02, 0.45, 0.55, 0.45, 0.70, 1.1, 8, 2.9),
-    "acquirer": BusinessType(0.10, 0.70, 0.92, 0.10, 0.30, 0.05, 1.0, 16, 3.2),
-    "corporate": BusinessType(0.12, 0.60, 0.75, 0.55, 0.80, 0.15, 0.1, 10, 6.8),
-    "savings": BusinessType(0.08, 0.02, 0.85, 0.40, 0.85, 0.50, 0.4, 3, 5.5),
-}
+PROFILES = (
+    Profile(0.07, 6.0, 0.60, 0.20, 0.30, 0.25, 0.60, 3.8),  # retail
+    Profile(0.05, 3.0, 0.35, 0.12, 0.40, 0.35, 0.40, 4.0),  # regional cooperative
+    Profile(0.70, 14.0, 0.70, 0.08, 0.10, 0.55, 0.08, 7.0),  # corporate
+    Profile(0.03, 8.0, 0.20, 0.35, 0.70, 0.02, 1.00, 3.0),  # wallet
+    Profile(0.85, 20.0, 0.92, 0.55, 0.05, 0.15, 0.90, 3.4),  # merchant acquirer
+    Profile(0.10, 1.5, 0.85, 0.06, 0.30, 0.45, 0.25, 6.0),  # savings
+)
+PROFILE_SHARES = (0.35, 0.2, 0.15, 0.12, 0.08, 0.1)
+MAX_BASE_ROWS = 110_000
+WAVE_DURATION = 4 * DAY
+PAYROLL_DURATION = 8 * HOUR
 
 
 @dataclass(frozen=True)
 class Population:
-    """Arrays are indexed by node. The first `own_count` nodes are or become own accounts."""
+    """Indices below `count` are accounts, sorted by region; the rest are external endpoints."""
 
-    business: BusinessType
+    profile: Profile
+    count: int
+    external_count: int
     rows_per_window: float
-    own_count: int
     region: np.ndarray
     is_business: np.ndarray
-    income: np.ndarray
-    activity: np.ndarray  # Weight as a payer.
-    popularity: np.ndarray  # Weight as a payee.
-    created: np.ndarray  # The node takes part in no transfer before this time.
-    joined: np.ndarray  # The node enters the accounts table; infinity for an external node.
+    activity: np.ndarray
+    wealth: np.ndarray
+    is_fraud: np.ndarray
+    opened_at: np.ndarray
+    is_acquired: np.ndarray
+    features: np.ndarray
     event: str | None
-    event_index: int
     event_time: float
+    migrates_history: bool
 
 
-def draw_weights(rng: np.random.Generator, law: str, spread: float, count: int) -> np.ndarray:
+def perturb_share(rng: np.random.Generator, share: float) -> float:
+    odds = share / (1 - share) * rng.lognormal(0, 0.5)
+    return odds / (1 + odds)
+
+
+def draw_activity(rng: np.random.Generator, count: int) -> np.ndarray:
+    law = rng.choice(["lognormal", "pareto", "gamma"], p=[0.45, 0.4, 0.15])
+    if law == "lognormal":
+        return rng.lognormal(0, rng.uniform(0.7, 1.6), count)
     if law == "pareto":
-        weights = np.minimum(1 + rng.pareto(2.2 / spread, count), count / 10)
-    elif law == "lognormal":
-        weights = rng.lognormal(0, 0.9 * spread, count)
-    else:
-        weights = rng.gamma(3 / spread, 1, count)
-    return weights / weights.mean()
+        return np.minimum(0.2 + rng.pareto(rng.uniform(1.3, 2.6), count), 0.05 * count)
+    return 0.01 + rng.gamma(rng.uniform(0.8, 3), size=count)
 
 
 def build_population(rng: np.random.Generator, schedule: Schedule) -> Population:
-    types = list(BUSINESS_TYPES.values())
-    business = types[rng.choice(len(types), p=[entry.probability for entry in types])]
-    initial_count = int(1000 * 40 ** rng.beta(0.9, 1.4))
-    density = max(2, business.rows_per_account * rng.lognormal(-0.15, 0.5))
+    profile = PROFILES[rng.choice(len(PROFILES), p=PROFILE_SHARES)]
+    base_count = int(1_000 * 50 ** rng.beta(1, 2))
+    event = (None, "growth", "merger", "fraud_wave")[rng.choice(4, p=[0.68, 0.14, 0.07, 0.11])]
+    event_time = schedule.ends[rng.integers(len(schedule.ends) - 1)]
+    acquired_count = int(base_count * rng.uniform(0.15, 0.6)) if event == "merger" else 0
+    weeks = (schedule.ends[-1] - schedule.ends[0]) / (schedule.ends[0] - schedule.starts[0])
+    weekly_growth = rng.uniform(0.03, 0.1) if event == "growth" else rng.uniform(0, 0.004)
+    new_count = int(base_count * min(weekly_growth * weeks, 0.6))
+    own_count = base_count + new_count
+    count = own_count + acquired_count
 
-    event, event_index, event_time = None, 0, np.inf
-    if len(schedule.ends) > 1:
-        event = [None, "growth", "merger", "fraud_wave"][rng.choice(4, p=[0.73, 0.1, 0.05, 0.12])]
-        event_index = int(rng.integers(1, len(schedule.ends)))
-        event_time = schedule.ends[event_index - 1]
-    start, end = schedule.starts[0], schedule.ends[-1]
-    organic_growth = min(0.3, rng.uniform(0, 0.001) * (end - start) / DAY)
-    organic = rng.uniform(start, end, int(initial_count * organic_growth))
-    added = np.empty(0)
-    if event == "growth":
-        added_count = int(initial_count * rng.uniform(0.1, 0.35))
-        added = event_time + rng.random(added_count) * schedule.window / 2
-    elif event == "merger":
-        added = np.full(int(initial_count * rng.uniform(0.2, 0.6)), event_time)
-    own_count = initial_count + len(organic) + len(added)
-    external_count = int(initial_count * rng.uniform(1, 4))
-    node_count = own_count + external_count
-    joined = np.concatenate(
-        [np.full(initial_count, -np.inf), organic, added, np.full(external_count, np.inf)]
+    region_count = int(rng.integers(4, 40))
+    region = rng.choice(region_count, own_count, p=rng.dirichlet(np.full(region_count, 2.0)))
+    region = np.sort(np.append(region, region_count + rng.integers(3, size=acquired_count)))
+    is_acquired = region >= region_count
+    is_business = rng.random(count) < perturb_share(rng, profile.business_share)
+    activity = draw_activity(rng, count) * np.where(is_business, rng.uniform(2, 8), 1)
+    activity *= np.where(rng.random(count) < rng.uniform(0.02, 0.3), 0.02, 1)  # dormant accounts
+    activity *= np.where(is_acquired, rng.uniform(0.6, 1.4), 1)
+    wealth = rng.normal(0, 0.5, region_count + 3)[region] + rng.normal(0, 0.8, count)
+    is_fraud = rng.random(count) < rng.uniform(0.004, 0.025)
+    opened_at = np.zeros(count)
+    opened_at[rng.choice(own_count, new_count, replace=False)] = rng.uniform(
+        schedule.ends[0], schedule.ends[-1], new_count
     )
-    created = np.where(np.isfinite(joined), joined, -np.inf)
 
-    region_count = int(rng.integers(3, 25))
-    circle = np.arange(node_count) // CIRCLE_SIZE
-    region_shares = rng.dirichlet(np.full(region_count, 2))
-    region = rng.choice(region_count, circle[-1] + 1, p=region_shares)[circle]
-    business_share = np.full(node_count, 0.1)
-    business_share[:own_count] = business.business_share * rng.uniform(0.7, 1.3)
-    usage = np.where(rng.random(node_count) < rng.uniform(0.03, 0.3), 0.02, 1.0)  # Dormancy.
-    if event == "merger":
-        # The acquired accounts existed before, as another bank's, with another customer mix.
-        acquired = slice(own_count - len(added), own_count)
-        created[acquired] = -np.inf
-        region[acquired] %= 3
-        business_share[acquired] = types[rng.integers(len(types))].business_share
-        usage[acquired] *= rng.uniform(0.6, 1.3)
-    # Every region needs a payee on each side.
-    region[:region_count] = region[-region_count:] = np.arange(region_count)
-
-    is_business = rng.random(node_count) < business_share
-    income = rng.normal(0, 0.4, region_count)[region] + rng.normal(0, 0.5, circle[-1] + 1)[circle]
-    income += rng.normal(0, 0.75, node_count)
-    law = str(rng.choice(["pareto", "lognormal", "gamma"], p=[0.45, 0.4, 0.15]))
-    spread = rng.uniform(0.8, 1.3)
-    activity = draw_weights(rng, law, spread, node_count) * np.exp(0.25 * income) * usage
-    business_size = draw_weights(rng, law, 1.5 * spread, node_count) * rng.uniform(8, 40)
-    popularity = np.sqrt(activity) * np.where(is_business, business_size, 1)
-    activity *= np.where(is_business, np.sqrt(business_size), 1)
+    location = rng.normal(size=(region_count + 3, 2))[region]
+    signals = [wealth + is_business, 0.6 * np.log(activity), 2.0 * is_business, *location.T]
+    signals += [-1.0 * is_fraud - (opened_at > 0), 1.2 * is_fraud, np.zeros(count)]
+    features = np.array(signals) + rng.normal(size=(8, count)) * rng.uniform(0.3, 1.2, (8, 1))
+    features += rng.normal(0, 0.4, (8, 1))
+    base_rows = min(base_count * profile.rows_per_account * rng.lognormal(0, 0.45), MAX_BASE_ROWS)
     return Population(
-        business=business,
-        rows_per_window=min(initial_count * density, MAX_BASE_ROW_COUNT)
-        * (own_count / initial_count),
-        own_count=own_count,
+        profile=profile,
+        count=count,
+        external_count=int(count * rng.uniform(1, 6)),
+        rows_per_window=base_rows * count / base_count,
         region=region,
         is_business=is_business,
-        income=income,
         activity=activity,
-        popularity=popularity,
-        created=created,
-        joined=joined,
+        wealth=wealth,
+        is_fraud=is_fraud,
+        opened_at=opened_at,
+        is_acquired=is_acquired,
+        features=features.astype(np.float32),
         event=event,
-        event_index=event_index,
         event_time=event_time,
+        migrates_history=schedule.mode == "sliding" and rng.random() < 0.5,
     )
+
+
+def get_account_mask(population: Population, end: float) -> np.ndarray:
+    """Return which accounts are in the accounts table of a snapshot taken at `end`."""
+    return (population.opened_at < end) & (~population.is_acquired | (end > population.event_time))
+
+
+def get_event(population: Population, schedule: Schedule, index: int) -> str | None:
+    start, end = schedule.starts[index], schedule.ends[index]
+    if population.event == "merger" and start <= population.event_time < end:
+        return "merger"
+    if population.event == "fraud_wave" and end > population.event_time > start - WAVE_DURATION:
+        return "fraud_wave"
+    if np.any((schedule.paydays < end) & (schedule.paydays > start - PAYROLL_DURATION)):
+        return "payday"
+    return "growth" if population.event == "growth" and index > 0 else None

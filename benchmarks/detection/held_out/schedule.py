@@ -1,76 +1,62 @@
-"""The calendar and the snapshot boundaries, which all banks of a consortium share."""
+"""The consortium's calendar: snapshot windows, paydays and the daily volume curve."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
-MODES = ("sliding", "disjoint", "append")
-HOUR = 3600.0
+HOUR = 3_600.0
 DAY = 24 * HOUR
-PAY_PERIOD = 30 * DAY
-PAYROLL_DURATION = 5 * HOUR
-HOURLY_VOLUME = np.array(
-    [2, 1, 1, 1, 1, 2, 4, 8, 13, 17, 19, 20, 22, 21, 19, 19, 20, 21, 19, 15, 12, 9, 6, 3]
-)
+WINDOW = 7 * DAY
+APPEND_INTERVAL = 1_800.0
+MODES = ("sliding", "disjoint", "append")
+FIRST_MONDAY = 1_704_067_200.0
 
 
 @dataclass(frozen=True)
 class Schedule:
-    """Times are seconds since `epoch`, a Monday at midnight."""
+    """Snapshot `i` delivers the rows with `starts[i] <= time < ends[i]`."""
 
-    epoch: float
-    window: float
-    starts: np.ndarray  # Snapshot i delivers the rows in [starts[i], ends[i]).
+    mode: str
+    starts: np.ndarray
     ends: np.ndarray
     paydays: np.ndarray
-    hourly_volume: np.ndarray
-    is_weekend: np.ndarray
-    is_append_mode: bool
+    holiday: float
 
 
 def build_schedule(seed: int, mode: str, snapshot_count: int) -> Schedule:
+    if mode not in MODES:
+        raise ValueError(f"mode must be one of {MODES}, got {mode!r}")
+    if snapshot_count < 3:
+        raise ValueError(f"snapshot_count must be at least 3, got {snapshot_count}")
     rng = np.random.default_rng([seed, 0])
-    window = float(rng.choice([7, 14, 14, 21])) * DAY
-    first_end = window + rng.integers(7) * DAY
-    hours = np.arange(int((first_end + window * snapshot_count) / HOUR))
-    daily_volume = rng.lognormal(0, 0.07, len(hours) // 24)
-    volume = HOURLY_VOLUME[hours % 24] * daily_volume[hours // 24]
-    indices = np.arange(snapshot_count)
+    origin = FIRST_MONDAY + rng.integers(50) * WINDOW + rng.integers(5) * DAY
+    step = {"sliding": rng.integers(2, 4) * DAY, "disjoint": WINDOW, "append": APPEND_INTERVAL}
     if mode == "append":
-        # Each append has the same expected volume, so one at night covers a longer interval.
-        first_end += 9 * HOUR
-        share = np.exp(rng.uniform(np.log(0.003), np.log(0.02)))
-        times = np.arange(len(hours) + 1) * HOUR
-        cumulative = np.append(0, volume.cumsum())
-        step = share * volume.mean() * window / HOUR
-        targets = np.interp(first_end, times, cumulative) + indices * step
-        ends = np.interp(targets, cumulative, times).round()
-        starts = np.append(ends[0] - window, ends[:-1])
-    else:
-        step = window if mode == "disjoint" else rng.integers(1, window // DAY // 3 + 1) * DAY
-        ends = first_end + indices * step
-        starts = ends - window
-
-    # One payday always falls inside the observed period.
-    payday = rng.uniform(ends[0], ends[-1])
-    if mode != "append":
-        payday = payday // DAY * DAY + 5 * HOUR
-    paydays = np.arange(payday % PAY_PERIOD - PAY_PERIOD, ends[-1], PAY_PERIOD)
-    days_since_payday = (hours * HOUR - payday) % PAY_PERIOD / DAY
-    volume *= 1 + rng.uniform(0.3, 0.9) * np.exp(-days_since_payday / 2)
-    epoch = 1_704_067_200.0 + rng.integers(100) * 7 * DAY
-    is_weekend = hours // 24 % 7 >= 5
-    return Schedule(epoch, window, starts, ends, paydays, volume, is_weekend, mode == "append")
+        origin += 9 * HOUR
+    ends = origin + WINDOW + step[mode] * np.arange(snapshot_count)
+    starts = ends - WINDOW
+    if mode == "append":
+        starts[1:] = ends[:-1]
+    # Payroll starts inside a later snapshot, so every history contains a consortium-wide shift.
+    payday = ends[rng.integers(snapshot_count - 1)] + (0 if mode == "append" else 6 * HOUR)
+    paydays = payday + 28 * DAY * np.arange(-snapshot_count, snapshot_count)
+    return Schedule(mode, starts, ends, paydays, origin // DAY + rng.integers(60))
 
 
 def draw_times(
-    rng: np.random.Generator, schedule: Schedule, rows_per_window: float, weekend_factor: float
+    rng: np.random.Generator, schedule: Schedule, rows_per_window: float, weekend_volume: float
 ) -> np.ndarray:
-    """Draw the arrival times of one bank's unscheduled payments, grouped by hour."""
-    first_hour, last_hour = int(schedule.starts[0] // HOUR), int(schedule.ends[-1] // HOUR)
-    hours = np.arange(first_hour, last_hour + 1)
-    volume = schedule.hourly_volume * np.where(schedule.is_weekend, weekend_factor, 1)
-    expected = volume[hours] / volume.mean() * rows_per_window * HOUR / schedule.window
-    daily_noise = rng.lognormal(0, 0.06, last_hour // 24 + 1)[hours // 24]
-    counts = rng.poisson(expected * daily_noise * rng.gamma(40, 1 / 40, len(hours)))
-    return (np.repeat(hours, counts) + rng.random(counts.sum())) * HOUR
+    """Draw sorted arrival times from a Poisson process with a random level for each day."""
+    slots = np.arange(schedule.starts[0], schedule.ends[-1], APPEND_INTERVAL)
+    days, hours = slots // DAY, slots % DAY / HOUR
+    intensity = 0.08 + np.exp(-0.5 * ((hours - rng.normal(13, 1)) / rng.uniform(3, 5)) ** 2)
+    is_closed = ((days - FIRST_MONDAY // DAY) % 7 >= 5) | (days == schedule.holiday)
+    intensity *= np.where(is_closed, weekend_volume, 1.0)
+    intensity *= rows_per_window / intensity[: int(WINDOW / APPEND_INTERVAL)].sum()
+    day_index = (days - days[0]).astype(int)
+    intensity *= rng.lognormal(0, rng.uniform(0.03, 0.12), day_index[-1] + 1)[day_index]
+    intensity *= rng.lognormal(0, 0.1, len(slots))
+    last_payday = schedule.paydays[np.searchsorted(schedule.paydays, slots, side="right") - 1]
+    intensity *= 1 + rng.uniform(0.1, 0.7) * np.exp((last_payday - slots) / (2 * DAY))
+    times = np.repeat(slots, rng.poisson(intensity))
+    return np.sort(times + rng.uniform(0, APPEND_INTERVAL, len(times)))
