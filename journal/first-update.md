@@ -51,7 +51,31 @@ in flight: 8 threads read 1.4 GB/s, 32 threads 3.1 GB/s, and direct reads 2.3 GB
 `MADV_RANDOM`, 32 threads read 2.3 GB/s. Verifying in the background was rejected, because an update
 could then come from damaged data. The id table of a restart was built by one thread; its keys are
 distinct, so all threads now claim slots by compare-and-swap. Together these took a restart at 40M
-from 13 s to 8.5 s.
+from 13 s to 8.5 and 9.2 s in two runs.
+
+## Side by side with PyG
+
+PyG's time over the client's at 4M, as medians of alternating runs:
+
+| Source | Machine | First update | Steady round |
+|---|---|---|---|
+| Before the signature's mixture scores (three runs, and two of PyG, of 6 rounds) | Load about 20 of 32 cores | 4.7x | 9.4x |
+| 6cf97a0 | Idle | 4.3x | 3.9x |
+| b4a8148 | Load 35 to 78 | 2.9x | 5.1x |
+
+The steady round took 0.95 s on the idle machine and 0.42 to 0.48 s on the shared one at a load of
+17. I did not find out why. The signature takes 0.71 s of CPU time, of which the mixture scores take
+0.38 s, and it standardizes the features seven times (0.13 s).
+
+## Two runs at 40M in 32 GiB
+
+| Commit | First update | Steady round | Inference | Repair |
+|---|---|---|---|---|
+| 1f309a4 | 42 s | 1.7 s | 78 s | 85 s |
+| 6cf97a0, with the signature's mixture scores | 46 s | 2.1 s | 77 s | 101 s |
+
+They used two machines of one type. At 4M, inference and repair took the same CPU time with one
+malloc arena as with many (28 and 19 s against 30 and 17 s).
 
 ## What remains at 1M accounts
 

@@ -14,7 +14,7 @@ def main() -> None:
     parser.add_argument("--suite", choices=["peer", "scale", "inputs"], default="peer")
     parser.add_argument("--accounts", type=int, nargs="+", help="15 transfers are added for each")
     parser.add_argument("--rooflines", action="store_true", help="scale: time each stage alone too")
-    parser.add_argument("--directory", type=Path, help="needs 1.1 GB per million accounts")
+    parser.add_argument("--directory", type=Path, help="needs 1.5 GB per million accounts")
     parser.add_argument(
         "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
     )
