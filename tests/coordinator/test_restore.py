@@ -1,9 +1,13 @@
 import shutil
+from base64 import b64encode
 
 import pytest
 
 from fedspectra.client.operator import OperatorClient
 from fedspectra.client.operator.backup import write_backup
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.etcd.standalone import run_standalone_member
+from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from tests.coordinator.cluster import run_cluster
@@ -63,6 +67,21 @@ async def test_older_backup_keeps_a_revocation_that_the_replica_knows(cluster):
     assert restored.version == 1
     await cluster.start_replicas(0, 1)
     assert [bank.revoked for bank in (await cluster.get_status()).clients] == [False, True, True]
+
+
+async def test_damaged_past_head_does_not_prevent_a_restore(cluster):
+    await cluster.stop_replicas(0)
+    await cluster.start_replicas(0)  # A ready replica has every blob.
+    await cluster.stop_replicas(0, 1, 2)
+    config, key = cluster.configs[0], "/fedspectra/state/head"
+    async with (
+        open_member_storage(config.data_directory) as storage,
+        run_standalone_member(config, storage) as gateway,
+    ):
+        [head] = (await gateway.read_range(key)).items
+        await gateway.call("kv/put", {"key": b64encode(key.encode()).decode(), "value": "AAAA"})
+        await gateway.transact(success=[Put(key, head.value)])
+    assert (await restore_replica(config, 5, None)).version == 2
 
 
 async def test_one_surviving_replica_restores_from_its_own_data(cluster):

@@ -17,6 +17,7 @@ import msgspec
 from fedspectra.coordinator.concurrency import CoalescedCall, Signal
 from fedspectra.coordinator.etcd.gateway import (
     BARRIER_KEY,
+    EtcdChecksumError,
     EtcdCompactedError,
     EtcdGateway,
     EtcdUnavailableError,
@@ -269,9 +270,12 @@ class MetadataStore:
 
 
 async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
-    """Return the values of the head that etcd has not compacted, newest first."""
+    """Return the values of the head that etcd has not compacted, newest first.
+
+    A running replica never reads past values, so it can have a damaged one. The list ends there.
+    """
     heads, revision = [], 0
-    with contextlib.suppress(EtcdCompactedError):
+    with contextlib.suppress(EtcdCompactedError, EtcdChecksumError):
         while items := (await gateway.read_range(_HEAD_KEY, revision=revision)).items:
             heads.append(_decode_head(items[0].value))
             revision = items[0].mod_revision - 1
