@@ -93,18 +93,19 @@ lowers even the servers' CPU time, probably because waking an idle virtual core 
 
 A round runs from one version being available to the next being fetched by every client, so it
 contains two downloads. Flower sends the model to a few clients at a time, so its last download
-comes late, and the measure is about twice its period. Ours is about 1.3 times. The benchmark
+comes late, and the measure is about twice its period. Ours is about 1.2 times. The benchmark
 therefore reports rounds per hour as well, and that ratio is much less favourable.
 
 ## Result
 
-On an idle machine, 1,000 clients at 64 KB take 1.09 s, the same as at the `baseline` tag: the
-changes above only paid for the larger detector. The 2x goal is missed there (1.8x), and so is the
-100 ms commit (219 ms; 279 ms at the tag). At 1 MB the round went from 10.2 s to 4.3 s.
+On an idle machine, 1,000 clients at 64 KB take 0.60 s against 0.87 s at the `baseline` tag, and
+the commit 93 ms against 259 ms. Every row is 2.3 to 2.8 times as fast as Flower. A part of the
+gain since the 1.09 s above is the pinning of the clients, which the tag's figure has too. Rounds
+per hour are still under twice Flower's, and the manifests are as large as before.
 
 ## A flooding bank
 
 With every request costing one token, a bank that downloaded version 0 on 300 connections doubled
 the round time of 400 others (0.68 s against 0.34-0.38 s), because an old version is read from
-disk. Such requests now cost 20 tokens, and on the idle machine the round takes 0.52 s with the
-flood and 0.48-0.55 s without.
+disk. Such requests now cost 20 tokens, and on the idle machine the round takes 0.31 s with the
+flood and 0.30 s without.
