@@ -135,7 +135,18 @@ Both unseen generators had their false flags in tests between banks. The margins
 | 16 | 0.60 / 77.8 | 0.63 / 78.4 | 74.6 |
 
 The documented figures come from a fourth generator, which
-[held-out-generator.md](held-out-generator.md) describes. No change followed its run.
+[held-out-generator.md](held-out-generator.md) describes. No change followed its run. The hand-set
+detector (56a8eac) ran on the same consortia, with two rounds per snapshot:
+
+| | False flags | In either round | With history | From the start | All rates | 10 banks, false flags |
+|---|---|---|---|---|---|---|
+| Windows, hand-set | 0.6 | 4.4 | 88.6 | 55.7 | 61.8 | 2.9 |
+| Windows, fitted | 0.3 | 0.7 | 89.0 | 61.3 | 65.1 | 0.8 |
+| Appends, hand-set | 4.8 | 6.2 | 51.9 | 58.7 | 42.2 | 6.7 |
+| Appends, fitted | 0.5 | 1.5 | 45.0 | 61.5 | 39.9 | 1.0 |
+
+On an unseen generator, then, most of the gain is in false flags. The 6 points of recall that the tuning
+generators promised became 3 on windows, and appends lost 2.
 
 ## Not solved
 

@@ -152,4 +152,11 @@ violation in 331 rounds.
 At `ae7a51f`, before the weighing process and the replica's own HTTP server, the soak had no violation in
 15,662 rounds. Failover p99 was 2.36 s (maximum 2.87 s), and the straggler p99 was 2.35 s against 2.28 s.
 The failover and straggler figures in the manual are from `c8dc5e3`, as is its run of 10,000 rounds. Its
-full soak is from `72b4686`, before the periodic collection, and its etcd 3.5.30 soak from `27e1330`.
+etcd 3.5.30 soak is from `27e1330`. A soak at `72b4686` had no violation in 16,519 rounds.
+
+At `c579c61` the soak failed, after 14,985 rounds and 466 faults: a restore from a survivor stopped with
+a checksum error. The survivor's etcd had a damaged old revision of the head, presumably from an earlier
+bit flip, and only a restore reads old revisions. No promise was broken, and the same disk restored once
+the search for past heads ended at a damaged one. The manual's soak, with the same seed, and its run on
+separate machines are from that fix, `927f130`. Just before it, the same run on separate machines had no
+violation in 306 rounds.
