@@ -7,7 +7,6 @@ The detector is tuned on it. The model and the repair are not, so their benchmar
             ...
 """
 
-from benchmarks.detection.generators.economy.dataset import write_dataset
 from benchmarks.detection.generators.economy.faults import FAULT_CATEGORIES
 from benchmarks.detection.generators.economy.plan import (
     TIMINGS,
@@ -25,5 +24,4 @@ __all__ = [
     "Snapshot",
     "generate_snapshots",
     "plan_consortium",
-    "write_dataset",
 ]
