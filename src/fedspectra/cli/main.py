@@ -5,6 +5,7 @@ the coordinator start without loading PyTorch.
 """
 
 import functools
+import os
 import sys
 
 import typer
@@ -56,6 +57,9 @@ _add_operator_command("restore")(coordinator.restore_cluster)
 
 def main() -> None:
     """Run the command line; print an expected error as one message and exit with status 1."""
+    # Importing NumPy otherwise starts a thread per core, which costs 2.5 CPU-seconds on 32 cores
+    # in this process and in each of its children.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         app(prog_name="fedspectra")
     except (FedspectraError, OSError) as error:

@@ -22,6 +22,7 @@ from numba.core.caching import FunctionCache
 from numba.core.runtime.nrt import rtsys
 from numba.extending import intrinsic
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -101,6 +102,7 @@ def run_in_parallel(
 
 def run_concurrently(*functions: Callable[[], T]) -> list[T]:
     """Return the result of each of `functions`, which may themselves use more threads."""
+    _limit_blas_threads()
     results: dict[int, T] = {}
     counter = itertools.count()
 
@@ -120,6 +122,12 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
     for worker in started:
         worker.result()
     return [results[index] for index in range(len(functions))]
+
+
+@cache
+def _limit_blas_threads() -> None:
+    """BLAS's own threads wait busily on the pool's cores, which made a round twice as long."""
+    threadpool_limits(1, user_api="blas")
 
 
 @contextmanager
