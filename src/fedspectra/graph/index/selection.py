@@ -19,7 +19,6 @@ from fedspectra.graph.compute import (
 
 Words = NDArray[np.uint32]
 NO_FANOUT = 2**32
-_BLOCK_SIZE = 2048
 
 
 class SegmentTable(NamedTuple):
@@ -75,13 +74,25 @@ def select_rows(
 def write_degrees(
     start: int, stop: int, segments: SegmentTable, removal: SegmentTable, degrees: Words
 ) -> None:
-    for first in range(start, stop, _BLOCK_SIZE):
-        nodes = np.empty(min(_BLOCK_SIZE, stop - first), np.uint32)
-        for index in range(len(nodes)):
-            nodes[index] = first + index
-        counts = _sum_ranges(find_ranges(nodes, segments), find_ranges(nodes, removal))
-        for index in range(len(nodes)):
-            degrees[first + index] = counts[index]
+    """Write the number of kept rows of the nodes `start:stop` to `degrees`."""
+    degrees[start:stop] = 0
+    for sign, table in ((1, segments), (-1, removal)):
+        for segment in range(len(table.first_rows)):
+            nodes, offsets = (
+                view_words(table.arrays[segment, 0]),
+                view_words(table.arrays[segment, 1]),
+            )
+            rows, expired_count = view_words(table.arrays[segment, 2]), -table.first_rows[segment]
+            count = np.int64(len(offsets) - 1)
+            first, last = np.minimum(start, count), np.minimum(stop, count)
+            if len(nodes):
+                first = _search_sorted(nodes, np.int64(0), count, np.int64(start))
+                last = _search_sorted(nodes, first, count, np.int64(stop))
+            for position in range(np.uint32(first), np.uint32(last)):
+                low, high = np.int64(offsets[position]), np.int64(offsets[position + 1])
+                if expired_count > 0:
+                    low = _search_sorted(rows, low, high, expired_count)
+                degrees[nodes[position] if len(nodes) else position] += sign * (high - low)
 
 
 @compile_kernel
