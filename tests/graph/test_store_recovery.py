@@ -34,6 +34,20 @@ def test_full_disk_is_reported_and_recovers(bank, monkeypatch, function_name):
     assert describe_graph(bank.ingest()) == bank.describe_rebuild()
 
 
+def test_ingest_after_a_failed_record_write_has_the_new_nodes(bank, monkeypatch):
+    def fail_call(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    bank.ingest()
+    bank.add_transfers(50, first_dst=1000)
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="No space left"):
+        patch.setattr(Path, "replace", fail_call)
+        bank.ingest()
+    graph = bank.ingest()
+    assert next(graph.iter_transfers()).dst.max() < graph.node_count
+    assert describe_graph(graph) == bank.describe_rebuild()
+
+
 def test_ingest_past_the_disk_or_the_row_limit_is_refused_before_writing(bank, monkeypatch):
     bank.add_transfers(1_100_000)
     monkeypatch.setattr(arrays.FileStorage, "_write_values", None)

@@ -222,8 +222,6 @@ class GraphStore:
             yield storage
             storage.sync_writes()
         except BaseException:
-            # Its node table may have gained nodes that no snapshot has.
-            self._latest = None
             storage.discard_writes()
             raise
 

@@ -39,9 +39,10 @@ class SnapshotBuilder:
     ) -> None:
         self._storage = storage
         self._node_keys = base.node_keys if base else storage.create_array("node_keys", np.uint64)
-        self.node_table = node_table or NodeTable.from_distinct_keys(
-            storage.load_array(self._node_keys)
-        )
+        # A failed ingest leaves nodes in the table that no snapshot has.
+        if node_table is None or node_table.node_count != self._node_keys.length:
+            node_table = NodeTable.from_distinct_keys(storage.load_array(self._node_keys))
+        self.node_table = node_table
         self.accounts = base.accounts if base else None
         self.labels = base.labels if base else None
         self.transfers = base.transfers if base else None
