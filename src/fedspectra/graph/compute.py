@@ -64,6 +64,13 @@ def _warn_without_cache() -> None:
     )
 
 
+def view_read_only(array: NDArray[Any]) -> NDArray[Any]:
+    """Return `array` with the type of a stored array, so that a kernel is compiled only once."""
+    view = array.view()
+    view.flags.writeable = False
+    return view
+
+
 def get_thread_count() -> int:
     """Return the threads per parallel call: `NUMBA_NUM_THREADS` or the usable cores by default."""
     return _thread_count

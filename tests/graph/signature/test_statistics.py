@@ -273,7 +273,7 @@ def test_grouping_agrees_with_plain_python(rows, candidates):
     groups = group_rows(key_array)
     assert groups.get_row_sizes().tolist() == [keys.count(key) for key in keys]
     assert groups.find_repeats().tolist() == [key in keys[:i] for i, key in enumerate(keys)]
-    members = find_members(key_array, np.array(candidates, np.uint64))
+    members = find_members(key_array, np.array(sorted(candidates), np.uint64))
     assert members.tolist() == [key in candidates for key in keys]
     assert compute_delays(key_array, times).tolist() == [
         min(

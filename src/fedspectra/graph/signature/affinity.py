@@ -7,7 +7,7 @@ A phantom row follows that null model, so a share p of phantoms multiplies each 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.grouping import Floats
+from fedspectra.graph.signature.grouping import Floats, Mask
 from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, Sample, WeightedSample
 
 
@@ -15,40 +15,37 @@ def score_structure(sample: WeightedSample) -> dict[str, Floats]:
     """Return a score per row for each statistic. NaN excludes a row."""
     graph, src, dst = sample.graph, sample.transfers.src, sample.transfers.dst
     multiplicity = sample.multiplicity
-    other_count = graph.out_degree[src] - 1.0
+    other_count = graph.out_degree.take(src) - 1.0
     other_count[other_count == 0] = np.nan
-    popularity = graph.in_degree[dst] / graph.transfer_count
-    other_popularity = sample.sum_by_sender(popularity)[sample.sender_indices] - popularity
-    partner_popularity = sample.sum_by_sender(popularity / multiplicity)[sample.sender_indices]
+    popularity = graph.in_degree.take(dst) / graph.transfer_count
+    other_popularity = sample.sum_by_sender(popularity) - popularity
+    partner_popularity = sample.sum_by_sender(popularity / multiplicity)
     partner_popularity -= popularity * (multiplicity == 1)
-    expected_reverse = graph.in_degree[src] / graph.transfer_count * graph.out_degree[dst]
+    expected_reverse = graph.in_degree.take(src) / graph.transfer_count * graph.out_degree.take(dst)
     return {
         "pair_recurrence": (multiplicity > 1) - partner_popularity,
         "pair_collision": (multiplicity - 1 - other_popularity) / other_count,
         "reciprocity": sample.is_reciprocated - expected_reverse / (1 + expected_reverse),
-        "sender_activity": _score_activity(sample, src, graph.out_degree),
-        "receiver_activity": _score_activity(sample, dst, graph.in_degree),
+        "sender_activity": _score_activity(sample, src, sample.has_own_src, graph.out_degree),
+        "receiver_activity": _score_activity(sample, dst, sample.has_own_dst, graph.in_degree),
         "foreign_rows": score_foreign_rows(sample),
     }
 
 
 def score_foreign_rows(sample: Sample) -> Floats:
     """Score the rows without an own endpoint, which a wrong join makes of two cross-bank rows."""
-    account_rows, transfers = sample.graph.account_rows, sample.transfers
-    return np.asarray(
-        (account_rows[transfers.src] < 0) & (account_rows[transfers.dst] < 0), np.float64
-    )
+    return np.asarray(~sample.has_own_src & ~sample.has_own_dst, np.float64)
 
 
 def _score_activity(
-    sample: WeightedSample, nodes: NDArray[np.uint32], degrees: NDArray[np.uint32]
+    sample: WeightedSample, nodes: NDArray[np.uint32], is_own: Mask, degrees: NDArray[np.uint32]
 ) -> Floats:
     """Score how much busier an own endpoint is, apart from this pair, than a uniform account."""
     graph = sample.graph
-    typical = degrees[graph.account_nodes[:: graph.account_count // SAMPLE_ROW_COUNT + 1]]
+    typical = degrees.take(graph.account_nodes[:: graph.account_count // SAMPLE_ROW_COUNT + 1])
     if not typical.any():
         return np.full(len(nodes), np.nan)
     scale = typical.mean()
-    others = degrees[nodes] - sample.multiplicity
+    others = degrees.take(nodes) - sample.multiplicity
     scores = others / (others + scale) - np.mean(typical / (typical + scale))
-    return np.where(graph.account_rows[nodes] >= 0, scores, np.nan)
+    return np.where(is_own, scores, np.nan)

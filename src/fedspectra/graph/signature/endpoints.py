@@ -5,10 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.features import SCALE_ROW_COUNT, Signals, read_features
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.signature.features import AccountRows, SignalReader, Signals
 from fedspectra.graph.signature.grouping import group_rows
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
+
+Words = NDArray[np.uint32]
 
 FANOUT = 8
 COMPONENT_COUNT = 12
@@ -17,9 +20,7 @@ NO_ROW = np.iinfo(np.uint32).max
 ACTIVITY_WIDTH = 7
 
 
-def describe_endpoints(
-    graph: Graph, nodes: NDArray[np.uint32], rows: NDArray[np.uint32], direction: Direction
-) -> Signals:
+def describe_endpoints(graph: Graph, nodes: Words, rows: Words, direction: Direction) -> Signals:
     """Describe `nodes` by their transfers in `direction`, each without its element of `rows`.
 
     The first `ACTIVITY_WIDTH` columns describe a node's degrees and kinds of partner. The others
@@ -28,39 +29,39 @@ def describe_endpoints(
     groups = group_rows(nodes)
     found = graph.sample_transfers(nodes[groups.first_rows], direction, FANOUT, 0, ["amount"])
     transfers = found.transfers
-    slots = found.offsets[groups.index] + np.arange(FANOUT)[:, None]
-    is_valid = slots < found.offsets[groups.index + 1]
-    slots[~is_valid] = 0
-    is_valid &= transfers.row[slots] != rows
-    partners = (transfers.src if direction == "incoming" else transfers.dst)[slots]
-    counts = is_valid.sum(axis=0)
-    is_repeat = np.zeros_like(is_valid)
-    for index in range(1, FANOUT):
-        is_repeat[index] = ((partners[:index] == partners[index]) & is_valid[:index]).any(axis=0)
-
-    degrees = [graph.out_degree[nodes], graph.in_degree[nodes]]
+    partners = transfers.src if direction == "incoming" else transfers.dst
+    amounts = np.zeros(len(transfers)) if transfers.amount is None else transfers.amount
+    partner_rows, (counts, repeat_counts, own_counts, amount_sums) = _summarize_partners(
+        groups.index,
+        rows,
+        found.offsets,
+        transfers.row,
+        partners,
+        graph.account_rows.take(partners),
+        scale_amounts(amounts),
+    )
+    degrees = [graph.out_degree.take(nodes), graph.in_degree.take(nodes)]
     degree, reverse_degree = degrees[::-1] if direction == "incoming" else degrees
     degree = degree - (rows != NO_ROW)
-    account_rows = graph.account_rows[np.vstack([nodes, partners])]
-    account_rows[1:][~is_valid] = -1
-    own_counts = (account_rows[1:] >= 0).sum(axis=0)
+    account_rows = graph.account_rows.take(nodes)
     activity = [
-        account_rows[0] >= 0,
+        account_rows >= 0,
         np.log1p(degree),
         np.log1p(reverse_degree),
         1 / (1 + degree),
         1 / (1 + reverse_degree),
-        (is_repeat & is_valid).sum(axis=0) / (counts + 1),
+        repeat_counts / (counts + 1),
         own_counts / (counts + 1),
     ]
-    signals, indices = read_features(graph, account_rows)
-    signals = _project_signals(signals)
-    partner_sums = sum(signals.take(each, axis=0) for each in indices[1:])
-    content = [signals[indices[0]], partner_sums / (own_counts[:, None] + 1)]
+    reader = SignalReader(graph, np.append(account_rows, partner_rows))
+    axes = _find_principal_axes(reader.read_signals(reader.scale_rows))
+    content = [
+        reader.read_signals(account_rows) @ axes,
+        reader.sum_signals(partner_rows) @ axes / (own_counts[:, None] + 1),
+    ]
     if transfers.amount is not None:
-        amounts = scale_amounts(transfers.amount)[slots]
-        content.append((amounts * is_valid).sum(axis=0) / (counts + 1))
-    return np.column_stack([each.astype(np.float32) for each in (*activity, *content)])
+        content.append((amount_sums / (counts + 1))[:, None])
+    return np.hstack([np.array(activity, np.float32).T, *content])
 
 
 def scale_amounts(amounts: NDArray[Any]) -> Signals:
@@ -71,10 +72,42 @@ def scale_amounts(amounts: NDArray[Any]) -> Signals:
     return np.where(is_finite, values - mean, 0).astype(np.float32)
 
 
-def _project_signals(signals: Signals) -> Signals:
+@compile_kernel
+def _summarize_partners(
+    groups: NDArray[np.intp],
+    excluded_rows: Words,
+    offsets: NDArray[np.int64],
+    rows: Words,
+    partners: Words,
+    account_rows: AccountRows,
+    amounts: Signals,
+) -> tuple[AccountRows, Signals]:
+    """Summarize the transfers of each of `groups`, without its element of `excluded_rows`.
+
+    Return the partners' account rows, padded with -1, and four sums per element: transfers, those
+    with an earlier one's partner, those with an own account, and amounts.
+    """
+    partner_rows = np.full((len(groups), FANOUT), -1, np.int32)
+    sums = np.zeros((4, len(groups)), np.float32)
+    for index in range(len(groups)):
+        first, excluded_row = offsets[groups[index]], excluded_rows[index]
+        for slot in range(first, offsets[groups[index] + 1]):
+            if rows[slot] == excluded_row:
+                continue
+            is_repeat = False
+            for earlier in range(first, slot):
+                is_repeat |= (partners[earlier] == partners[slot]) & (rows[earlier] != excluded_row)
+            partner_rows[index, slot - first] = account_rows[slot]
+            sums[0, index] += 1
+            sums[1, index] += is_repeat
+            sums[2, index] += account_rows[slot] >= 0
+            sums[3, index] += amounts[slot]
+    return partner_rows, sums
+
+
+def _find_principal_axes(signals: Signals) -> Signals:
     if signals.shape[1] <= COMPONENT_COUNT:
-        return signals
-    spaced = signals[:: len(signals) // SCALE_ROW_COUNT + 1]
-    return np.asarray(
-        signals @ np.linalg.eigh(spaced.T @ spaced).eigenvectors[:, -COMPONENT_COUNT:]
+        return np.eye(signals.shape[1], dtype=np.float32)
+    return np.ascontiguousarray(
+        np.linalg.eigh(signals.T @ signals).eigenvectors[:, -COMPONENT_COUNT:]
     )

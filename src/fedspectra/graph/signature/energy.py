@@ -6,7 +6,7 @@ twice the sum over edges of x[src] * x[dst]. A row's score is its term of that s
 
 import numpy as np
 
-from fedspectra.graph.signature.features import Signals, read_features
+from fedspectra.graph.signature.features import SignalReader, Signals
 from fedspectra.graph.signature.grouping import Floats, Mask
 from fedspectra.graph.signature.sampling import WeightedSample
 
@@ -17,17 +17,17 @@ def score_energy(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     """Return a score per row, NaN outside `PAIR_COUNT` pairs. Rows from `first_row` go first."""
     graph, pairs, transfers = sample.graph, sample.pairs, sample.transfers
     chosen = sample.order_pairs(first_row)
-    src, dst = transfers.src[pairs.first_rows[chosen]], transfers.dst[pairs.first_rows[chosen]]
-    is_internal = (graph.account_rows[src] >= 0) & (graph.account_rows[dst] >= 0) & (src != dst)
-    chosen, src, dst = (each[is_internal][:PAIR_COUNT] for each in (chosen, src, dst))
-    # Both directions of a pair are in the same half, so that the halves are independent.
-    is_odd = (graph.node_keys[src] ^ graph.node_keys[dst]) % 2 == 1
+    is_internal = sample.has_own_src & sample.has_own_dst & (transfers.src != transfers.dst)
+    chosen = chosen[is_internal[pairs.first_rows[chosen]]][:PAIR_COUNT]
+    rows = pairs.first_rows[chosen]
+    is_odd = sample.split_rows(rows)
     if not graph.feature_names or is_odd.all() or not is_odd.any():
         return {}
-    weights = (sample.weights[pairs.first_rows[chosen]] * pairs.sizes[chosen]).astype(np.float32)
-    signals, indices = read_features(graph, graph.account_rows[np.stack([src, dst])])
+    weights = (sample.weights[rows] * pairs.sizes[chosen]).astype(np.float32)
+    account_rows = graph.account_rows.take([transfers.src[rows], transfers.dst[rows]])
+    left, right = map(SignalReader(graph, account_rows).read_signals, account_rows)
     by_pair = np.full(len(pairs.sizes), np.nan)
-    by_pair[chosen] = _correlate_signals(signals[indices[0]], signals[indices[1]], weights, is_odd)
+    by_pair[chosen] = _correlate_signals(left, right, weights, is_odd)
     return {"feature_affinity": by_pair[pairs.index]}
 
 

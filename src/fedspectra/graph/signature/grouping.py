@@ -6,7 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import compile_kernel
+
 Floats = NDArray[np.float64]
+Indices = NDArray[np.intp]
 Mask = NDArray[np.bool_]
 Keys = NDArray[np.uint64]
 
@@ -17,13 +20,13 @@ _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 class Groups:
     """A partition of rows. Groups are numbered in the order of their keys."""
 
-    index: NDArray[np.intp]
+    index: Indices
     """Each row's group."""
-    first_rows: NDArray[np.intp]
+    first_rows: Indices
     """Each group's first row."""
-    sizes: NDArray[np.intp]
+    sizes: Indices
 
-    def get_row_sizes(self) -> NDArray[np.intp]:
+    def get_row_sizes(self) -> Indices:
         """Return the size of each row's group."""
         return self.sizes[self.index]
 
@@ -36,30 +39,44 @@ def hash_columns(*columns: NDArray[Any]) -> Keys:
     """Return a 64-bit hash of each row's bits. The order of `columns` matters."""
     keys = np.zeros(len(columns[0]), np.uint64)
     for column in columns:
-        keys = (keys + column.view(f"u{column.itemsize}")) * _MULTIPLIER
-        keys ^= keys >> np.uint64(29)
-        keys *= _MULTIPLIER
-        keys ^= keys >> np.uint64(32)
+        keys += column.view(f"u{column.itemsize}")
+        _mix_keys(keys)
     return keys
 
 
+@compile_kernel
+def _mix_keys(keys: Keys) -> None:
+    for index in range(len(keys)):
+        key = keys[index] * _MULTIPLIER
+        key = (key ^ key >> np.uint64(29)) * _MULTIPLIER
+        keys[index] = key ^ key >> np.uint64(32)
+
+
 def group_rows(keys: NDArray[Any]) -> Groups:
-    """Return the groups of equal `keys`."""
+    """Return the groups of equal unsigned `keys`."""
     # `np.unique` needs a stable sort for the first rows, which is several times slower.
-    order = np.argsort(keys)
-    ordered = keys[order]
-    is_start = np.ones(len(keys), np.bool_)
-    is_start[1:] = ordered[1:] != ordered[:-1]
-    starts = np.flatnonzero(is_start)
-    index = np.empty(len(keys), np.intp)
-    index[order] = np.cumsum(is_start) - 1
-    return Groups(index, np.minimum.reduceat(order, starts), np.diff(starts, append=len(keys)))
+    keys = np.require(keys, np.uint64, ["C", "W"])
+    return Groups(*_number_groups(keys, np.argsort(keys)))
 
 
-def find_members(keys: Keys, candidates: Keys) -> Mask:
-    """Return whether each of `keys` is among `candidates`."""
-    groups = group_rows(np.concatenate([candidates, keys]))
-    return groups.first_rows[groups.index[len(candidates) :]] < len(candidates)
+@compile_kernel
+def _number_groups(keys: Keys, order: Indices) -> tuple[Indices, Indices, Indices]:
+    index, first_rows = np.empty(len(keys), np.intp), np.full(len(keys), len(keys), np.intp)
+    sizes = np.zeros(len(keys), np.intp)
+    count = 0
+    for position, row in enumerate(order):
+        count += (position == 0) | (keys[row] != keys[order[position - 1]])
+        index[row] = count - 1
+        first_rows[count - 1] = min(first_rows[count - 1], row)
+        sizes[count - 1] += 1
+    return index, first_rows[:count], sizes[:count]
+
+
+def find_members(keys: NDArray[Any], candidates: NDArray[Any]) -> Mask:
+    """Return whether each of `keys` is among the ascending `candidates`."""
+    if len(candidates) == 0:
+        return np.zeros(len(keys), np.bool_)
+    return np.asarray(candidates.take(candidates.searchsorted(keys), mode="clip") == keys)
 
 
 def compute_delays(keys: Keys, times: Floats) -> Floats:

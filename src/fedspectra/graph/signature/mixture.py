@@ -4,6 +4,8 @@ Null rows are drawn as a broken job would draw them, and a classifier ranks real
 Few true rows rank below most null rows, whatever the kind of bank, but phantoms rank uniformly.
 """
 
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,10 +18,8 @@ from fedspectra.graph.signature.endpoints import (
     scale_amounts,
 )
 from fedspectra.graph.signature.features import Signals
-from fedspectra.graph.signature.grouping import Floats, Mask, find_members
+from fedspectra.graph.signature.grouping import Floats, Indices, Mask, find_members
 from fedspectra.graph.signature.sampling import WeightedSample, choose_accounts, hash_pairs
-
-Indices = NDArray[np.intp]
 
 NAMES = ("partner_affinity", "account_affinity")
 """The null models: the endpoints of two random rows, and two uniform accounts."""
@@ -52,13 +52,14 @@ def score_mixtures(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
 def _count_phantoms(sample: WeightedSample, real: Indices, accounts: NDArray[np.uint32]) -> Floats:
     """Return, per null model, how many phantoms each of the rows `real` counts as."""
     graph, transfers = sample.graph, sample.transfers
-    is_odd = (graph.node_keys[transfers.src[real]] ^ graph.node_keys[transfers.dst[real]]) % 2 == 1
+    is_odd = sample.split_rows(real)
     if min(np.count_nonzero(is_odd), np.count_nonzero(~is_odd)) < MIN_TRAINING_COUNT:
         return np.ones((len(NAMES), len(real)))
     rng = np.random.default_rng(0)
     sending, receiving = _draw_null_rows(sample, rng)
     null_keys = hash_pairs(graph, transfers.src[sending], transfers.dst[receiving])
-    is_known = find_members(null_keys, np.append(sample.pair_keys, sample.reverse_keys))
+    is_known = find_members(null_keys, sample.pair_keys[sample.pairs.first_rows])
+    is_known |= find_members(null_keys, sample.reverse_keys)
     senders, receivers = _describe_rows(
         sample,
         np.append(real, sending),
@@ -69,8 +70,9 @@ def _count_phantoms(sample: WeightedSample, real: Indices, accounts: NDArray[np.
     sources[len(real) + np.flatnonzero(is_known)] = -1
     is_odd = np.append(is_odd, np.arange(2 * NULL_COUNT) % 2 == 1)
     ranks = np.empty((len(NAMES), len(real)))
-    for is_tested in (is_odd, ~is_odd):
-        ranks[:, is_tested[: len(real)]] = _rank_rows(senders, receivers, sources, is_tested)
+    ranks[:, is_odd[: len(real)]], ranks[:, ~is_odd[: len(real)]] = run_concurrently(
+        *(partial(_rank_rows, senders, receivers, sources, half) for half in (is_odd, ~is_odd))
+    )
     novel_shares = np.array([[max(1 - is_known.mean(), MIN_NOVEL_SHARE)], [1]])
     return np.asarray((TAIL_POWER + 1) * (1 - ranks) ** TAIL_POWER / novel_shares)
 
@@ -81,7 +83,7 @@ def _draw_null_rows(sample: WeightedSample, rng: np.random.Generator) -> tuple[I
     totals = np.cumsum(sample.weights[rows] * sample.pairs.sizes)
     rows = rows[totals.searchsorted((np.arange(NULL_COUNT) + 0.5) / NULL_COUNT * totals[-1])]
     # Inbound rows are shuffled apart, so that every null row has an own endpoint.
-    is_inbound = sample.graph.account_rows[sample.transfers.src[rows]] < 0
+    is_inbound = ~sample.has_own_src[rows]
     parts = rows[is_inbound], rows[~is_inbound]
     return np.concatenate(parts), np.concatenate([rng.permutation(part) for part in parts])
 

@@ -11,10 +11,9 @@ ONE_OFF_WEIGHT = 0.05
 
 def measure_profile(sample: WeightedSample) -> Signature:
     """Return the profile statistics."""
-    graph, transfers = sample.graph, sample.transfers
+    graph = sample.graph
     weights = sample.weights * np.where(sample.multiplicity > 1, 1, ONE_OFF_WEIGHT)
-    is_inbound = graph.account_rows[transfers.src] < 0
-    is_internal = ~is_inbound & (graph.account_rows[transfers.dst] >= 0)
+    is_inbound, is_internal = ~sample.has_own_src, sample.has_own_src & sample.has_own_dst
     repeated_count = graph.transfer_count * weights.sum() / sample.weights.sum()
     return {
         "internal_share": np.average(is_internal, weights=weights),

@@ -10,9 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import run_concurrently, run_in_parallel
 from fedspectra.graph.signature.grouping import (
     Floats,
     Groups,
+    Indices,
     Keys,
     Mask,
     find_members,
@@ -35,6 +37,15 @@ class Sample:
     def __init__(self, graph: Graph, transfers: Transfers) -> None:
         self.graph = graph
         self.transfers = transfers
+
+    @cached_property
+    def has_own_src(self) -> Mask:
+        """Whether each row's sender is one of the bank's accounts."""
+        return self.graph.account_rows.take(self.transfers.src) >= 0
+
+    @cached_property
+    def has_own_dst(self) -> Mask:
+        return self.graph.account_rows.take(self.transfers.dst) >= 0
 
     @cached_property
     def pair_keys(self) -> Keys:
@@ -64,36 +75,56 @@ class WeightedSample(Sample):
         order = np.argsort(graph.node_keys[senders])
         outgoing = graph.gather_transfers(senders[order], "outgoing")
         super().__init__(graph, outgoing.transfers)
-        self.sender_indices = np.repeat(np.arange(len(senders)), np.diff(outgoing.offsets))
-        self.weights = sender_weights[order][self.sender_indices]
-        receivers = senders[graph.in_degree[senders] <= SAMPLE_ROW_COUNT]
-        incoming = graph.gather_transfers(receivers, "incoming", ()).transfers
-        self.reverse_keys = hash_pairs(graph, incoming.dst, incoming.src)
-        """The pair keys of the senders' incoming transfers, with the endpoints swapped."""
+        self.offsets, self.sender_weights = outgoing.offsets, sender_weights[order]
+        self.weights = np.repeat(self.sender_weights, np.diff(self.offsets))
+        # Every statistic starts with the pairs, so they are grouped in the meantime.
+        self.reverse_keys: Keys = run_concurrently(
+            lambda: _hash_reversed_pairs(graph, senders), lambda: self.pairs.index
+        )[0]
 
     @cached_property
     def is_reciprocated(self) -> Mask:
         """Whether the reverse of each row's pair exists."""
-        return find_members(self.pair_keys, self.reverse_keys)
+        distinct_keys = self.pair_keys[self.pairs.first_rows]
+        return find_members(distinct_keys, self.reverse_keys)[self.pairs.index]
+
+    def split_rows(self, rows: Indices) -> Mask:
+        """Return which of two independent halves each of `rows` is in, with its reverse pair."""
+        keys, transfers = self.graph.node_keys, self.transfers
+        return np.asarray((keys[transfers.src[rows]] ^ keys[transfers.dst[rows]]) % 2 == 1)
 
     def order_pairs(self, first_row: int) -> NDArray[np.intp]:
         """Return the pairs in hash order, those with a row from `first_row` on before the rest."""
-        has_priority = np.bincount(self.pairs.index, self.transfers.row >= first_row) > 0
-        return np.argsort(~has_priority, kind="stable")
+        is_old = np.ones(len(self.pairs.sizes), np.bool_)
+        is_old[self.pairs.index[self.transfers.row >= first_row]] = False
+        return np.argsort(is_old, kind="stable")
 
     def sum_by_sender(self, values: Floats) -> Floats:
-        """Return the sum of `values` over each sender's rows."""
-        return np.asarray(np.bincount(self.sender_indices, values), np.float64)
+        """Return, for each row, the sum of `values` over its sender's rows."""
+        return np.repeat(np.add.reduceat(values, self.offsets[:-1]), np.diff(self.offsets))
 
 
 def hash_pairs(graph: Graph, src: NDArray[Any], dst: NDArray[Any]) -> Keys:
     """Return a key per directed pair of nodes that is the same in every snapshot."""
-    return hash_columns(graph.node_keys[src], graph.node_keys[dst])
+    return hash_columns(graph.node_keys.take(src), graph.node_keys.take(dst))
+
+
+def _hash_reversed_pairs(graph: Graph, nodes: NDArray[Any]) -> NDArray[Any]:
+    """Return the ascending pair keys of the transfers to `nodes`, with the endpoints swapped."""
+    receivers = nodes[graph.in_degree[nodes] <= SAMPLE_ROW_COUNT]
+    incoming = graph.gather_transfers(receivers, "incoming", ()).transfers
+    return np.sort(hash_pairs(graph, incoming.dst, incoming.src))
 
 
 def choose_nodes(graph: Graph, share: float) -> NDArray[np.intp]:
     """Return about `share` of the nodes. A smaller share chooses a subset."""
-    return np.flatnonzero(graph.node_keys <= np.uint64(min(int(share * 2**64), 2**64 - 1)))
+    limit = np.uint64(min(int(share * 2**64), 2**64 - 1))
+    chunks = run_in_parallel(
+        lambda start, stop: start + np.flatnonzero(graph.node_keys[start:stop] <= limit),
+        graph.node_count,
+        chunk_size=1 << 21,
+    )
+    return np.concatenate([np.empty(0, np.intp), *chunks])
 
 
 def choose_accounts(graph: Graph, count: int) -> NDArray[np.uint32]:

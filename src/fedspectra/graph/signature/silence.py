@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.ids import recover_codes
-from fedspectra.graph.signature.features import Signals, read_features
+from fedspectra.graph.signature.features import SignalReader, Signals
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_accounts
 from fedspectra.graph.version import Graph
@@ -27,7 +27,8 @@ def measure_silence(graph: Graph) -> Signature:
     """Return the statistics of accounts that are silent although they should not be."""
     nodes = choose_accounts(graph, ACCOUNT_COUNT)
     sent, received = graph.out_degree[nodes], graph.in_degree[nodes]
-    signals, indices = read_features(graph, graph.account_rows[nodes])
+    account_rows = graph.account_rows[nodes]
+    signals = SignalReader(graph, account_rows).read_signals(account_rows)
     codes = recover_codes(graph.node_keys[nodes])
     scores: Signature = {}
     silent_shares = []
@@ -44,7 +45,7 @@ def measure_silence(graph: Graph) -> Signature:
         silent_shares += [
             _measure_classes(ranks * count // len(used), degrees > 0) for count in RANGE_COUNTS
         ]
-        is_active = _predict_active(degrees, reverse_degrees[used], signals[indices[used]])
+        is_active = _predict_active(degrees, reverse_degrees[used], signals[used])
         scores[name], scores[name + ERROR_SUFFIX] = _estimate_excess(degrees[is_active])
     return scores | {"silent_ids": -math.log1p(-min(max(silent_shares), 0.99))}
 

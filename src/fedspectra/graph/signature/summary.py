@@ -6,8 +6,9 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_concurrently
+from fedspectra.graph.compute import compile_kernel, run_concurrently
 from fedspectra.graph.signature.affinity import score_structure
 from fedspectra.graph.signature.energy import score_energy
 from fedspectra.graph.signature.grouping import Floats, Mask
@@ -62,8 +63,8 @@ def summarize_rows(
         if name in AFFINITY_NAMES:
             if affinity := _estimate_affinity(sample, values, is_included):
                 scores |= _format_affinity(name, affinity)
-        elif (weights := _weigh_rows(sample, values, is_included)) is not None:
-            mean, influences = _estimate_mean(sample, values, weights)
+        elif estimate := _estimate_mean(sample, values, is_included):
+            mean, influences = estimate
             scores[name] = -math.log1p(-min(mean, 0.99))
             scores[name + ERROR_SUFFIX] = float(np.linalg.norm(influences))
     return scores
@@ -85,29 +86,46 @@ def contrast_repeated_pairs(sample: WeightedSample, row_scores: dict[str, Floats
     return scores
 
 
-def _weigh_rows(sample: WeightedSample, values: Floats, is_included: Mask) -> Floats | None:
-    """Return weights that sum to 1 over the included, scored rows; None if they are too few."""
-    is_scored = is_included & ~np.isnan(values)
-    if np.count_nonzero(is_scored) < MIN_ROW_COUNT:
+def _estimate_mean(
+    sample: WeightedSample, values: Floats, is_included: Mask
+) -> tuple[float, Floats] | None:
+    """Return the weighted mean of the included, scored rows, and each sender's share in its error.
+
+    Return None if those rows are too few.
+    """
+    row_count, weights, sums = _sum_scored_rows(
+        sample.offsets, sample.sender_weights, values, is_included
+    )
+    if row_count < MIN_ROW_COUNT:
         return None
-    weights = sample.weights * is_scored
-    return np.asarray(weights / weights.sum())
+    mean = float(sums.sum() / weights.sum())
+    return mean, (sums - mean * weights) / weights.sum()
 
 
-def _estimate_mean(sample: WeightedSample, values: Floats, weights: Floats) -> tuple[float, Floats]:
-    """Return the weighted mean, and each sender's share in its error."""
-    values = np.where(weights > 0, values, 0)
-    mean = float((weights * values).sum())
-    return mean, sample.sum_by_sender(weights * (values - mean))
+@compile_kernel
+def _sum_scored_rows(
+    offsets: NDArray[np.int64], weights: Floats, values: Floats, is_included: Mask
+) -> tuple[int, Floats, Floats]:
+    """Return the number of rows, and their weight and weighted sum per sender."""
+    sender_weights, sums = np.empty(len(weights)), np.empty(len(weights))
+    row_count = 0
+    for sender, weight in enumerate(weights):
+        count, total = 0, 0.0
+        for row in range(np.uint64(offsets[sender]), np.uint64(offsets[sender + 1])):
+            is_scored = is_included[row] & (values[row] == values[row])
+            count += is_scored
+            total += values[row] if is_scored else 0.0
+        sender_weights[sender], sums[sender] = weight * count, weight * total
+        row_count += count
+    return row_count, sender_weights, sums
 
 
 def _estimate_affinity(
     sample: WeightedSample, values: Floats, is_included: Mask
 ) -> _LogAffinity | None:
-    weights = _weigh_rows(sample, values, is_included)
-    if weights is None:
+    if (estimate := _estimate_mean(sample, values, is_included)) is None:
         return None
-    mean, influences = _estimate_mean(sample, values, weights)
+    mean, influences = estimate
     floor = math.hypot(np.linalg.norm(influences), AFFINITY_FLOOR)
     # An affinity that noise hides gets a relative error near 1, and so no weight.
     level = math.hypot(max(mean, 0), floor)
