@@ -64,7 +64,7 @@ PyG's time over the client's at 4M, as medians of alternating runs:
 | b4a8148 | Load 35 to 78 | 2.9x | 5.1x |
 
 The steady round took 0.95 s on the idle machine and 0.42 to 0.48 s on the shared one at a load of
-17. I did not find out why. The signature takes 0.71 s of CPU time, of which the mixture scores take
+17. The cause, found later, was [BLAS's threads](signature.md#with-the-mixture-scores). The signature takes 0.71 s of CPU time, of which the mixture scores take
 0.38 s, and it standardizes the features seven times (0.13 s).
 
 ## Two runs at 40M in 32 GiB

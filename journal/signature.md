@@ -84,9 +84,38 @@ their communities differ more in clustering than a 20% fault changes it.
 
 ## Cost
 
-A mean over the rows of key-sampled senders has a bounded cost, needs no compiled kernel, and equals a
+A mean over the rows of key-sampled senders has a bounded cost, and equals a
 rebuild by construction, so nothing is maintained incrementally. Statistics that depend on which other
 senders are in the sample were rewritten to sample each node's own neighbours: otherwise a growing bank
 would see them drift. At 4M accounts and 40M rows a signature takes 0.17 s of one core, and 0.34 s after
 an append. It has about 47 values, or 74 after an append. That is longer than planned; the errors
 are a quarter of it, and without them a noisy affinity of a small bank would weigh like a precise one.
+
+### With the mixture scores
+
+They raised the cost to 0.6 CPU-seconds after an append and put the signature on the round's critical
+path. At 4M accounts and 60M rows, on 8 cores of a machine whose other cores were busy (medians of 12
+calls; figures of one function are from a profile on one thread):
+
+| Change | Alone |
+|---|---|
+| NumPy's BLAS on one thread | A steady round at 1M took 0.32 s instead of 0.53 s, and 1.0 CPU-seconds instead of 3.5 |
+| Degrees in one pass over each segment, not through the general range lookup | 64 ms to 6 ms |
+| One kernel gathers, standardizes and sums the features. The distinct accounts are no longer numbered | 70 ms to 25 ms |
+| One kernel for the mean of a row score and its error | 30 ms to 6 ms |
+| Reverse pairs are sorted once and searched, not grouped with each query | 25 ms to 6 ms |
+| The append's sample is drawn beside its other statistics, not after them | It starts at 1 ms instead of 38 ms |
+| Passes over the degrees in parallel chunks | 1.2 to 0.9 CPU-seconds at 40M, with all the others; no gain in wall time |
+| All of them, without BLAS's threads | At 1M, 0.18 s to 0.11 s, and 0.61 to 0.41 CPU-seconds |
+
+On 240 graphs with 0 to 200 features, missing values, appends and overlays, none of 16,230 values
+moved by more than its rounding step.
+
+The BLAS threads were the unexplained difference between two machines in [the steady
+round](first-update.md#side-by-side-with-pyg): the faster one had `OPENBLAS_NUM_THREADS=1` in its
+environment. Importing NumPy also starts one spinning thread per core, 2.5 CPU-seconds on 32 cores,
+so the commands set that variable for themselves and their children.
+
+Keeping freed memory (`M_TRIM_THRESHOLD`) and using 4 threads made no difference beyond the noise. One
+thread needs 0.25 s and eight need 0.11 s, so the rest is bound by the GIL's handovers and by the
+chain of sample, endpoints, classifier and summary.

@@ -5,7 +5,12 @@ A test's allowance is the root sum of squares of its causes, each times a coeffi
 
 import numpy as np
 
-from fedspectra.weighting.fault_tests import IS_HISTORY, KIND_INDICES, TESTS, select_tests
+from fedspectra.weighting.fault_tests import (
+    IS_DIFFERENCE,
+    IS_HISTORY,
+    KIND_INDICES,
+    TESTS,
+)
 from fedspectra.weighting.hypotheses import Comparison
 from fedspectra.weighting.reference import Reference, Residuals
 from fedspectra.weighting.state import DetectorState
@@ -25,7 +30,7 @@ COEFFICIENTS = np.array(
         for test in TESTS
     ]
 )
-_IS_CHANGE = IS_HISTORY | select_tests(lambda test: test.hypothesis.fix_response == "difference")
+_IS_CHANGE = IS_HISTORY | IS_DIFFERENCE
 
 
 def list_causes(

@@ -58,3 +58,4 @@ def select_tests(condition: Callable[[FaultTest], bool]) -> NDArray[np.bool_]:
 IS_HISTORY = select_tests(lambda test: test.comparison == "history")
 KIND_INDICES = np.array([FAULT_KINDS.index(test.hypothesis.kind) for test in TESTS])
 IS_DROP = select_tests(lambda test: test.hypothesis.kind == "drop")
+IS_DIFFERENCE = select_tests(lambda test: test.hypothesis.fix_response == "difference")

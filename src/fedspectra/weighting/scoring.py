@@ -6,7 +6,7 @@ import numpy as np
 
 from fedspectra.protocol.signature import FAULT_KINDS
 from fedspectra.weighting.allowances import combine_causes, list_causes
-from fedspectra.weighting.fault_tests import IS_DROP, IS_HISTORY, select_tests
+from fedspectra.weighting.fault_tests import IS_DIFFERENCE, IS_DROP, IS_HISTORY, select_tests
 from fedspectra.weighting.hypotheses import Comparison
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.state import DetectorState
@@ -17,10 +17,9 @@ FIX_SCORE = -2.0
 FIX_MULTIPLE = 2.0
 """Such a fix explains a drop of up to this multiple of its roughly estimated size."""
 _IS_PEER_TEST = select_tests(lambda test: test.comparison == "peers")
-_IS_DIFFERENCE = select_tests(lambda test: test.hypothesis.fix_response == "difference")
 _IS_COUNT = select_tests(lambda test: test.hypothesis.fix_response == "count")
 _SHOWS_FIX = IS_HISTORY & select_tests(lambda test: test.hypothesis.fix_response == "reversible")
-_IS_ADDITION, _IS_REMOVAL = _IS_DIFFERENCE & ~IS_DROP, _IS_DIFFERENCE & IS_DROP
+_IS_ADDITION, _IS_REMOVAL = IS_DIFFERENCE & ~IS_DROP, IS_DIFFERENCE & IS_DROP
 
 
 @dataclass(frozen=True)

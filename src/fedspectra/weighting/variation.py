@@ -75,8 +75,6 @@ def estimate_fault(
     `indices` are the rows of the variation that the other arguments describe.
     """
     count, bank_count = residuals.shape
-    if count == 1:
-        return Estimate(residuals[0] / loadings[0], variances[0] / (loadings[0] * loadings[0]))
     is_present = ~np.isnan(residuals)
     # Eliminating the covariance block of this bordered matrix leaves the three quadratic forms
     # in its corner. LAPACK would do the same with results that depend on the CPU.
