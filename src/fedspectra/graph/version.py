@@ -105,13 +105,9 @@ class Graph:
         self, start: int = 0, columns: Sequence[Column] = ALL_COLUMNS
     ) -> Iterator[Transfers]:
         """Yield the transfers whose row is at least `start`, in chunks, in row order."""
-        names = self._select_column_names(columns)
         for chunk_start in range(start, self.snapshot_row_count, _CHUNK_ROW_COUNT):
             chunk_stop = min(chunk_start + _CHUNK_ROW_COUNT, self.snapshot_row_count)
-            chunk = Transfers(
-                np.arange(chunk_start, chunk_stop, dtype=np.uint32),
-                **{name: self.storage.columns[name][chunk_start:chunk_stop] for name in names},
-            )
+            chunk = self.slice_transfers(chunk_start, chunk_stop, columns)
             if self.overlay is not None:
                 bounds = np.array([chunk_start, chunk_stop], np.uint32)
                 first, last = self.overlay.removed_rows.searchsorted(bounds)
@@ -123,6 +119,26 @@ class Graph:
         stop = self.snapshot_row_count + (self.overlay.added_count if self.overlay else 0)
         if start < stop:
             yield self.read_transfers(np.arange(start, stop, dtype=np.uint32), columns)
+
+    def slice_transfers(
+        self, start: int, stop: int, columns: Sequence[Column] = ALL_COLUMNS
+    ) -> Transfers:
+        """Return views of the snapshot's rows `start:stop`, including any that are hidden."""
+        names = self._select_column_names(columns)
+        rows = np.arange(start, min(stop, self.snapshot_row_count), dtype=np.uint32)
+        return Transfers(rows, **{name: self.storage.columns[name][start:stop] for name in names})
+
+    def count_shared_rows(self, earlier: "Graph") -> int:
+        """Return how many of this snapshot's first rows are stored as the last rows of `earlier`.
+
+        If there are any, only appends and expiries lead from `earlier` to this snapshot, and the
+        nodes of `earlier` have the same indices here.
+        """
+        own, other = self.storage.layout, earlier.storage.layout
+        own_rows, other_rows = own.transfers.columns["src"], other.transfers.columns["src"]
+        if own_rows.name != other_rows.name or own.snapshot <= other.snapshot:
+            return 0
+        return max(other_rows.length - own.transfers.expired_count, 0)
 
     def read_transfers(
         self, rows: NDArray[Any], columns: Sequence[Column] = ALL_COLUMNS
@@ -138,6 +154,12 @@ class Graph:
     ) -> Neighborhoods:
         """Return all transfers of each of `nodes`, in row order."""
         return self._select_transfers(nodes, direction, NO_FANOUT, 0, columns)
+
+    def gather_rows(
+        self, nodes: NDArray[np.uint32], direction: Direction
+    ) -> tuple[NDArray[np.int64], NDArray[np.uint32]]:
+        """Return the offsets and the rows of `gather_transfers`, without reading any column."""
+        return self._get_adjacency(direction).select_rows(nodes, NO_FANOUT, 0, self.node_keys)[:2]
 
     def sample_transfers(
         self,
