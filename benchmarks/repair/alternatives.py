@@ -18,7 +18,6 @@ from fedspectra.learning.model import LINK_EMBEDDING_SIZE, instantiate_model
 from fedspectra.learning.repair import guard, procedure, row_inputs
 from fedspectra.learning.repair.phantoms import PhantomScorer, select_phantoms
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import RowStatus, find_rows
 from fedspectra.protocol.model import TrainingSpec
 
 _FEDSDR_PRUNED_SHARE = 0.3
@@ -104,7 +103,8 @@ def _score_pruning_designs(trial: Trial, model: GlobalModel, snapshot: Graph, _t
     transfers = next(snapshot.iter_transfers())
     count = int(trial.current.is_spurious.sum())
     analysis = RowAnalysis(snapshot, None)
-    one_offs = find_rows(analysis.statuses, RowStatus.ONE_OFF)
+    is_one_off = analysis.find_one_offs()
+    one_offs = np.flatnonzero(is_one_off)
     embeddings = _embed_nodes(snapshot, model)
     cosines = np.einsum("ij,ij->i", embeddings[transfers.src], embeddings[transfers.dst])
     scorer = LinkScorer(snapshot, model.parameters, model.spec)
@@ -119,7 +119,7 @@ def _score_pruning_designs(trial: Trial, model: GlobalModel, snapshot: Graph, _t
     yield "link head, one-off rows", prune_rows(one_offs[np.argsort(links[one_offs])[:count]])
 
     arguments = (count, model.parameters, model.spec)
-    probabilities, _ = PhantomScorer(analysis, one_offs, *arguments).score_rows(one_offs)
+    probabilities, _ = PhantomScorer(analysis, is_one_off, *arguments).score_rows(one_offs)
     yield "density ratio, hard", prune_rows(one_offs[probabilities > 0.5])
     # The model reads sampled rows, so an edge weight is a row's probability of being sampled.
     draws = np.random.default_rng(0).random((_SOFT_DRAW_COUNT, len(one_offs)))

@@ -1,17 +1,23 @@
 """A repair overlay applied to a snapshot."""
 
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_kernel, run_in_parallel
+from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import Direction, Overlay
 from fedspectra.protocol.errors import InputError
+
+_CHUNK_ROW_COUNT = 1 << 24
+_MAX_ROWS_PER_NODE = 0.1
+"""With more removed rows, their nodes have most of the index, and all of it is read."""
 
 
 class AppliedOverlay:
@@ -65,17 +71,36 @@ class AppliedOverlay:
             index = build_row_index(self.added_columns[name], node_count)
             adjacency = Adjacency([*adjacency.segments, Segment(len(column), index)])
         if len(self.removed_rows):
-            is_hidden = _create_bitmap(self.removed_rows, len(column) + self.added_count)
-            adjacency = adjacency.hide_rows(is_hidden, self.node_keys)
+            adjacency = adjacency.hide_rows(self._is_hidden, self._find_nodes(column), node_count)
         return adjacency
+
+    @cached_property
+    def _is_hidden(self) -> NDArray[np.uint32]:
+        """A bit for each row."""
+        row_count = self._snapshot.layout.transfers.row_count + self.added_count
+        words = np.zeros(row_count // 32 + 1, np.uint32)
+
+        def set_bits(start: int, stop: int) -> None:
+            first, last = self.removed_rows.searchsorted(np.array([start, stop], np.uint32))
+            _set_bits(self.removed_rows[first:last], words)
+
+        run_in_parallel(set_bits, row_count, chunk_size=_CHUNK_ROW_COUNT)
+        return words
+
+    def _find_nodes(self, endpoints: NDArray[np.uint32]) -> NDArray[np.uint32] | range:
+        """Return at least the nodes that are among `endpoints` at a removed row."""
+        node_count = len(self.node_keys)
+        if len(self.removed_rows) > _MAX_ROWS_PER_NODE * node_count:
+            return range(node_count)
+        is_endpoint = np.zeros(node_count, np.bool_)
+        is_endpoint[gather_values(endpoints, self.removed_rows)] = True
+        return np.flatnonzero(is_endpoint).astype(np.uint32)
 
 
 @compile_kernel
-def _create_bitmap(rows: NDArray[np.uint32], row_count: int) -> NDArray[np.uint32]:
-    words = np.zeros(row_count // 32 + 1, np.uint32)
+def _set_bits(rows: NDArray[np.uint32], words: NDArray[np.uint32]) -> None:
     for row in rows:
         words[row >> 5] |= 1 << (row & 31)
-    return words
 
 
 def _check_range(name: str, values: NDArray[Any], limit: int) -> None:

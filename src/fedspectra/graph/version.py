@@ -158,8 +158,9 @@ class Graph:
     def gather_rows(
         self, nodes: NDArray[np.uint32], direction: Direction
     ) -> tuple[NDArray[np.int64], NDArray[np.uint32]]:
-        """Return the offsets and the rows of `gather_transfers`, without reading any column."""
-        return self._get_adjacency(direction).select_rows(nodes, NO_FANOUT, 0, self.node_keys)[:2]
+        """Return offsets and the ascending rows of each of `nodes`, including any hidden ones."""
+        nodes = _check_indices("nodes", nodes, self.node_count)
+        return self._get_adjacency(direction).copy_rows(nodes)
 
     def sample_transfers(
         self,

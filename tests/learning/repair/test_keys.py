@@ -4,9 +4,8 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedspectra.learning.repair.keys import find_repeated_keys, find_unique_keys, match_keys
+from fedspectra.learning.repair.keys import find_repeated_values, find_unique_keys, match_keys
 
-# Multiples of 64 collide in every table that these lists need.
 KEYS = st.lists(st.integers(0, 12).map(lambda value: value * 64 + 63), max_size=30)
 
 
@@ -14,7 +13,8 @@ KEYS = st.lists(st.integers(0, 12).map(lambda value: value * 64 + 63), max_size=
 @given(KEYS)
 def test_repeats_and_unique_keys_agree_with_counting(keys):
     array = np.array(keys, np.uint64)
-    assert find_repeated_keys(array).tolist() == [key in keys[:i] for i, key in enumerate(keys)]
+    is_repeated = find_repeated_values(array, array)
+    assert is_repeated.tolist() == [key in keys[:i] for i, key in enumerate(keys)]
     assert find_unique_keys(array).tolist() == [keys.count(key) == 1 for key in keys]
 
 

@@ -5,7 +5,7 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.compute import get_thread_count, set_thread_count
-from fedspectra.learning.repair import row_analysis, write_repair_report
+from fedspectra.learning.repair import partitions, write_repair_report
 from fedspectra.simulation.injection import Fault, inject_fault
 from tests.learning.repair.exports import (
     ACCOUNT_COUNT,
@@ -81,6 +81,12 @@ def test_dropped_rows_of_overlap_are_restored_and_expired_ones_are_not(columns, 
     assert min(restored) >= expired_count - 0.02 * trusted_rows.height
     if "timestamp" in columns:
         assert restored <= dropped
+
+
+def test_rows_that_expire_in_a_short_slide_are_not_restored():
+    rows = export_days(0, 40)
+    trusted, snapshot = create_graph(rows[:-10]), create_graph(rows[10:])
+    assert not get_changed_rows(repair_snapshot(snapshot, trusted, "duplicate", 0.1), "restored")
 
 
 def test_overlap_is_found_in_files_that_list_newest_rows_first():
@@ -201,8 +207,8 @@ def test_result_is_independent_of_thread_count_and_chunk_size(monkeypatch):
     try:
         for threads, chunk_size in ((1, 1 << 17), (4, 100)):
             set_thread_count(threads)
-            monkeypatch.setattr(row_analysis, "_CHUNK_ROW_COUNT", chunk_size)
-            monkeypatch.setattr(row_analysis, "_BATCH_ROW_COUNT", 7 * chunk_size)
+            monkeypatch.setattr(partitions, "_BUCKET_ROW_COUNT", chunk_size)
+            monkeypatch.setattr(partitions, "_BUFFER_WORD_COUNT", 30 * chunk_size)
             overlay = repair_snapshot(snapshot, trusted, "phantom", 0.3).overlay
             versions.add(snapshot.with_overlay(overlay).version)
     finally:

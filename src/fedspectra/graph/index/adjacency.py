@@ -13,11 +13,10 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import is_parallel, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.index.row_index import RowIndex
+from fedspectra.graph.index.scans import copy_rows, count_kept_rows
 from fedspectra.graph.index.selection import (
-    NO_FANOUT,
     SegmentTable,
     Words,
-    count_kept_rows,
     select_rows,
     write_degrees,
 )
@@ -42,21 +41,28 @@ class Adjacency:
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
 
-    def hide_rows(self, is_hidden: Words, node_keys: NDArray[np.uint64]) -> "Adjacency":
+    def hide_rows(self, is_hidden: Words, nodes: Words | range, node_count: int) -> "Adjacency":
         """Return these segments without the rows that have a bit in `is_hidden`.
 
-        It reads the index once, in order. Only the bits, which fit the cache, are read at random.
+        The ascending `nodes` must include those of every such row. Their index is read once, in
+        order, and only the bits are read at random.
         """
-        offsets = np.zeros(len(node_keys) + 1, np.uint32)
+        offsets = np.zeros(node_count + 1, np.uint32)
 
         def scan_nodes(start: int, stop: int) -> Words:
-            nodes = np.arange(start, stop, dtype=np.uint32)
-            row_offsets, rows, _ = self.select_rows(nodes, NO_FANOUT, 0, node_keys)
-            return count_kept_rows(row_offsets, rows, is_hidden, offsets[start + 1 : stop + 1])
+            chunk = nodes[start:stop]
+            if isinstance(chunk, range):
+                chunk = np.arange(chunk.start, chunk.stop, dtype=np.uint32)
+            offsets[1:][chunk], kept_counts = count_kept_rows(*self.copy_rows(chunk), is_hidden)
+            return kept_counts
 
-        kept_counts = run_in_parallel(scan_nodes, len(node_keys), chunk_size=_CHUNK_NODE_COUNT)
+        kept_counts = run_in_parallel(scan_nodes, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
         np.cumsum(offsets, out=offsets)
         return Adjacency(self.segments, RowIndex(None, offsets, concatenate_words(kept_counts)))
+
+    def copy_rows(self, nodes: Words) -> tuple[NDArray[np.int64], Words]:
+        """Return offsets and all ascending rows of each node, including the hidden ones."""
+        return copy_rows(nodes, self._table)
 
     def count_degrees(self, node_count: int) -> Words:
         degrees = np.empty(node_count, np.uint32)

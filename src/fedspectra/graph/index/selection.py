@@ -96,28 +96,6 @@ def write_degrees(
 
 
 @compile_kernel
-def count_kept_rows(
-    offsets: NDArray[np.int64], rows: Words, is_hidden: Words, hidden_counts: Words
-) -> Words:
-    """Return, for each of `rows` with a bit in `is_hidden`, its node's kept rows before it.
-
-    It writes each node's number of such rows to `hidden_counts`, and overwrites `rows`.
-    """
-    for index in range(len(rows)):
-        rows[index] = is_hidden[rows[index] >> 5] >> (rows[index] & 31) & 1
-    count = 0
-    for node in range(len(hidden_counts)):
-        first, kept_count = count, 0
-        for index in range(offsets[node], offsets[node + 1]):
-            bit = rows[index]
-            rows[count] = kept_count  # Without a branch: only a hidden row advances `count`.
-            count += bit
-            kept_count += 1 - bit
-        hidden_counts[node] = count - first
-    return rows[:count].copy()
-
-
-@compile_kernel
 def find_ranges(nodes: Words, segments: SegmentTable) -> NDArray[np.int64]:
     """Return [segment, node, (start, stop)]: where each node's unexpired rows are."""
     ranges = np.empty((len(segments.first_rows), len(nodes), 2), np.int64)

@@ -3,11 +3,19 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.signature.grouping import Floats, Mask
-from fedspectra.learning.repair.delays import CLASS_COUNT, DelayScale
-from fedspectra.learning.repair.keys import draw_uniform, extend_keys, hash_node_pairs
+from fedspectra.learning.repair.delays import CLASS_COUNT, DelayClasses, DelayScale
+from fedspectra.learning.repair.keys import draw_uniform
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import Rows, RowStatus, select_rows
+from fedspectra.learning.repair.rows import (
+    Rows,
+    RowStatus,
+    RowStatuses,
+    count_rows,
+    list_rows,
+    select_rows,
+)
 
 _LAST_COPY_CLASS = CLASS_COUNT - 4
 """Delays of up to an eighth of the window."""
@@ -15,24 +23,44 @@ _MIN_COPY_SHARE = 0.4
 _RATE_MARGIN = 1.1
 
 
-def select_copies(analysis: RowAnalysis, rate: float) -> Rows:
-    """Return the rows that are probably copies.
+def select_copies(analysis: RowAnalysis, rate: float) -> tuple[Rows, Rows]:
+    """Return the rows that are probably copies, and the conflicting rows that are not.
 
-    Inside the overlap, these are all rows that repeat another and that the trusted snapshot
+    Inside the overlap, the copies are all rows that repeat another and that the trusted snapshot
     lacks. Outside it, each delay class loses only the rows beyond its legitimate repeats.
     """
-    probabilities = _estimate_copy_probabilities(analysis, rate)
+    statuses, probabilities = analysis.statuses, _estimate_copy_probabilities(analysis, rate)
 
-    def create_mask(rows: slice) -> Mask:
-        classes, statuses = analysis.delay_classes[rows], analysis.statuses[rows]
-        is_copy = (classes > 0) & (statuses <= RowStatus.CONFLICTING.value)
-        indices = np.flatnonzero(is_copy & (statuses == RowStatus.UNMATCHED.value)).astype(
-            np.uint32
-        )
-        is_copy[indices] = draw_uniform(indices + rows.start) < probabilities[classes[indices]]
-        return is_copy
+    def is_suspect(rows: slice) -> Mask:
+        is_conflicting = statuses[rows] == RowStatus.CONFLICTING.value
+        if not probabilities.any():
+            return np.asarray(is_conflicting)
+        return np.asarray(is_conflicting | (statuses[rows] == RowStatus.UNMATCHED.value))
 
-    return select_rows(len(analysis.statuses), create_mask)
+    if count_rows(len(statuses), is_suspect) == 0:
+        return np.empty(0, np.uint32), np.empty(0, np.uint32)
+    classes = analysis.classify_delays(is_suspect)
+
+    def is_copy(rows: slice) -> Mask:
+        return _mark_copies(rows.start, statuses[rows], classes[rows], probabilities)
+
+    def is_backdated(rows: slice) -> Mask:
+        return np.asarray((statuses[rows] == RowStatus.CONFLICTING.value) & (classes[rows] == 0))
+
+    return select_rows(len(statuses), is_copy), select_rows(len(statuses), is_backdated)
+
+
+@compile_kernel
+def _mark_copies(
+    first_row: int, statuses: RowStatuses, classes: DelayClasses, probabilities: Floats
+) -> Mask:
+    is_repeat = classes > 0
+    is_copy: Mask = is_repeat & (statuses == RowStatus.CONFLICTING.value)
+    indices = list_rows(is_repeat & (statuses == RowStatus.UNMATCHED.value), 0)
+    draws = draw_uniform(indices + np.uint32(first_row))
+    for position, index in enumerate(indices):
+        is_copy[index] = draws[position] < probabilities[classes[index]]
+    return is_copy
 
 
 def _estimate_copy_probabilities(analysis: RowAnalysis, rate: float) -> Floats:
@@ -42,19 +70,16 @@ def _estimate_copy_probabilities(analysis: RowAnalysis, rate: float) -> Floats:
     are taken from the shortest delay on, until `rate` is reached.
     """
     rows, history = analysis.sample.row, analysis.history
-    is_unmatched = np.isin(analysis.statuses[rows], (RowStatus.UNMATCHED, RowStatus.ONE_OFF))
-    unmatched_counts = np.bincount(
-        analysis.delay_classes[rows[is_unmatched]], minlength=CLASS_COUNT
-    )
+    classes, statuses = analysis.sample_delay_classes, analysis.statuses[rows]
+    unmatched_counts = np.bincount(classes[statuses == RowStatus.UNMATCHED], minlength=CLASS_COUNT)
     if history and not history.is_flagged and history.graph.columns == analysis.snapshot.columns:
         sample = history.sample
-        content_keys = extend_keys(hash_node_pairs(sample.src, sample.dst), sample, ("amount",))
         scale = DelayScale(sample, history.graph.transfer_count)
-        legitimate_shares = _compute_shares(scale.classify_rows(sample, content_keys))
+        legitimate_shares = _compute_shares(scale.classify_rows(sample))
         # Chance matches outside the overlap would bias the classes, so they count too.
         is_new = ~history.overlap.current.contains(analysis.sample)
-        is_new &= analysis.statuses[rows] != RowStatus.REPEATED_ID
-        counts = np.bincount(analysis.delay_classes[rows[is_new]], minlength=CLASS_COUNT)
+        is_new &= statuses != RowStatus.REPEATED_ID
+        counts = np.bincount(classes[is_new], minlength=CLASS_COUNT)
         excess = counts - legitimate_shares * _count_distant_rows(counts)
     else:
         counts = unmatched_counts

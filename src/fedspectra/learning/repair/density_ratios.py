@@ -1,12 +1,18 @@
-"""Estimators of how much denser one set of rows is than the bank's observed rows, by input."""
+"""Estimators of how much denser one set of rows is than the bank's observed rows, by input.
+
+Inputs are [input, row].
+"""
 
 import numpy as np
 import torch
 
+from fedspectra.graph.compute import compile_kernel
 from fedspectra.learning.optimizer import Adam
-from fedspectra.learning.repair.row_inputs import Floats
+from fedspectra.learning.repair.node_records import Floats
+from fedspectra.learning.repair.row_inputs import INPUT_COUNT
 
 _HIDDEN_SIZE = 32
+_BLOCK_SIZE = 128
 _STEP_COUNT = 150
 _BATCH_SIZE = 1024
 _LEARNING_RATES = (0.01, 0.002)
@@ -23,7 +29,7 @@ class NetworkRatio:
 
     def __init__(self, observed: Floats, null_samples: list[Floats]) -> None:
         generator = torch.Generator().manual_seed(0)
-        inputs = torch.from_numpy(np.concatenate([observed, *null_samples]))
+        inputs = torch.from_numpy(np.concatenate([observed, *null_samples], axis=1).T.copy())
         center, scale = inputs.mean(0), inputs.std(0).clamp(min=1e-3)
         inputs = (inputs - center) / scale
         sizes = [(inputs.shape[1], _HIDDEN_SIZE), (_HIDDEN_SIZE, len(null_samples))]
@@ -38,29 +44,67 @@ class NetworkRatio:
                 batch = torch.randint(len(inputs), (_BATCH_SIZE,), generator=generator)
                 logits = torch.nn.functional.pad(self._compute_logits(inputs[batch]), (1, 0))
                 optimizer.minimize_loss(
-                    torch.nn.functional.cross_entropy(logits, batch // len(observed))
+                    torch.nn.functional.cross_entropy(logits, batch // observed.shape[1])
                 )
         with torch.no_grad():  # The first layer absorbs the standardization.
             self._weights[0].div_(scale[:, None])
             self._biases[0].sub_(center @ self._weights[0])
 
-    @torch.inference_mode()
+        self._layers = [each.detach().numpy().T.copy() for each in (*self._weights, *self._biases)]
+
     def compute_ratios(self, inputs: Floats) -> Floats:
-        """Return [row, null model]."""
-        logits = self._compute_logits(torch.from_numpy(inputs))
-        ratios: Floats = logits.clamp_(max=_MAX_LOG_RATIO).exp_().numpy()
-        return ratios
+        """Return [null model, row] for `inputs` [input, row]."""
+        logits = _evaluate_network(inputs, *self._layers)
+        np.exp(logits, out=logits)
+        return logits
 
     def _compute_logits(self, inputs: torch.Tensor) -> torch.Tensor:
-        # With the rows as columns, the narrow matrices fill the vector registers.
-        hidden = torch.addmm(self._biases[0][:, None], self._weights[0].T, inputs.T).relu_()
-        return torch.addmm(self._biases[1][:, None], self._weights[1].T, hidden).T
+        hidden = torch.addmm(self._biases[0], inputs, self._weights[0]).relu_()
+        return torch.addmm(self._biases[1], hidden, self._weights[1])
+
+
+@compile_kernel
+def _evaluate_network(
+    inputs: Floats,
+    hidden_weights: Floats,
+    output_weights: Floats,
+    hidden_biases: Floats,
+    output_biases: Floats,
+) -> Floats:
+    """Return the capped logits. Constant sizes let the loops over a block of rows vectorize."""
+    row_count = inputs.shape[1]
+    logits = np.empty((len(output_biases), row_count), np.float32)
+    block = np.zeros(INPUT_COUNT * _BLOCK_SIZE, np.float32)
+    hidden = np.empty(_HIDDEN_SIZE * _BLOCK_SIZE, np.float32)
+    totals = np.empty(_BLOCK_SIZE, np.float32)
+    for start in range(0, row_count, _BLOCK_SIZE):
+        size = min(_BLOCK_SIZE, row_count - start)
+        for column in range(INPUT_COUNT):
+            for row in range(size):
+                block[column * _BLOCK_SIZE + row] = inputs[column, np.uint64(start + row)]
+        for unit in range(_HIDDEN_SIZE):
+            for row in range(_BLOCK_SIZE):
+                total = hidden_biases[unit]
+                for column in range(INPUT_COUNT):
+                    total += hidden_weights[unit, column] * block[column * _BLOCK_SIZE + row]
+                hidden[unit * _BLOCK_SIZE + row] = total if total > 0 else np.float32(0)
+        for output in range(len(logits)):
+            totals[:] = output_biases[output]
+            for unit in range(_HIDDEN_SIZE):
+                weight = output_weights[output, unit]
+                for row in range(_BLOCK_SIZE):
+                    totals[row] += weight * hidden[unit * _BLOCK_SIZE + row]
+            target = logits[output, start:]
+            for row in range(size):
+                target[row] = min(totals[row], np.float32(_MAX_LOG_RATIO))
+    return logits
 
 
 class LinearRatio:
     """A linear discriminant, for a small set. With few rows the ratio shrinks to 1."""
 
     def __init__(self, observed: Floats, rows: Floats) -> None:
+        observed, rows = observed.T, rows.T
         center, scale = observed.mean(0), np.maximum(observed.std(0), 1e-3)
         standardized = (observed - center) / scale
         covariance = np.cov(standardized.T) + _RIDGE * np.eye(observed.shape[1])
@@ -71,4 +115,4 @@ class LinearRatio:
 
     def compute_ratios(self, inputs: Floats) -> Floats:
         """Return one ratio per row."""
-        return np.asarray(np.exp(np.minimum(inputs @ self._weights + self._offset, _MAX_LOG_RATIO)))
+        return np.asarray(np.exp(np.minimum(self._weights @ inputs + self._offset, _MAX_LOG_RATIO)))

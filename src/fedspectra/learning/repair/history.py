@@ -5,15 +5,24 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Keys, Mask
-from fedspectra.graph.transfers import Column, Neighborhoods, Overlay, Transfers
+from fedspectra.graph.transfers import Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs.sampling import DIRECTIONS
-from fedspectra.learning.repair.keys import Nodes, extend_keys, hash_node_pairs, match_keys
-from fedspectra.learning.repair.overlap import find_overlap
-from fedspectra.learning.repair.rows import RowStatus, RowStatuses, sample_senders
+from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys
+from fedspectra.learning.repair.overlap import Interval, find_overlap
+from fedspectra.learning.repair.partitions import Comparison, KeyedRows, compare_rows
+from fedspectra.learning.repair.rows import (
+    RowSelection,
+    RowStatus,
+    RowStatuses,
+    list_rows,
+    sample_senders,
+    select_rows,
+)
+
+_CHUNK_SIZE = 1 << 18
 
 
 class History:
@@ -24,103 +33,153 @@ class History:
     """
 
     def __init__(self, snapshot: Graph, trusted: Graph, *, is_flagged: bool = False) -> None:
-        self.graph, self.is_flagged = trusted, is_flagged
-        self.sample = sample_senders(trusted, snapshot)
-        sample = sample_senders(snapshot, snapshot)
-        nodes = snapshot.find_nodes(trusted.node_keys)
-        is_present = nodes >= 0
-        self.absent_nodes = np.flatnonzero(~is_present)
-        nodes[self.absent_nodes] = snapshot.node_count + np.arange(len(self.absent_nodes))
-        self.snapshot_nodes = nodes.view(np.uint32)
-        """Each trusted node's index in the snapshot. `absent_nodes` follow the snapshot's."""
-        self.trusted_nodes = np.full(snapshot.node_count, -1, np.int32)
-        """Each snapshot node's index in the trusted snapshot, or -1."""
-        self.trusted_nodes[nodes[is_present]] = np.flatnonzero(is_present)
-        self._is_new_account = _find_own_accounts(snapshot, trusted, self.trusted_nodes)
+        self._snapshot, self.graph, self.is_flagged = snapshot, trusted, is_flagged
+        self.shared_row_count = snapshot.count_shared_rows(trusted)
+        """After appends, the snapshot's first rows are the last trusted ones, and are matched."""
+        self.statuses = np.empty(trusted.transfer_count - self.shared_row_count, np.uint8)
+        """Those of the other trusted rows, once `match_rows` has run."""
+        self._align_nodes()
 
         # An export can renumber its rows, so ids identify a row only if there are no timestamps.
         shared = [name for name in snapshot.columns if name in trusted.columns]
-        self._identity_columns: list[Column] = [
+        self._identity_columns: tuple[Column, ...] = tuple(
             name for name in shared if name != "transfer_key" or "timestamp" not in shared
-        ]
-        keys = extend_keys(hash_node_pairs(sample.src, sample.dst), sample, self._identity_columns)
-        trusted_pairs = self._hash_trusted_pairs(self.sample)
-        trusted_keys = extend_keys(trusted_pairs, self.sample, self._identity_columns)
+        )
+        self.sample = sample_senders(trusted, snapshot)
+        sample = sample_senders(snapshot, snapshot)
+        keys = hash_rows(sample, self._identity_columns)
+        trusted_keys = hash_rows(self.translate_endpoints(self.sample), self._identity_columns)
         self.overlap = find_overlap(sample, keys, self.sample, trusted_keys)
         is_inside = self.overlap.current.contains(sample)
         self.conflict_share = np.sum(match_keys(keys[is_inside], trusted_keys) < 0) / max(
             len(keys), 1
         )
         """The estimated share of the snapshot's rows that are `RowStatus.CONFLICTING`."""
-        self.statuses = self._create_statuses(
-            _find_own_accounts(trusted, snapshot, np.where(is_present, nodes, -1))
-        )
 
     def translate_endpoints(self, transfers: Transfers) -> Transfers:
         """Return trusted `transfers` with the snapshot's node indices."""
         src, dst = (gather_values(self.snapshot_nodes, n) for n in (transfers.src, transfers.dst))
         return replace(transfers, src=src, dst=dst)
 
-    def gather_transfers(self, senders: Nodes) -> Neighborhoods:
-        """Return the trusted rows of each of the snapshot's `senders`."""
-        nodes = self.trusted_nodes[senders]
-        groups = self.graph.gather_transfers(nodes[nodes >= 0], "outgoing", self._identity_columns)
-        return replace(groups, offsets=groups.offsets[np.append(0, np.cumsum(nodes >= 0))])
+    def match_rows(self) -> RowStatuses:
+        """Return the statuses of the snapshot's rows, and record those of the trusted rows."""
+        snapshot, columns, overlap = self._snapshot, self._identity_columns, self.overlap
+        statuses = np.empty(snapshot.transfer_count, np.uint8)
+        trusted = RowSelection(self.graph, range(len(self.statuses)), columns)
+        current = RowSelection(snapshot, range(self.shared_row_count, len(statuses)), columns)
+        current_statuses = statuses[self.shared_row_count :]
 
-    def match_rows(
-        self, transfers: Transfers, pair_keys: Keys, candidates: Transfers
-    ) -> tuple[RowStatuses, Keys]:
-        """Return the statuses of all `transfers` of some senders, and the senders' trusted pairs.
+        def hash_trusted_rows(transfers: Transfers) -> Keys:
+            return self._hash_rows(self.translate_endpoints(transfers), overlap.trusted)
 
-        It also records which of the senders' trusted rows, `candidates`, they match. Calls for
-        other senders may run in parallel.
-        """
-        candidate_pairs = self._hash_trusted_pairs(candidates)
-        is_inside = self.overlap.current.contains(transfers)
-        # Adding the flag keeps a row of the overlap from matching one of another period.
-        matches = match_keys(
-            extend_keys(pair_keys, transfers, self._identity_columns) + is_inside,
-            extend_keys(candidate_pairs, candidates, self._identity_columns)
-            + self.overlap.trusted.contains(candidates),
-        )
-        is_matched = matches >= 0
-        self.statuses[candidates.row[matches[is_matched]]] = RowStatus.MATCHED.value
-        statuses = is_matched * np.uint8(RowStatus.MATCHED)
+        tables = [
+            KeyedRows(trusted, hash_trusted_rows),
+            KeyedRows(current, lambda transfers: self._hash_rows(transfers, overlap.current)),
+        ]
+        step = "Repair: matching transfers with the earlier snapshot"
+        compare_rows(step, Comparison.MATCH, tables, [self.statuses, current_statuses])
+        is_closed = _find_own_accounts(self.graph, snapshot, self.snapshot_nodes)
+        _convert_matches(trusted, self.statuses, overlap.trusted, is_closed, RowStatus.CLOSED)
         # The earlier rows that come with a new account, as in a merger, conflict with nothing.
-        indices = np.flatnonzero(is_inside & ~is_matched)
-        is_new = self._is_new_account
-        statuses[indices] = ~(is_new[transfers.src[indices]] | is_new[transfers.dst[indices]])
-        return statuses, candidate_pairs
+        is_new = _find_own_accounts(snapshot, self.graph, self.trusted_nodes.view(np.uint32))
+        _convert_matches(current, current_statuses, overlap.current, is_new, RowStatus.UNMATCHED)
+        run_in_parallel(
+            lambda start, stop: statuses[start:stop].fill(RowStatus.MATCHED),
+            self.shared_row_count,
+            chunk_size=1 << 24,
+        )
+        return statuses
 
     def hide_shared_rows(self, nodes: Nodes) -> Graph:
         """Return the trusted snapshot in which `nodes` have only the rows that could be imputed."""
-        groups = [self.graph.gather_transfers(nodes, direction, ()) for direction in DIRECTIONS]
-        rows = np.concatenate([group.transfers.row for group in groups])
-        return self.graph.with_overlay(Overlay(rows[self.statuses[rows] != RowStatus.UNMATCHED]))
+        rows = np.concatenate(
+            [self.graph.gather_rows(nodes, direction)[1] for direction in ("outgoing", "incoming")]
+        )
+        is_hidden = rows >= len(self.statuses)
+        is_hidden[~is_hidden] = self.statuses[rows[~is_hidden]] != RowStatus.UNMATCHED.value
+        return self.graph.with_overlay(Overlay(rows[is_hidden]))
 
-    def _hash_trusted_pairs(self, transfers: Transfers) -> Keys:
-        translated = self.translate_endpoints(transfers)
-        return hash_node_pairs(translated.src, translated.dst)
+    def _align_nodes(self) -> None:
+        snapshot, trusted = self._snapshot, self.graph
+        nodes = (
+            np.arange(trusted.node_count, dtype=np.int32)
+            if self.shared_row_count
+            else snapshot.find_nodes(trusted.node_keys)
+        )
+        self.absent_nodes = select_rows(len(nodes), lambda indices: nodes[indices] < 0)
+        nodes[self.absent_nodes] = snapshot.node_count + np.arange(len(self.absent_nodes))
+        self.snapshot_nodes = nodes.view(np.uint32)
+        """Each trusted node's index in the snapshot. `absent_nodes` follow the snapshot's."""
+        inverse = np.full(snapshot.node_count + len(self.absent_nodes), -1, np.int32)
 
-    def _create_statuses(self, is_closed: Mask) -> RowStatuses:
-        """Return the status that each trusted row has unless it is matched."""
-        statuses = np.empty(self.graph.transfer_count, np.uint8)
-        has_closed_accounts = is_closed.any()
+        def invert_nodes(start: int, stop: int) -> None:
+            inverse[nodes[start:stop]] = np.arange(start, stop, dtype=np.int32)
 
-        def write_statuses(start: int, stop: int) -> None:
-            rows = self.graph.read_transfers(
-                np.arange(start, stop, dtype=np.uint32), ("timestamp",)
-            )
-            output = statuses[start:stop]
-            output[:] = self.overlap.trusted.contains(rows)
-            if has_closed_accounts:
-                output[is_closed.take(rows.src) | is_closed.take(rows.dst)] = RowStatus.CLOSED.value
+        run_in_parallel(invert_nodes, len(nodes), chunk_size=_CHUNK_SIZE)
+        self.trusted_nodes = inverse[: snapshot.node_count]
+        """Each snapshot node's index in the trusted snapshot, or -1."""
 
-        run_in_parallel(write_statuses, len(statuses), chunk_size=1 << 17)
-        return statuses
+    def _hash_rows(self, transfers: Transfers, interval: Interval) -> Keys:
+        keys = hash_rows(transfers, self._identity_columns)
+        # Keeps a row of the overlap from matching one of another period, as its timestamp would.
+        if not interval.is_temporal:
+            keys += interval.contains(transfers)
+        return keys
 
 
-def _find_own_accounts(graph: Graph, other: Graph, other_nodes: NDArray[np.int32]) -> Mask:
+def _find_own_accounts(graph: Graph, other: Graph, other_nodes: NDArray[np.uint32]) -> Mask:
     """Return whether each node is an account of `graph` but not of `other`."""
-    is_other_account = np.append(other.account_rows >= 0, False)
-    return np.asarray((graph.account_rows >= 0) & ~is_other_account[other_nodes])
+    is_own = np.empty(graph.node_count, np.bool_)
+    rows, other_rows = graph.account_rows, other.account_rows
+
+    def compare_nodes(start: int, stop: int) -> None:
+        nodes = other_nodes[start:stop]
+        is_absent = (nodes >= other.node_count) | (other_rows.take(nodes, mode="clip") < 0)
+        is_own[start:stop] = is_absent & (rows[start:stop] >= 0)
+
+    run_in_parallel(compare_nodes, len(is_own), chunk_size=_CHUNK_SIZE)
+    return is_own
+
+
+def _convert_matches(
+    rows: RowSelection,
+    results: RowStatuses,
+    overlap: Interval,
+    is_own_account: Mask,
+    own_account_status: RowStatus,
+) -> None:
+    """Replace the `results` of `Comparison.MATCH` with statuses."""
+    own_account_bits = np.packbits(is_own_account, bitorder="little")
+
+    def convert_chunk(start: int, stop: int) -> None:
+        transfers = rows.read_transfers(start, stop)
+        _write_statuses(
+            transfers.src,
+            transfers.dst,
+            overlap.contains(transfers),
+            own_account_bits,
+            own_account_status.value,
+            results[start:stop],
+        )
+
+    run_in_parallel(convert_chunk, len(rows), chunk_size=_CHUNK_SIZE)
+
+
+@compile_kernel
+def _write_statuses(
+    payers: Nodes,
+    payees: Nodes,
+    is_inside: Mask,
+    own_account_bits: NDArray[np.uint8],
+    own_account_status: int,
+    results: RowStatuses,
+) -> None:
+    unmatched = list_rows(results == 0, 0)
+    for index in range(len(results)):
+        status = RowStatus.CONFLICTING.value if is_inside[index] else RowStatus.UNMATCHED.value
+        results[index] = RowStatus.MATCHED.value if results[index] else status
+    for row in unmatched:
+        payer, payee = payers[row], payees[row]
+        bits = own_account_bits[payer >> 3] >> (payer & 7)
+        if (bits | own_account_bits[payee >> 3] >> (payee & 7)) & 1:
+            results[row] = own_account_status

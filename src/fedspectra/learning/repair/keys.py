@@ -1,4 +1,4 @@
-"""Hash keys of rows, and linear-time kernels that compare them."""
+"""Hash keys of rows, and linear-time kernels that compare keys within a core's cache."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -6,36 +6,62 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, mix_bits, prefetch
+from fedspectra.graph.compute import compile_kernel, mix_bits
 from fedspectra.graph.signature.grouping import Floats, Keys, Mask
-from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
 
 Nodes = NDArray[np.uint32]
+Indices = NDArray[np.uint32]
+
+_ABSENT_COLUMNS: tuple[NDArray[Any], ...] = (
+    np.empty(0, np.uint32),
+    np.empty(0, np.uint64),
+    np.empty(0, np.uint64),
+)
+
+
+def hash_rows(transfers: Transfers, columns: Sequence[Column]) -> Keys:
+    """Return a key of each row's directed pair and of those `columns` that `transfers` has."""
+    bits = [
+        absent
+        if name not in columns or (column := getattr(transfers, name)) is None
+        else column.view(absent.dtype)
+        for name, absent in zip(ALL_COLUMNS, _ABSENT_COLUMNS, strict=True)
+    ]
+    return _hash_columns(transfers.src, transfers.dst, *bits)
 
 
 @compile_kernel
-def hash_node_pairs(payers: Nodes, payees: Nodes) -> Keys:
-    """Return a key for each directed pair. Distinct pairs have distinct keys."""
+def _hash_columns(
+    payers: Nodes, payees: Nodes, amounts: NDArray[np.uint32], timestamps: Keys, ids: Keys
+) -> Keys:
+    keys = np.empty(len(payers), np.uint64)
+    has_amounts, has_timestamps, has_ids = len(amounts) > 0, len(timestamps) > 0, len(ids) > 0
+    for index in range(len(keys)):
+        key = _hash_pair(payers[index], payees[index])
+        if has_amounts:
+            key = mix_bits(key + np.uint64(amounts[index]))
+        if has_timestamps:
+            key = mix_bits(key + timestamps[index])
+        if has_ids:
+            key = mix_bits(key + ids[index])
+        keys[index] = key
+    return keys
+
+
+@compile_kernel
+def hash_undirected_pairs(payers: Nodes, payees: Nodes) -> Keys:
+    """Return a key for each pair that equals the key of its reverse."""
     keys = np.empty(len(payers), np.uint64)
     for index in range(len(keys)):
-        keys[index] = mix_bits(np.uint64(payers[index]) << np.uint64(32) | np.uint64(payees[index]))
-    return keys
-
-
-def extend_keys(keys: Keys, transfers: Transfers, columns: Sequence[Column]) -> Keys:
-    """Return `keys` hashed with those `columns` that `transfers` has."""
-    for name in columns:
-        if (column := getattr(transfers, name)) is not None:
-            keys = _mix_column(keys, column.view(f"u{column.itemsize}"))
+        payer, payee = payers[index], payees[index]
+        keys[index] = _hash_pair(min(payer, payee), max(payer, payee))
     return keys
 
 
 @compile_kernel
-def _mix_column(keys: Keys, bits: NDArray[Any]) -> Keys:
-    mixed = np.empty_like(keys)
-    for index in range(len(keys)):
-        mixed[index] = mix_bits(keys[index] + np.uint64(bits[index]))
-    return mixed
+def _hash_pair(first: np.uint32, second: np.uint32) -> np.uint64:
+    return mix_bits(np.uint64(first) << np.uint64(32) | np.uint64(second))
 
 
 @compile_kernel
@@ -48,55 +74,72 @@ def draw_uniform(rows: NDArray[np.uint32]) -> Floats:
 
 
 @compile_kernel
-def _find_first_indices(keys: Keys) -> NDArray[np.uint32]:
-    """Return, for each of the well-mixed `keys`, the index of its first occurrence."""
-    size = 2
-    while size < 2 * len(keys):
-        size *= 2
-    mask = np.uint64(size - 1)
-    table = np.zeros(size, np.uint32)  # An index plus 1.
-    first_indices = np.empty(len(keys), np.uint32)
-    for index, key in enumerate(keys):
-        prefetch(table, keys[min(index + PREFETCH_DISTANCE, len(keys) - 1)] & mask)
-        slot = key & mask
-        while table[slot] and keys[table[slot] - 1] != key:
-            slot = (slot + np.uint64(1)) & mask
-        if not table[slot]:
-            table[slot] = index + 1
-        first_indices[index] = table[slot] - 1
+def find_first_indices(keys: Keys) -> Indices:
+    """Return, for each of `keys`, the index of its first occurrence.
+
+    Probing a hash table mispredicts a branch for every other key. Here the first key of a slot
+    takes it, and the keys that collide with it try again with another hash function.
+    """
+    first_indices, pending = np.empty(len(keys), np.uint32), np.empty(len(keys), np.uint32)
+    for index in range(len(keys)):
+        pending[index] = index
+    table = np.empty(2 * len(keys), np.uint32)
+    multiplier, pending_count = np.uint64(0), len(keys)
+    while pending_count:
+        multiplier = mix_bits(multiplier) | np.uint64(1)
+        size, shift = np.uint64(min(len(table), 8 * pending_count)), np.uint64(32)
+        for position in range(pending_count):
+            current = pending[np.uint64(pending_count - 1 - position)]
+            table[(keys[current] * multiplier >> shift) * size >> shift] = current
+        collision_count = np.uint64(0)
+        for position in range(pending_count):
+            current = pending[position]
+            first = table[(keys[current] * multiplier >> shift) * size >> shift]
+            first_indices[current], pending[collision_count] = first, current
+            collision_count += np.uint64(keys[first] != keys[current])
+        pending_count = int(np.int64(collision_count))
     return first_indices
 
 
 @compile_kernel
-def find_repeated_keys(keys: Keys) -> Mask:
-    """Return whether each key occurs at an earlier index."""
-    return _find_first_indices(keys) != np.arange(len(keys))  # type: ignore[no-any-return]
+def find_repeated_values(keys: Keys, values: Keys) -> Mask:
+    """Return whether each key occurs at an earlier index, first with the same nonzero value."""
+    first_indices, is_repeated = find_first_indices(keys), np.empty(len(keys), np.bool_)
+    for index in range(len(keys)):
+        first, value = first_indices[index], values[index]
+        is_repeated[index] = (first != index) & (values[first] == value) & (value != 0)
+    return is_repeated
 
 
 @compile_kernel
 def find_unique_keys(keys: Keys) -> Mask:
     """Return whether each key occurs exactly once."""
-    is_unique = np.ones(len(keys), np.bool_)
-    for index, first_index in enumerate(_find_first_indices(keys)):
-        is_unique[index] = is_unique[first_index] = first_index == index
+    first_indices, is_unique = find_first_indices(keys), np.empty(len(keys), np.bool_)
+    for index in range(len(keys)):
+        is_unique[index] = is_unique[first_indices[index]] = first_indices[index] == index
     return is_unique
 
 
-@compile_kernel
 def match_keys(keys: Keys, candidates: Keys) -> NDArray[np.int32]:
     """Return the index of an equal candidate for each key, or -1.
 
     Each candidate is used once, and equal keys take equal candidates in order.
     """
-    groups = _find_first_indices(np.concatenate((candidates, keys)))
-    heads = np.full(len(groups), -1, np.int32)
-    successors = np.empty(len(candidates), np.int32)
-    for index in range(len(candidates) - 1, -1, -1):
-        successors[index] = heads[groups[index]]
-        heads[groups[index]] = index
-    matches = np.empty(len(keys), np.int32)
-    for index, group in enumerate(groups[len(candidates) :]):
-        matches[index] = heads[group]
-        if heads[group] >= 0:
-            heads[group] = successors[heads[group]]
+    return match_later_keys(np.concatenate((candidates, keys)), len(candidates))
+
+
+@compile_kernel
+def match_later_keys(keys: Keys, candidate_count: int) -> NDArray[np.int32]:
+    """Return `match_keys(keys[candidate_count:], keys[:candidate_count])`."""
+    groups = find_first_indices(keys)
+    # Linked lists of the unused candidates, by index plus 1. Entry 0 ends each list.
+    heads, successors = np.zeros(len(keys), np.uint32), np.zeros(candidate_count + 1, np.uint32)
+    for position in range(candidate_count):
+        index = np.uint32(candidate_count - 1 - position)
+        successors[index + 1], heads[groups[index]] = heads[groups[index]], index + 1
+    groups = groups[candidate_count:]
+    matches = np.empty(len(groups), np.int32)
+    for position in range(len(groups)):
+        head = heads[groups[position]]
+        matches[position], heads[groups[position]] = head - 1, successors[head]
     return matches

@@ -65,7 +65,8 @@ def find_overlap(
     if start is None:
         return Overlap()
     (current_start, current_stop), (trusted_start, trusted_stop) = time_ranges[0], time_ranges[1]
-    length = trusted_stop - trusted_start
+    # The matches do not show a slide of less than half a window of `_find_first_matched_time`.
+    start, length = max(start, current_start), trusted_stop - trusted_start
     if current_stop - current_start < (1 - _MIN_EXCLUDED_SHARE) * length:
         start = min(start, current_stop - length)  # The window has lost its first days.
     interval = Interval(start, trusted_stop, is_temporal=True)

@@ -17,7 +17,7 @@ from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.imputation import select_imputed_rows
 from fedspectra.learning.repair.phantoms import select_phantoms
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import Rows, RowStatus, find_rows, select_rows
+from fedspectra.learning.repair.rows import RowStatus, find_rows
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import NEW_PREFIX, Diagnosis, FaultKind
 from fedspectra.protocol.tensors import Tensors
@@ -66,15 +66,16 @@ def repair_graph(
     can_use_flagged_rows = diagnosis.kind == "drop" and repair.guard.has_enough_labels
     row_source = history if history and (can_use_flagged_rows or not history.is_flagged) else None
 
-    repair.try_change(Change("repeated_id", find_rows(analysis.statuses, RowStatus.REPEATED_ID)))
+    repair.try_change(Change("repeated_id", analysis.repeated_rows))
     if row_source is not None:
         rows = find_rows(row_source.statuses, RowStatus.CONFLICTING)
         repair.try_change(Change("restored", rows[-MAX_ADDED_ROW_COUNT:]))
     if history is None or not history.is_flagged or diagnosis.kind == "phantom":
         copy_count = repair.count_unexplained_rows("duplicate")
         copy_rate = copy_count / max(repair.count_remaining_rows() - copy_count, 1)
-        repair.try_change(Change("copy", select_copies(analysis, copy_rate)))
-        repair.try_change(Change("backdated", _select_backdated_rows(analysis)))
+        copies, backdated_rows = select_copies(analysis, copy_rate)
+        repair.try_change(Change("copy", copies))
+        repair.try_change(Change("backdated", backdated_rows))
     if not repair.guard.has_enough_labels:
         return repair.create_result()
 
@@ -91,6 +92,7 @@ def repair_graph(
         row_count = min(row_count, capacity)
         if (
             repair.is_significant(row_count)
+            and len(row_source.statuses)
             and repair.guard.measure_persistence(row_source) > MIN_PERSISTENCE
         ):
             repair.try_change(select_imputed_rows(analysis, row_source, row_count))
@@ -113,15 +115,6 @@ def _select_history(
         history
         if diagnosis.kind == "drop" or history.conflict_share > _MIN_CONFLICT_SHARE
         else None
-    )
-
-
-def _select_backdated_rows(analysis: RowAnalysis) -> Rows:
-    """Return the rows of the overlap that the trusted snapshot lacks and that are not copies."""
-    statuses, classes = analysis.statuses, analysis.delay_classes
-    return select_rows(
-        len(statuses),
-        lambda rows: (statuses[rows] == RowStatus.CONFLICTING.value) & (classes[rows] == 0),
     )
 
 
@@ -155,7 +148,9 @@ class _Repair:
         row_count, rate = self._snapshot.transfer_count, max(self._diagnosis.rate, 0.0)
         if any(name.startswith(NEW_PREFIX) for name in self._diagnosis.evidence):
             # The rate describes appended rows, and all appends since the trusted one are suspect.
-            start = self._history.graph.transfer_count if self._history else row_count
+            start = row_count
+            if history := self._history:
+                start = history.shared_row_count or history.graph.transfer_count
             row_count -= min(start, self._snapshot.new_row_start)
         is_drop = kind == "drop"
         true_count = row_count / (1 - min(rate, _MAX_DROP_RATE) if is_drop else 1 + rate)

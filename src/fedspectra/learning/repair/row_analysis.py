@@ -1,98 +1,134 @@
-"""One pass over all senders that records, per row, the facts that the repair steps select by.
+"""The facts about each row that the repair steps select by. Each is computed only on demand."""
 
-Copies of a row, and its counterpart in the trusted snapshot, have the same sender. So each chunk
-of senders is independent of the others.
-"""
-
-from itertools import pairwise
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.signature.grouping import Keys, Mask
+from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.learning.repair.delays import DelayScale
+from fedspectra.learning.repair.delays import DelayClasses, DelayScale
 from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.keys import (
-    extend_keys,
-    find_repeated_keys,
-    find_unique_keys,
-    hash_node_pairs,
+from fedspectra.learning.repair.keys import hash_rows, hash_undirected_pairs
+from fedspectra.learning.repair.partitions import Comparison, KeyedRows, Results, compare_rows
+from fedspectra.learning.repair.related_rows import find_related_rows
+from fedspectra.learning.repair.rows import (
+    Rows,
+    RowSelection,
+    RowStatus,
+    count_rows,
+    sample_senders,
+    select_rows,
 )
-from fedspectra.learning.repair.rows import RowStatus, sample_senders
 
-_BATCH_ROW_COUNT = 1 << 20
-"""Rows that one thread reads at once. The more, the closer together they are."""
-_CHUNK_ROW_COUNT = 1 << 18
-"""Rows that it then compares at once, in hash tables that fit its cache."""
+_CHUNK_SIZE = 1 << 20
+
+_trusted_repeats: dict[str, Rows] = {}
+"""The repeated ids of the last trusted snapshot, by its id. Every later append needs them."""
 
 
 class RowAnalysis:
-    """The status and the delay class of every row of `snapshot`, at 2 bytes per row."""
+    """The status of every row of `snapshot`, and the means to compare its rows with each other."""
 
     def __init__(self, snapshot: Graph, history: History | None) -> None:
         self.snapshot, self.history = snapshot, history
         self.sample = sample_senders(snapshot, snapshot)
-        self.delay_scale = DelayScale(self.sample, snapshot.transfer_count)
-        self.statuses = np.empty(snapshot.transfer_count, np.uint8)
-        self.delay_classes = np.zeros(snapshot.transfer_count, np.uint8)
+        self._delay_scale = DelayScale(self.sample, snapshot.transfer_count)
+        self.sample_delay_classes = self._delay_scale.classify_rows(self.sample)
+        self.statuses = (
+            history.match_rows() if history else np.zeros(snapshot.transfer_count, np.uint8)
+        )
+        self.repeated_rows = self._find_repeated_rows()
+        """The rows whose status is `RowStatus.REPEATED_ID`."""
+        self.statuses[self.repeated_rows] = RowStatus.REPEATED_ID.value
 
-        row_counts = snapshot.out_degree + snapshot.in_degree // 4
-        self._boundaries = _split_counts(row_counts, _BATCH_ROW_COUNT)
-        self._progress = ProgressLog("Repair: analyzing transfers", snapshot.transfer_count)
-        run_in_parallel(self._analyze_batch, len(self._boundaries) - 1, chunk_size=1)
+    def classify_delays(self, create_mask: Callable[[slice], Mask]) -> DelayClasses:
+        """Return each row's delay class. It is valid for the rows that `create_mask` selects."""
+        scale, related_rows = self._delay_scale, find_related_rows(self.snapshot, create_mask)
+        rows = RowSelection(self.snapshot, related_rows, ("amount", "timestamp"))
+        table = KeyedRows(rows, partial(hash_rows, columns=("amount",)), scale.get_positions)
+        return _compare_rows("Repair: finding copies", Comparison.DELAY, table, span=scale.span)
 
-    def _analyze_batch(self, start: int, stop: int) -> None:
-        snapshot = self.snapshot
-        nodes = np.arange(self._boundaries[start], self._boundaries[stop], dtype=np.uint32)
-        senders = nodes[snapshot.out_degree[nodes] > 0]
-        groups = [
-            snapshot.gather_transfers(senders, "outgoing"),
-            snapshot.gather_transfers(senders, "incoming", ()),
-            *([self.history.gather_transfers(senders)] if self.history else []),
-        ]
-        row_counts = np.diff(np.sum([group.offsets for group in groups], axis=0))
-        for first, last in pairwise(_split_counts(row_counts, _CHUNK_ROW_COUNT)):
-            self._analyze_chunk(
-                *(
-                    group.transfers.select_rows(slice(group.offsets[first], group.offsets[last]))
-                    for group in groups
+    def find_one_offs(self) -> Mask:
+        """Return whether each row is unmatched, and the only one between its two endpoints."""
+        snapshot, history = self.snapshot, self.history
+
+        def is_unmatched(rows: slice) -> Mask:
+            return np.asarray(self.statuses[rows] == RowStatus.UNMATCHED.value)
+
+        rows = RowSelection(snapshot, find_related_rows(snapshot, is_unmatched))
+        table, other_tables = KeyedRows(rows, _hash_pairs), []
+        if history and len(rows):
+            other_tables.append(
+                KeyedRows(
+                    _select_unmatched_rows(history),
+                    lambda transfers: _hash_pairs(history.translate_endpoints(transfers)),
                 )
             )
-        self._progress.add_items(len(groups[0].transfers))
+        step = "Repair: finding one-off transfers"
+        is_one_off = _compare_rows(step, Comparison.UNIQUE, table, *other_tables).view(np.bool_)
 
-    def _analyze_chunk(
-        self, transfers: Transfers, incoming: Transfers, trusted: Transfers | None = None
-    ) -> None:
-        """Analyze the outgoing `transfers` of some senders, given their other rows."""
-        pair_keys = hash_node_pairs(transfers.src, transfers.dst)
-        known_pairs = [pair_keys, hash_node_pairs(incoming.dst, incoming.src)]
-        if self.history is None or trusted is None:
-            statuses = np.zeros(len(transfers), np.uint8)
-        else:
-            statuses, trusted_pairs = self.history.match_rows(transfers, pair_keys, trusted)
-            known_pairs.append(trusted_pairs)
-        is_one_off = find_unique_keys(np.concatenate(known_pairs))[: len(transfers)]
-        statuses[is_one_off & (statuses == RowStatus.UNMATCHED.value)] = RowStatus.ONE_OFF.value
+        def exclude_rows(start: int, stop: int) -> None:
+            is_one_off[start:stop] &= is_unmatched(slice(start, stop))
+            if is_one_off[start:stop].any():
+                # A transfer to the same account is its own reverse.
+                transfers = snapshot.slice_transfers(start, stop, ())
+                is_one_off[start:stop] &= transfers.src != transfers.dst
 
-        # Only a row that shares its endpoints and amount with another can be a copy.
-        content_keys = extend_keys(pair_keys, transfers, ("amount",))
-        indices = np.flatnonzero(~find_unique_keys(content_keys))
-        repeated, content_keys = transfers.select_rows(indices), content_keys[indices]
-        self.delay_classes[repeated.row] = self.delay_scale.classify_rows(repeated, content_keys)
-        if repeated.transfer_key is not None:
-            is_copy = find_repeated_keys(
-                extend_keys(content_keys, repeated, ("timestamp", "transfer_key"))
-            )
-            is_copy &= repeated.transfer_key != 0  # An empty id.
-            statuses[indices[is_copy]] = RowStatus.REPEATED_ID.value
-        self.statuses[transfers.row] = statuses
+        run_in_parallel(exclude_rows, len(is_one_off), chunk_size=_CHUNK_SIZE)
+        return is_one_off
+
+    def _find_repeated_rows(self) -> Rows:
+        snapshot, history = self.snapshot, self.history
+        if "transfer_key" not in snapshot.columns:
+            return np.empty(0, np.uint32)
+        if history is None or history.shared_row_count == 0:
+            return _find_repeated_ids(snapshot, range(snapshot.transfer_count))
+        trusted = history.graph
+        if (trusted_rows := _trusted_repeats.get(trusted.snapshot_id)) is None:
+            trusted_rows = _find_repeated_ids(trusted, range(trusted.transfer_count))
+            _trusted_repeats.clear()
+            _trusted_repeats[trusted.snapshot_id] = trusted_rows
+        # They are compared again, because the row that one repeated may have expired.
+        expired_count = trusted.transfer_count - history.shared_row_count
+        is_candidate = np.zeros(snapshot.transfer_count, np.bool_)
+        is_candidate[trusted_rows[trusted_rows >= expired_count] - expired_count] = True
+        is_candidate[history.shared_row_count :] = True
+        return _find_repeated_ids(snapshot, find_related_rows(snapshot, is_candidate.__getitem__))
 
 
-def _split_counts(counts: NDArray[np.integer], size: int) -> NDArray[np.int64]:
-    """Return the boundaries of consecutive ranges of `counts` that each sum to about `size`."""
-    totals = np.cumsum(counts, dtype=np.int64)
-    starts = np.searchsorted(totals, np.arange(0, totals.max(initial=0), size))
-    return np.unique(np.append(starts, len(counts)))
+def _find_repeated_ids(graph: Graph, rows: Rows | range) -> Rows:
+    table = KeyedRows(
+        RowSelection(graph, rows, ALL_COLUMNS),
+        partial(hash_rows, columns=ALL_COLUMNS),
+        lambda transfers: transfers.transfer_key,
+    )
+    results = _compare_rows("Repair: finding repeated ids", Comparison.REPEAT, table)
+    return select_rows(len(results), results.view(np.bool_).__getitem__)
+
+
+def _select_unmatched_rows(history: History) -> RowSelection:
+    """Return at least the trusted rows whose endpoints no matched row of the snapshot shows."""
+    row_count = len(history.statuses)
+
+    def is_unmatched(rows: slice) -> Mask:
+        return np.asarray(history.statuses[rows] != RowStatus.MATCHED.value)
+
+    if 2 * count_rows(row_count, is_unmatched) > row_count:
+        return RowSelection(history.graph, range(row_count))
+    return RowSelection(history.graph, select_rows(row_count, is_unmatched))
+
+
+def _hash_pairs(transfers: Transfers) -> Keys:
+    return hash_undirected_pairs(transfers.src, transfers.dst)
+
+
+def _compare_rows(
+    step: str, comparison: Comparison, *tables: KeyedRows, span: float = 1.0
+) -> Results:
+    """Return the results of the first of `tables`, by row of its snapshot."""
+    results = [np.empty(len(table.rows), np.uint8) for table in tables]
+    compare_rows(step, comparison, tables, results, span)
+    return tables[0].rows.expand_values(results[0])

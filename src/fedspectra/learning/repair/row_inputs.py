@@ -6,92 +6,79 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import (
     PREFETCH_BURST,
     compile_kernel,
-    get_thread_count,
     prefetch_burst,
     run_in_parallel,
 )
-from fedspectra.graph.gather import allocate_records
+from fedspectra.graph.gather import gather_values
+from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
-from fedspectra.learning.inputs.sampling import DIRECTIONS
 from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
 from fedspectra.learning.repair.keys import Nodes
+from fedspectra.learning.repair.node_records import (
+    FIRST_EMBEDDING_BYTE,
+    TOTAL_COUNT,
+    Floats,
+    NodeRecords,
+    add_amount_levels,
+    encode_amount,
+)
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import RowStatus, RowStatuses
-from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.tensors import Tensors
-
-Floats = NDArray[np.float32]
 
 _ENDPOINT_INPUT_COUNT = 8
 INPUT_COUNT = 2 + 2 * _ENDPOINT_INPUT_COUNT
-_CHUNK_NODE_COUNT = 1 << 14
-_BLOCK_SIZE = 1 << 13
-_CALIBRATION_COUNT = 4096
-_MAX_CODE = 127
-_TOTAL_COUNT = 8
-"""Per direction: rows, one-off rows, and the sum of the encoded amounts of each."""
-_FIRST_CODE = 4 * _TOTAL_COUNT
-"""The embeddings as a payer and as a payee follow. They are zero for an external node."""
+_CHUNK_SIZE = 1 << 20
 
 
 class RowInputBuilder:
-    """Holds 64 bytes per node. `build_inputs` may run in several threads."""
+    """Builds the inputs of rows between `nodes`, or between any nodes if that is None.
 
-    def __init__(self, analysis: RowAnalysis, parameters: Tensors, model: ModelSpec) -> None:
-        snapshot = self._snapshot = analysis.snapshot
+    It takes over the memory of `is_one_off`. `build_inputs` may run in several threads.
+    """
+
+    def __init__(
+        self, analysis: RowAnalysis, is_one_off: Mask, scorer: LinkScorer, nodes: Nodes | None
+    ) -> None:
+        snapshot = analysis.snapshot
         amounts = np.abs(_get_amounts(analysis.sample))
-        self._median_amount = float(np.median(amounts[amounts > 0])) if (amounts > 0).any() else 1.0
-        self._scorer = LinkScorer(snapshot, parameters, model)
-        accounts = snapshot.account_nodes[:: snapshot.account_count // _CALIBRATION_COUNT + 1]
-        self._embedding_unit = (
-            np.abs(self._scorer.embed_nodes(accounts)).max(initial=1e-6) / _MAX_CODE
-        )
+        amounts = amounts[(amounts > 0) & np.isfinite(amounts)]
+        self._median_amount = np.float32(np.median(amounts) if len(amounts) else 1)
+        self._row_codes = codes = is_one_off.view(np.uint8)
 
-        # A node's totals and embeddings share one cache line.
-        words = allocate_records(snapshot.node_count, _TOTAL_COUNT + 2 * LINK_EMBEDDING_SIZE // 4)
-        self._totals, self._codes = words.view(np.float32), words.view(np.int8)
-        for chunk in snapshot.iter_transfers(columns=("amount",)):
-            self._sum_rows(chunk, analysis.statuses[chunk.row[0] :])
-        run_in_parallel(self._embed_nodes, snapshot.node_count, chunk_size=_CHUNK_NODE_COUNT)
+        def encode_rows(start: int, stop: int) -> None:
+            amounts = _get_amounts(snapshot.slice_transfers(start, stop, ("amount",)))
+            statuses = analysis.statuses[start:stop]
+            add_amount_levels(amounts, self._median_amount, statuses, codes[start:stop])
+
+        run_in_parallel(encode_rows, len(codes), chunk_size=_CHUNK_SIZE)
+        self._records = NodeRecords(snapshot, codes, scorer, nodes)
+        self._record_indices = None
+        if nodes is not None:
+            self._record_indices = np.zeros(snapshot.node_count, np.uint32)
+            self._record_indices[nodes] = np.arange(len(nodes), dtype=np.uint32)
+
+    def get_one_offs(self, rows: slice) -> Mask:
+        """Return `is_one_off[rows]`."""
+        return (self._row_codes[rows] & 1).view(np.bool_)
 
     def build_inputs(self, transfers: Transfers, *, is_in_graph: bool) -> Floats:
-        """Return [row, input]. A one-off row of the graph is left out of its own inputs."""
+        """Return [input, row]. A one-off row of the graph is left out of its own inputs."""
+        payers, payees, records = transfers.src, transfers.dst, self._records
+        if self._record_indices is not None:
+            payers, payees = (gather_values(self._record_indices, n) for n in (payers, payees))
         inputs = np.empty((INPUT_COUNT, len(transfers)), np.float32)
         _write_inputs(
-            (transfers.src, transfers.dst),
+            (payers, payees),
             _get_amounts(transfers),
             self._median_amount,
             np.float32(is_in_graph),
-            self._snapshot.account_rows,
-            self._totals,
-            self._codes,
-            np.float32(self._embedding_unit**2),
+            records.totals,
+            records.bytes,
+            records.embedding_unit**2,
             inputs,
         )
-        return inputs.T
-
-    def _sum_rows(self, transfers: Transfers, statuses: RowStatuses) -> None:
-        """Add consecutive rows to the totals. Each task has one direction and a range of nodes."""
-        range_count = max(get_thread_count() // len(DIRECTIONS), 1)
-        amounts = _get_amounts(transfers)
-
-        def run_task(task: int, _: int) -> None:
-            range_index, side = divmod(task, len(DIRECTIONS))
-            nodes = transfers.dst if side else transfers.src
-            start, stop = (len(self._totals) * (range_index + end) // range_count for end in (0, 1))
-            totals = self._totals[:, side * _TOTAL_COUNT // 2 :]
-            _add_totals(start, stop, nodes, amounts, self._median_amount, statuses, totals)
-
-        run_in_parallel(run_task, range_count * len(DIRECTIONS), chunk_size=1)
-
-    def _embed_nodes(self, start: int, stop: int) -> None:
-        nodes = np.arange(start, stop, dtype=np.uint32)
-        accounts = nodes[self._snapshot.account_rows[start:stop] >= 0]
-        codes = np.rint(self._scorer.embed_nodes(accounts) / self._embedding_unit)
-        codes = codes.reshape(len(accounts), 2 * LINK_EMBEDDING_SIZE)
-        self._codes[accounts, _FIRST_CODE:] = codes.clip(-_MAX_CODE, _MAX_CODE)
+        return inputs
 
 
 def _get_amounts(transfers: Transfers) -> Floats:
@@ -99,53 +86,11 @@ def _get_amounts(transfers: Transfers) -> Floats:
 
 
 @compile_kernel
-def _encode_amount(amount: np.float32, median_amount: float) -> np.float32:
-    ratio = min(max(float(abs(amount)) / median_amount, 2.0**-12), 2.0**20)
-    return np.float32(0) if np.isnan(amount) else approximate_log2(ratio)
-
-
-@compile_kernel
-def _add_totals(
-    first_node: int,
-    stop_node: int,
-    nodes: Nodes,
-    amounts: Floats,
-    median_amount: float,
-    statuses: RowStatuses,
-    totals: Floats,
-) -> None:
-    """Conflicting rows and repeated ids are left out: there is other evidence against them."""
-    indices, selected_nodes = np.empty(_BLOCK_SIZE, np.uint32), np.empty(_BLOCK_SIZE, np.uint32)
-    for block_start in range(0, len(nodes), _BLOCK_SIZE):
-        # Selecting without a branch first lets the second loop prefetch only what it will use.
-        count = 0
-        for index in range(block_start, min(block_start + _BLOCK_SIZE, len(nodes))):
-            indices[count], selected_nodes[count] = index, nodes[index]
-            count += (
-                (nodes[index] >= first_node)
-                & (nodes[index] < stop_node)
-                & (statuses[index] != RowStatus.CONFLICTING.value)
-                & (statuses[index] != RowStatus.REPEATED_ID.value)
-            )
-        for position in range(count):
-            if position % PREFETCH_BURST == 0:
-                prefetch_burst(totals, selected_nodes[:count], position)
-            row = indices[position]
-            node, amount = nodes[row], _encode_amount(amounts[row], median_amount)
-            is_one_off = np.float32(statuses[row] == RowStatus.ONE_OFF.value)
-            totals[node, 0] += np.float32(1)
-            totals[node, 1] += is_one_off
-            totals[node, 2] += amount
-            totals[node, 3] += amount * is_one_off
-
-
-@compile_kernel
 def _write_inputs(
     endpoints: tuple[Nodes, Nodes],
     amounts: Floats,
-    median_amount: float,
+    median_amount: np.float32,
     own_count: np.float32,
-    account_rows: NDArray[np.int32],
     totals: Floats,
     codes: NDArray[np.int8],
     similarity_unit: np.float32,
@@ -153,24 +98,22 @@ def _write_inputs(
 ) -> None:
     """Write [input, row]. Each block is gathered first, so that the arithmetic vectorizes."""
     payers, payees = endpoints
-    gathered = np.empty((2, _TOTAL_COUNT, PREFETCH_BURST), np.float32)
+    gathered = np.empty((2, TOTAL_COUNT, PREFETCH_BURST), np.float32)
     for start in range(0, len(amounts), PREFETCH_BURST):
         stop = min(start + PREFETCH_BURST, len(amounts))
         for nodes in endpoints:
             prefetch_burst(totals, nodes, start)
-            prefetch_burst(account_rows, nodes, start)
         for index in range(start, stop):
             for side in range(2):
                 node = payees[index] if side else payers[index]
-                inputs[2 + side * _ENDPOINT_INPUT_COUNT, index] = account_rows[node] < 0
-                for column in range(_TOTAL_COUNT):
+                for column in range(TOTAL_COUNT):
                     gathered[side, column, index - start] = totals[node, column]
             payer, payee, similarity = payers[index], payees[index], np.int32(0)
-            for column in range(_FIRST_CODE, _FIRST_CODE + LINK_EMBEDDING_SIZE):
+            for column in range(FIRST_EMBEDDING_BYTE, FIRST_EMBEDDING_BYTE + LINK_EMBEDDING_SIZE):
                 product = codes[payer, column] * codes[payee, column + LINK_EMBEDDING_SIZE]
                 similarity = np.int32(similarity + product)
             inputs[0, index] = np.float32(similarity) * similarity_unit
-            inputs[1, index] = _encode_amount(amounts[index], median_amount)
+            inputs[1, index] = encode_amount(amounts[index], median_amount)
         for side in range(2):
             _write_endpoint_inputs(start, stop, side, gathered[side], own_count, inputs)
 
@@ -181,7 +124,10 @@ def _write_endpoint_inputs(
 ) -> None:
     """Write the inputs of rows `start:stop` that follow from one endpoint's `totals`."""
     one, first = np.float32(1), 2 + side * _ENDPOINT_INPUT_COUNT
-    amounts = inputs[1, start:stop]
+    amounts, external_flags = inputs[1, start:stop], inputs[first, start:stop]
+    for index in range(len(amounts)):
+        external_flags[index] = np.signbit(totals[0, index])
+        totals[0, index] = abs(totals[0, index])
     for kind in range(2):  # All rows, then the one-off rows.
         counts, sums = totals[4 * side + kind], totals[4 * side + 2 + kind]
         means = inputs[first + 1 + 2 * kind, start:stop]

@@ -1,16 +1,17 @@
-"""The status of a row, and bounded samples of rows."""
+"""The status of a row, and selections and bounded samples of rows."""
 
 import enum
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_nodes
-from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.graph.version import Graph
 
 Rows = NDArray[np.uint32]
@@ -29,26 +30,77 @@ class RowStatus(enum.IntEnum):
     CONFLICTING = 1
     """Inside the overlap, without an equal row in the other snapshot."""
     MATCHED = 2
-    ONE_OFF = 3
-    """Unmatched, and the only row between its endpoints in either snapshot."""
-    REPEATED_ID = 4
+    REPEATED_ID = 3
     """Equal to an earlier row in every column, including a transfer id."""
-    CLOSED = 5
+    CLOSED = 4
     """A trusted row of an account that the bank no longer has."""
+
+
+@dataclass(frozen=True)
+class RowSelection:
+    """Ascending `rows` of a snapshot, and the optional `columns` to read for them."""
+
+    graph: Graph
+    rows: Rows | range
+    columns: tuple[Column, ...] = ()
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def read_transfers(self, start: int, stop: int) -> Transfers:
+        """Return the transfers at `rows[start:stop]`."""
+        rows = self.rows[start:stop]
+        if isinstance(rows, range):
+            return self.graph.slice_transfers(rows.start, rows.stop, self.columns)
+        return self.graph.read_transfers(rows, self.columns)
+
+    def expand_values(self, values: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        """Return the selected rows' `values` by row of the snapshot, with 0 for the other rows."""
+        if len(self) == self.graph.transfer_count:
+            return values
+        expanded = np.zeros(self.graph.transfer_count, np.uint8)
+
+        def write_values(start: int, stop: int) -> None:
+            expanded[self.rows[start:stop]] = values[start:stop]
+
+        run_in_parallel(write_values, len(values))
+        return expanded
 
 
 def select_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> Rows:
     """Return the ascending rows for which `create_mask`, given a range of rows, is true."""
 
     def scan_chunk(start: int, stop: int) -> Rows:
-        return np.flatnonzero(create_mask(slice(start, stop))).astype(np.uint32) + start
+        return list_rows(create_mask(slice(start, stop)), start)
 
     return concatenate_words(run_in_parallel(scan_chunk, row_count, chunk_size=_SCAN_ROW_COUNT))
+
+
+def count_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> int:
+    """Return the length of `select_rows(row_count, create_mask)`."""
+
+    def count_chunk(start: int, stop: int) -> int:
+        return int(np.count_nonzero(create_mask(slice(start, stop))))
+
+    return sum(run_in_parallel(count_chunk, row_count, chunk_size=_SCAN_ROW_COUNT))
 
 
 def find_rows(statuses: RowStatuses, status: RowStatus) -> Rows:
     """Return the ascending rows that have `status`."""
     return select_rows(len(statuses), lambda rows: statuses[rows] == status.value)
+
+
+@compile_kernel
+def list_rows(is_selected: Mask, first_row: int) -> Rows:
+    """Return `first_row + np.flatnonzero(is_selected)`."""
+    count = np.uint32(0)
+    for index in range(len(is_selected)):
+        count = np.uint32(count + is_selected[index])
+    rows, position = np.empty(count + 1, np.uint32), np.uint64(0)
+    for index in range(len(is_selected) if count else 0):
+        rows[position] = first_row + index
+        position += np.uint64(is_selected[index])
+    return rows[:count]
 
 
 def sample_senders(graph: Graph, snapshot: Graph) -> Transfers:
