@@ -31,18 +31,17 @@ def _define_store(typing_context: Any, array: Any, indices: Any, value: Any) -> 
     return types.void(array, indices, array.dtype), generate_code
 
 
-def _define_claim(typing_context: Any, array: Any, indices: Any, value: Any) -> Any:
+def _define_addition(typing_context: Any, array: Any, indices: Any, value: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer = _get_pointer(context, builder, signature, arguments)
-        outcome = builder.cmpxchg(pointer, arguments[2].type(0), arguments[2], "monotonic")
-        return builder.extract_value(outcome, 1)
+        return builder.atomic_rmw("add", pointer, arguments[2], "monotonic")
 
-    return types.boolean(array, indices, array.dtype), generate_code
+    return array.dtype(array, indices, array.dtype), generate_code
 
 
 load_acquire = cast(Callable[[Any, Any], Any], intrinsic(_define_load))
 """`load_acquire(array, indices)` also sees every store that preceded that of the value."""
 store_release = cast(Callable[[Any, Any, Any], None], intrinsic(_define_store))
 """`store_release(array, indices, value)` follows the thread's earlier stores."""
-store_if_zero = cast(Callable[[Any, Any, Any], bool], intrinsic(_define_claim))
-"""`store_if_zero(array, indices, value)` is a compare-and-swap. It returns whether it stored."""
+fetch_and_add = cast(Callable[[Any, Any, Any], Any], intrinsic(_define_addition))
+"""`fetch_and_add(array, indices, value)` adds atomically, and returns the previous value."""

@@ -6,25 +6,33 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
-from fedspectra.graph.index.atomics import load_acquire, store_if_zero, store_release
+from fedspectra.graph.gather import allocate_records
+from fedspectra.graph.index.atomics import fetch_and_add, load_acquire, store_release
+from fedspectra.graph.vectors import compare_words, find_lowest_bit
+
+Buckets = NDArray[np.uint32]
+"""[bucket, word]: five 64-bit keys, their five nodes, and the number of used slots."""
 
 MISSING = 0xFFFFFFFF
-_INITIAL_LOAD = 0.45
-_MAX_LOAD = 0.7
-_MAX_SLOT_COUNT = 2**32 - 1
+_SLOT_COUNT = 5
+_FIRST_NODE_WORD = 10
+_COUNT_WORD = 15
+_WORD_COUNT = 16
+_INITIAL_KEYS_PER_BUCKET = 2.4
+_MAX_KEYS_PER_BUCKET = 3.8
 
 
 class NodeTable:
-    """Numbers keys in order of first appearance, with linear probing.
+    """Numbers keys in order of first appearance.
 
-    A slot is three words (both halves of the key, and the node plus 1), so a lookup is one memory
-    access. Any thread may look keys up while one thread adds keys: the node is stored last and
-    loaded first, and a larger table is filled before it replaces the old one.
+    A bucket is one cache line, which a lookup searches without a branch. A full bucket overflows
+    into the next. Any thread may look keys up while one thread adds keys: a bucket's count is
+    stored last and loaded first, and a larger table is filled before it replaces the old one.
     """
 
     def __init__(self, keys: NDArray[np.uint64]) -> None:
         """Number `keys`. If they are distinct, `keys[node]` maps to `node`."""
-        self._slots = np.zeros((1, 3), np.uint32)
+        self._buckets = allocate_records(1, _WORD_COUNT)
         self.node_count = 0
         self.assign_nodes(keys)
 
@@ -35,7 +43,7 @@ class NodeTable:
         if len(keys):
             table.reserve(len(keys))
             run_in_parallel(
-                _insert_distinct_keys, len(keys), keys, table._slots, chunk_size=1 << 18
+                _insert_distinct_keys, len(keys), keys, table._buckets, chunk_size=1 << 18
             )
             table.node_count = len(keys)
         return table
@@ -43,7 +51,7 @@ class NodeTable:
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.uint32]:
         """Return the node of each key, or `MISSING`."""
         nodes = np.empty(len(keys), np.uint32)
-        run_in_parallel(_find_nodes, len(keys), keys, self._slots, nodes, chunk_size=1 << 18)
+        run_in_parallel(_find_nodes, len(keys), keys, self._buckets, nodes, chunk_size=1 << 18)
         return nodes
 
     def assign_nodes(
@@ -54,102 +62,114 @@ class NodeTable:
         if len(keys) == 0:
             return nodes, new_keys
         self.reserve(self.node_count + len(keys))
-        new_count = _insert_keys(keys, self._slots, self.node_count, nodes, new_keys)
+        new_count = _insert_keys(keys, self._buckets, self.node_count, nodes, new_keys)
         self.node_count += new_count
         return nodes, new_keys[:new_count]
 
     def reserve(self, node_count: int) -> None:
         """Grow the table, if necessary, so that it holds `node_count` nodes."""
-        if node_count >= _MAX_LOAD * len(self._slots):
-            slot_count = min(int(node_count / _INITIAL_LOAD) + 1, _MAX_SLOT_COUNT)
-            slots = np.empty((slot_count, 3), np.uint32)
-            # With `zeros`, the one thread that inserts would take all the page faults.
+        if node_count >= _MAX_KEYS_PER_BUCKET * len(self._buckets):
+            buckets = allocate_records(int(node_count / _INITIAL_KEYS_PER_BUCKET) + 1, _WORD_COUNT)
+            # Otherwise the one thread that inserts would take all the page faults.
             run_in_parallel(
-                lambda start, stop: slots[start:stop].fill(0), slot_count, chunk_size=1 << 19
+                lambda start, stop: buckets[start:stop].fill(0), len(buckets), chunk_size=1 << 16
             )
             if self.node_count:
-                _move_slots(self._slots, slots)
-            self._slots = slots
+                run_in_parallel(_move_keys, len(self._buckets), self._buckets, buckets)
+            self._buckets = buckets
 
 
 @compile_kernel
-def _get_home_slot(key: np.uint64, slots: NDArray[np.uint32]) -> np.uint64:
-    return ((key >> np.uint64(32)) * np.uint64(len(slots))) >> np.uint64(32)
+def _get_home_bucket(key: np.uint64, buckets: Buckets) -> np.uint64:
+    return ((key >> np.uint64(32)) * np.uint64(len(buckets))) >> np.uint64(32)
 
 
 @compile_kernel
-def _prefetch_slots(key: np.uint64, slots: NDArray[np.uint32]) -> None:
-    slot = _get_home_slot(key, slots)
-    prefetch(slots, slot)
-    prefetch(slots, slot + np.uint64(2))
+def _get_next_bucket(bucket: np.uint64, buckets: Buckets) -> np.uint64:
+    return np.uint64(0) if bucket == np.uint64(len(buckets) - 1) else bucket + np.uint64(1)
 
 
 @compile_kernel
-def _find_slot(key: np.uint64, slots: NDArray[np.uint32]) -> tuple[np.uint64, np.uint32]:
-    """Return the slot of `key` and its node plus 1, or the empty slot where it belongs and 0."""
-    slot = _get_home_slot(key, slots)
+def _get_key(buckets: Buckets, bucket: np.uint64, slot: int) -> np.uint64:
+    return np.uint64(buckets[bucket, 2 * slot + 1]) << np.uint64(32) | buckets[bucket, 2 * slot]
+
+
+@compile_kernel
+def _write_slot(buckets: Buckets, bucket: np.uint64, slot: int, key: np.uint64, node: int) -> None:
+    buckets[bucket, 2 * slot], buckets[bucket, 2 * slot + 1] = key, key >> np.uint64(32)
+    buckets[bucket, _FIRST_NODE_WORD + slot] = node
+
+
+@compile_kernel
+def _find_key(key: np.uint64, buckets: Buckets) -> tuple[np.uint64, np.uint32]:
+    """Return the bucket and the node of `key`, or the bucket where it belongs and `MISSING`."""
+    bucket = _get_home_bucket(key, buckets)
     while True:
-        value = load_acquire(slots, (slot, np.uint64(2)))
-        if (np.uint64(slots[slot, 1]) << np.uint64(32) | slots[slot, 0]) == key or value == 0:
-            return slot, value
-        slot += np.uint64(1)
-        if slot == len(slots):
-            slot = np.uint64(0)
+        count = load_acquire(buckets, (bucket, np.uint64(_COUNT_WORD)))
+        match = find_lowest_bit(compare_words(buckets, bucket, key))
+        if match < min(count, np.uint32(_SLOT_COUNT)):
+            return bucket, buckets[bucket, np.uint64(_FIRST_NODE_WORD) + match]
+        if count < _SLOT_COUNT:
+            return bucket, np.uint32(MISSING)
+        bucket = _get_next_bucket(bucket, buckets)
 
 
 @compile_kernel
 def _find_nodes(
-    start: int,
-    stop: int,
-    keys: NDArray[np.uint64],
-    slots: NDArray[np.uint32],
-    nodes: NDArray[np.uint32],
+    start: int, stop: int, keys: NDArray[np.uint64], buckets: Buckets, nodes: NDArray[np.uint32]
 ) -> None:
-    for index in range(start, stop):
-        _prefetch_slots(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
-        nodes[index] = _find_slot(keys[index], slots)[1] - 1
+    keys, nodes = keys[start:stop], nodes[start:stop]
+    for index in range(len(keys)):
+        ahead = keys[np.uint64(min(index + 64, len(keys) - 1))]
+        prefetch(buckets, _get_home_bucket(ahead, buckets))
+        nodes[index] = _find_key(keys[index], buckets)[1]
 
 
 @compile_kernel
 def _insert_keys(
     keys: NDArray[np.uint64],
-    slots: NDArray[np.uint32],
+    buckets: Buckets,
     node_count: int,
     nodes: NDArray[np.uint32],
     new_keys: NDArray[np.uint64],
 ) -> int:
     new_count = 0
     for index in range(len(keys)):
-        _prefetch_slots(keys[min(index + PREFETCH_DISTANCE, len(keys) - 1)], slots)
+        ahead = keys[min(index + PREFETCH_DISTANCE, len(keys) - 1)]
+        prefetch(buckets, _get_home_bucket(ahead, buckets))
         key = keys[index]
-        slot, value = _find_slot(key, slots)
-        if value == 0:
-            new_keys[new_count] = key
+        bucket, nodes[index] = _find_key(key, buckets)
+        if nodes[index] == MISSING:
+            nodes[index], new_keys[new_count] = node_count + new_count, key
+            slot = buckets[bucket, _COUNT_WORD]
+            _write_slot(buckets, bucket, slot, key, node_count + new_count)
+            store_release(buckets, (bucket, np.uint64(_COUNT_WORD)), np.uint32(slot + 1))
             new_count += 1
-            slots[slot, 0], slots[slot, 1] = key, key >> np.uint64(32)
-            store_release(slots, (slot, np.uint64(2)), np.uint32(node_count + new_count))
-        nodes[index] = slots[slot, 2] - 1
     return new_count
 
 
 @compile_kernel
-def _insert_distinct_keys(
-    start: int, stop: int, keys: NDArray[np.uint64], slots: NDArray[np.uint32]
-) -> None:
-    for index in range(start, stop):
-        _prefetch_slots(keys[min(index + PREFETCH_DISTANCE, stop - 1)], slots)
-        key = keys[index]
-        slot = _get_home_slot(key, slots)
-        while not store_if_zero(slots, (slot, np.uint64(2)), np.uint32(index + 1)):
-            slot = (slot + np.uint64(1)) % np.uint64(len(slots))
-        slots[slot, 0], slots[slot, 1] = key, key >> np.uint64(32)
+def _claim_slot(buckets: Buckets, key: np.uint64, node: int) -> None:
+    """Add a key that no other thread adds. The count of a full bucket can exceed its slots."""
+    bucket, word = _get_home_bucket(key, buckets), np.uint64(_COUNT_WORD)
+    while True:
+        slot = fetch_and_add(buckets, (bucket, word), np.uint32(1))
+        if slot < _SLOT_COUNT:
+            _write_slot(buckets, bucket, slot, key, node)
+            return
+        bucket = _get_next_bucket(bucket, buckets)
 
 
 @compile_kernel
-def _move_slots(source: NDArray[np.uint32], target: NDArray[np.uint32]) -> None:
-    for index in range(len(source)):
-        if source[index, 2]:
-            key = np.uint64(source[index, 1]) << np.uint64(32) | np.uint64(source[index, 0])
-            slot, _ = _find_slot(key, target)
-            for word in range(3):
-                target[slot, word] = source[index, word]
+def _insert_distinct_keys(start: int, stop: int, keys: NDArray[np.uint64], buckets: Buckets) -> None:
+    for index in range(start, stop):
+        prefetch(buckets, _get_home_bucket(keys[min(index + PREFETCH_DISTANCE, stop - 1)], buckets))
+        _claim_slot(buckets, keys[index], index)
+
+
+@compile_kernel
+def _move_keys(start: int, stop: int, source: Buckets, target: Buckets) -> None:
+    for bucket in range(start, stop):
+        for slot in range(min(source[bucket, _COUNT_WORD], _SLOT_COUNT)):
+            key = _get_key(source, np.uint64(bucket), slot)
+            _claim_slot(target, key, source[bucket, _FIRST_NODE_WORD + slot])
