@@ -106,8 +106,7 @@ def test_lookups_during_insertion_and_growth_never_give_a_wrong_node():
     ("row_count", "node_count"),
     [(0, 0), (0, 5), (3, 100), (2**18, 2**14), (2**18 + 1, 2**14 + 1), (900_000, 1_000_000)],
 )
-def test_row_index_is_a_stable_sort(row_count, node_count, monkeypatch):
-    monkeypatch.setattr("fedspectra.graph.index.row_index._PIECE_ROW_COUNT", 100_000)
+def test_row_index_is_a_stable_sort(row_count, node_count):
     # The last nodes are hubs, and a range of the first ones has no rows.
     shares = 1 - 0.9 * np.random.default_rng(0).random(row_count) ** 8
     endpoints = np.ceil(shares * node_count - 1).astype(np.uint32)

@@ -6,6 +6,7 @@ from fedspectra.graph.ingest.batches import convert_account_batch, convert_trans
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.storage.arrays import MemoryStorage
 from fedspectra.graph.storage.snapshot import LoadedSnapshot
+from fedspectra.graph.tables.rows import extract_account_rows, extract_transfer_rows
 from fedspectra.graph.version import Graph
 
 
@@ -25,8 +26,11 @@ def build_graph(
     storage = MemoryStorage(base.arrays if base else {})
     builder = SnapshotBuilder(storage, base.layout if base else None)
     builder.accounts = builder.labels = None
-    builder.add_accounts(convert_account_batch(accounts, "accounts"))
-    builder.add_transfers(convert_transfer_batch(transfers, "transfers", builder.node_table))
+    builder.add_accounts(
+        convert_account_batch(extract_account_rows(accounts, "accounts"), "accounts")
+    )
+    rows = extract_transfer_rows(transfers, "transfers")
+    builder.add_transfers(convert_transfer_batch(rows, "transfers", builder.node_table))
     layout = builder.finish_snapshot(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,

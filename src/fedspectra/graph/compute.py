@@ -30,6 +30,11 @@ T = TypeVar("T")
 PREFETCH_DISTANCE = 32
 """Iterations between a prefetch and its use: about one memory latency for a short loop body."""
 PREFETCH_BURST = 256
+MIX_INCREMENT = 0x9E3779B97F4A7C15
+MIX_STEPS = tuple(
+    (np.uint64(shift), np.uint64(multiplier))
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1))
+)
 
 _thread_count: int = numba.config.NUMBA_NUM_THREADS  # type: ignore[attr-defined]
 # Each thread keeps a malloc arena, so a larger pool would only hold more memory.
@@ -203,7 +208,7 @@ def view_words(address_and_length: NDArray[np.int64]) -> NDArray[np.uint32]:
 @compile_kernel
 def mix_bits(value: np.uint64) -> np.uint64:
     """Return the SplitMix64 output for state `value`: a bijection that mixes all 64 bits."""
-    value += np.uint64(0x9E3779B97F4A7C15)
-    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return value ^ (value >> np.uint64(31))
+    value += np.uint64(MIX_INCREMENT)
+    for shift, multiplier in MIX_STEPS:
+        value = (value ^ (value >> shift)) * multiplier
+    return value

@@ -6,13 +6,17 @@ canonical decimal text, so 7 joins "7" but not "007". Any other id's code is a 6
 
 import numpy as np
 import polars as pl
+import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel
-
-_MINUS = ord("-")
-_ZERO = ord("0")
-_MAX_DIGIT_COUNT = 19
+from fedspectra.graph.compute import (
+    MIX_INCREMENT,
+    MIX_STEPS,
+    compile_kernel,
+    mix_bits,
+    run_in_parallel,
+)
+from fedspectra.graph.digits import parse_integer
 
 
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
@@ -22,30 +26,49 @@ def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
         if not integers.has_nulls():
             return integers.to_numpy(writable=True).view(np.uint64)
     text = ids.cast(pl.String)
-    offsets, characters = export_text(text.fill_null("0") if text.has_nulls() else text)
-    codes = np.empty(len(ids), np.uint64)
-    run_in_parallel(_encode_text, len(ids), offsets, characters, codes, chunk_size=1 << 18)
+    return encode_text(export_values(text.fill_null("0") if text.has_nulls() else text))
+
+
+def encode_text(text: pa.LargeStringArray) -> NDArray[np.uint64]:
+    """Return the code of each of `text`, which has no null."""
+    codes = np.empty(len(text), np.uint64)
+    run_in_parallel(_encode_text, len(text), *view_text(text), codes, chunk_size=1 << 18)
     return codes
 
 
-def export_text(text: pl.Series) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+def export_values(values: pl.Series) -> pa.Array:
+    """Return `values` in Arrow's plain layouts, so text as a `LargeStringArray`."""
+    return values.to_arrow(compat_level=pl.CompatLevel.oldest())
+
+
+def view_text(text: pa.LargeStringArray) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
     """Return `offsets` and the UTF-8 `characters[offsets[i]:offsets[i + 1]]` of each value."""
-    array = text.to_arrow(compat_level=pl.CompatLevel.oldest())
-    _, offsets, characters = array.buffers()
-    return np.frombuffer(offsets, np.int64)[array.offset :], np.frombuffer(characters, np.uint8)
+    _, offset_buffer, character_buffer = text.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64)[text.offset :][: len(text) + 1]
+    characters = np.frombuffer(character_buffer, np.uint8)[: offsets[-1]]
+    # One kernel then serves the buffers of every producer.
+    offsets.flags.writeable = characters.flags.writeable = False
+    return offsets, characters
 
 
 def compute_node_keys(ids: pl.Series) -> NDArray[np.uint64]:
     """Return each id's node key: well mixed, and the same in every snapshot and at every bank."""
-    keys = encode_ids(ids)
-    run_in_parallel(_mix_codes, len(keys), keys, chunk_size=1 << 18)
+    return mix_codes(encode_ids(ids))
+
+
+def mix_codes(codes: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """Return the node key of each code."""
+    keys, codes = np.empty_like(codes), codes.view()
+    codes.flags.writeable = False
+    run_in_parallel(_mix_codes, len(keys), codes, keys, chunk_size=1 << 18)
     return keys
 
 
 @compile_kernel
-def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64]) -> None:
-    for index in range(start, stop):
-        codes[index] = mix_bits(codes[index])
+def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64], keys: NDArray[np.uint64]) -> None:
+    codes, keys = codes[start:stop], keys[start:stop]
+    for index in range(len(keys)):
+        keys[index] = mix_bits(codes[index])
 
 
 @compile_kernel
@@ -67,19 +90,8 @@ def _encode_text(
 ) -> None:
     for index in range(start, stop):
         first, end = offsets[index], offsets[index + 1]
-        is_negative = end > first and characters[first] == _MINUS
-        position = first + is_negative
-        is_integer = 0 < end - position <= _MAX_DIGIT_COUNT and (
-            characters[position] != _ZERO or end - first == 1
-        )
-        code = np.uint64(0)
-        while is_integer and position < end:
-            digit = np.uint64(characters[position]) - np.uint64(_ZERO)
-            is_integer = digit < np.uint64(10)
-            code = code * np.uint64(10) + digit
-            position += 1
-        if is_integer and code < np.uint64(1 << 63) + np.uint64(is_negative):
-            codes[index] = np.uint64(0) - code if is_negative else code
+        is_integer, codes[index] = parse_integer(characters, first, end)
+        if is_integer:
             continue
         code = mix_bits(np.uint64(end - first))
         for word_start in range(first, end - 7, 8):
@@ -92,6 +104,7 @@ def _encode_text(
 
 def recover_codes(keys: NDArray[np.uint64]) -> NDArray[np.int64]:
     """Return the code of each node key, by reversing the steps of `mix_bits`."""
-    for shift, multiplier in ((31, 0x94D049BB133111EB), (27, 0xBF58476D1CE4E5B9), (30, 1)):
-        keys = (keys ^ keys >> shift ^ keys >> 2 * shift) * np.uint64(pow(multiplier, -1, 2**64))
-    return (keys - np.uint64(0x9E3779B97F4A7C15)).view(np.int64)
+    for shift, multiplier in reversed(MIX_STEPS):
+        keys = keys * np.uint64(pow(int(multiplier), -1, 2**64))
+        keys = keys ^ keys >> shift ^ keys >> 2 * shift
+    return (keys - np.uint64(MIX_INCREMENT)).view(np.int64)

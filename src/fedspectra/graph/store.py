@@ -14,6 +14,7 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from fedspectra.graph.index.node_table import NodeTable
@@ -165,7 +166,8 @@ class GraphStore:
                 builder = SnapshotBuilder(storage, base.layout, base.node_table)
             else:
                 builder, change = SnapshotBuilder(storage, None), change.reread_parts()
-            ingested = apply_change(builder, source, change, self.directory)
+            ingested = apply_change(builder, source, change, storage)
+            storage.start_sync()
             number = record.layout.snapshot + 1 if record else 1
             layout = builder.finish_snapshot(number, kept_row_count)
         node_count = initial_node_count if base else layout.node_keys.length
@@ -222,8 +224,10 @@ class GraphStore:
             yield storage
             storage.sync_writes()
         except BaseException:
-            storage.discard_writes()
+            storage.close_files(discard=True)
             raise
+        storage.close_files(discard=False)
+        pa.default_memory_pool().release_unused()
 
     @contextmanager
     def _write_exclusively(self) -> Iterator[None]:

@@ -30,7 +30,9 @@ def _define_comparison(element_type: Any) -> Any:
     return intrinsic(define)
 
 
-def _get_row_pointer(context: Any, builder: Any, signature: Any, arguments: Any, pointee: Any) -> Any:
+def _get_row_pointer(
+    context: Any, builder: Any, signature: Any, arguments: Any, pointee: Any
+) -> Any:
     view = context.make_array(signature.args[0])(context, builder, arguments[0])
     index = context.cast(builder, arguments[1], signature.args[1], types.intp)
     offset = builder.mul(index, builder.extract_value(view.strides, 0))

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
 import pytest
@@ -113,7 +114,8 @@ def test_read_ahead_keeps_the_order_and_bounds_the_results(monkeypatch):
 
     counts = [30, 0, 1, 50, *[2] * 20]
     results = []
-    with ReadAhead(itertools.starmap(iter_tasks, enumerate(counts))) as reader:
+    streams = itertools.starmap(iter_tasks, enumerate(counts))
+    with ThreadPoolExecutor(4) as pool, ReadAhead(streams, pool) as reader:
         for _ in counts:
             for result in reader.iter_next_stream():
                 results.append(result)
@@ -127,7 +129,8 @@ def test_read_ahead_raises_in_order_and_ends_its_threads():
         raise KeyError
 
     threads = set(threading.enumerate())
-    with ReadAhead([iter_failing_tasks(), itertools.repeat(lambda: 1 / 0)]) as reader:
+    streams = [iter_failing_tasks(), itertools.repeat(lambda: 1 / 0)]
+    with ThreadPoolExecutor(4) as pool, ReadAhead(streams, pool) as reader:
         results = reader.iter_next_stream()
         assert next(results) == 1
         with pytest.raises(KeyError):

@@ -1,11 +1,18 @@
 """A hash table from node keys to node indices."""
 
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
+from fedspectra.graph.compute import (
+    PREFETCH_BURST,
+    PREFETCH_DISTANCE,
+    compile_kernel,
+    mix_bits,
+    prefetch,
+    run_in_parallel,
+)
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.index.atomics import fetch_and_add, load_acquire, store_release
 from fedspectra.graph.vectors import compare_words, find_lowest_bit
@@ -18,8 +25,17 @@ _SLOT_COUNT = 5
 _FIRST_NODE_WORD = 10
 _COUNT_WORD = 15
 _WORD_COUNT = 16
+_TILE_SIZE = 2048
 _INITIAL_KEYS_PER_BUCKET = 2.4
 _MAX_KEYS_PER_BUCKET = 3.8
+
+
+class Lookup(NamedTuple):
+    """The nodes of some ids, except those that the table did not have yet."""
+
+    nodes: NDArray[np.uint32]
+    missing_rows: NDArray[np.int64]
+    missing_keys: NDArray[np.uint64]
 
 
 class NodeTable:
@@ -53,6 +69,13 @@ class NodeTable:
         nodes = np.empty(len(keys), np.uint32)
         run_in_parallel(_find_nodes, len(keys), keys, self._buckets, nodes, chunk_size=1 << 18)
         return nodes
+
+    def find_codes(self, codes: NDArray[np.uint64]) -> Lookup:
+        """Look up the keys of id codes, on this thread."""
+        codes = codes.view()
+        codes.flags.writeable = False  # One kernel then serves read-only codes too.
+        nodes = np.empty(len(codes), np.uint32)
+        return Lookup(nodes, *_find_codes(codes, self._buckets, nodes))
 
     def assign_nodes(
         self, keys: NDArray[np.uint64]
@@ -91,7 +114,8 @@ def _get_next_bucket(bucket: np.uint64, buckets: Buckets) -> np.uint64:
 
 @compile_kernel
 def _get_key(buckets: Buckets, bucket: np.uint64, slot: int) -> np.uint64:
-    return np.uint64(buckets[bucket, 2 * slot + 1]) << np.uint64(32) | buckets[bucket, 2 * slot]
+    low, high = np.uint64(buckets[bucket, 2 * slot]), np.uint64(buckets[bucket, 2 * slot + 1])
+    return high << np.uint64(32) | low
 
 
 @compile_kernel
@@ -118,11 +142,35 @@ def _find_key(key: np.uint64, buckets: Buckets) -> tuple[np.uint64, np.uint32]:
 def _find_nodes(
     start: int, stop: int, keys: NDArray[np.uint64], buckets: Buckets, nodes: NDArray[np.uint32]
 ) -> None:
-    keys, nodes = keys[start:stop], nodes[start:stop]
-    for index in range(len(keys)):
-        ahead = keys[np.uint64(min(index + 64, len(keys) - 1))]
-        prefetch(buckets, _get_home_bucket(ahead, buckets))
-        nodes[index] = _find_key(keys[index], buckets)[1]
+    for first in range(start, stop, PREFETCH_BURST):
+        burst = keys[first : min(first + PREFETCH_BURST, stop)]
+        for index in range(len(burst)):
+            prefetch(buckets, _get_home_bucket(burst[index], buckets))
+        for index in range(len(burst)):
+            nodes[np.uint64(first + index)] = _find_key(burst[index], buckets)[1]
+
+
+@compile_kernel
+def _find_codes(
+    codes: NDArray[np.uint64], buckets: Buckets, nodes: NDArray[np.uint32]
+) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
+    """Fill `nodes`, and return the rows and the keys that are `MISSING`."""
+    keys, missing_count = np.empty(_TILE_SIZE, np.uint64), 0
+    for first in range(0, len(codes), _TILE_SIZE):
+        tile, tile_nodes = codes[first : first + _TILE_SIZE], nodes[first : first + _TILE_SIZE]
+        for index in range(len(tile)):
+            keys[index] = mix_bits(tile[index])
+        _find_nodes(0, len(tile), keys, buckets, tile_nodes)
+        for index in range(len(tile)):
+            missing_count += tile_nodes[index] == MISSING
+    rows, keys = np.empty(missing_count + 1, np.int64), np.empty(missing_count, np.uint64)
+    count = np.uint64(0)
+    for row in range(len(nodes) if missing_count else 0):
+        rows[count] = row
+        count += np.uint64(nodes[row] == MISSING)
+    for index in range(missing_count):
+        keys[index] = mix_bits(codes[rows[index]])
+    return rows[:missing_count], keys
 
 
 @compile_kernel
@@ -161,7 +209,9 @@ def _claim_slot(buckets: Buckets, key: np.uint64, node: int) -> None:
 
 
 @compile_kernel
-def _insert_distinct_keys(start: int, stop: int, keys: NDArray[np.uint64], buckets: Buckets) -> None:
+def _insert_distinct_keys(
+    start: int, stop: int, keys: NDArray[np.uint64], buckets: Buckets
+) -> None:
     for index in range(start, stop):
         prefetch(buckets, _get_home_bucket(keys[min(index + PREFETCH_DISTANCE, stop - 1)], buckets))
         _claim_slot(buckets, keys[index], index)

@@ -1,10 +1,9 @@
 """An index from nodes to the rows in which they are an endpoint.
 
-It is built by a stable sort in two passes, each of which works within a core's cache. The first
-groups each block of rows by bucket, which is a range of nodes. The second sorts each bucket.
+It is built in place by a stable sort in two passes. The first moves each row to the range of its
+bucket, which is a range of nodes. The second sorts each bucket within a core's cache.
 """
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,8 +18,8 @@ _BLOCK_BITS = 18
 _BUCKET_BITS = 14
 _BLOCK_SIZE = 1 << _BLOCK_BITS
 _BUCKET_SIZE = 1 << _BUCKET_BITS
-_PIECE_ROW_COUNT = 1 << 23
-_PREFETCH_BLOCK_COUNT = 4
+_TASK_COUNT = 64
+_LINE_WORD_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -35,97 +34,85 @@ class RowIndex:
 
 def build_row_index(endpoints: Words, node_count: int) -> RowIndex:
     """Index the positions in `endpoints` by node, in time and space proportional to its length."""
-    nodes, offsets, pieces = stream_row_index(endpoints, node_count)
-    rows, start = np.empty(len(endpoints), np.uint32), 0
-    for piece in pieces:
-        rows[start : start + len(piece)] = piece
-        start += len(piece)
-    return RowIndex(nodes, offsets, rows)
+    rows = np.empty(len(endpoints), np.uint32)
+    return RowIndex(*sort_rows(endpoints, node_count, rows), rows)
 
 
-def stream_row_index(
-    endpoints: Words, node_count: int
-) -> tuple[Words | None, Words, Iterator[Words]]:
-    """Return the fields of the index, with `rows` in pieces. Reading those fills `offsets`."""
+def sort_rows(endpoints: Words, node_count: int, rows: Words) -> tuple[Words | None, Words]:
+    """Fill `rows` of the index, and return its `nodes` and `offsets`."""
     if not 0 < len(endpoints) < node_count // 2:
-        offsets = np.zeros(node_count + 1, np.uint32)
-        return None, offsets, _iter_sorted_rows(endpoints, offsets)
+        return None, _sort_dense_rows(endpoints, node_count, rows)
     pairs = (endpoints.astype(np.uint64) << 32) | np.arange(len(endpoints), dtype=np.uint64)
     pairs.sort()
-    nodes = (pairs >> 32).astype(np.uint32)
+    rows[:], nodes = pairs, (pairs >> 32).astype(np.uint32)
     starts = np.flatnonzero(np.concatenate(([True], nodes[1:] != nodes[:-1], [True])))
-    return nodes[starts[:-1]], starts.astype(np.uint32), iter([pairs.astype(np.uint32)])
+    return nodes[starts[:-1]], starts.astype(np.uint32)
 
 
-def _iter_sorted_rows(endpoints: Words, offsets: Words) -> Iterator[Words]:
-    bucket_count = -(-(len(offsets) - 1) // _BUCKET_SIZE)
-    entries = np.empty(len(endpoints), np.uint32)
-    bounds = np.empty((bucket_count + 1, -(-len(endpoints) // _BLOCK_SIZE)), np.uint32)
+def _sort_dense_rows(endpoints: Words, node_count: int, rows: Words) -> Words:
+    bucket_count, block_count = -(-node_count // _BUCKET_SIZE), -(-len(endpoints) // _BLOCK_SIZE)
+    bounds = np.zeros(bucket_count * block_count + 1, np.uint32)
+    counts = bounds[1:].reshape(bucket_count, block_count)
+    chunk_size = block_count // _TASK_COUNT + 1
+    run_in_parallel(_count_buckets, block_count, endpoints, counts, chunk_size=chunk_size)
+    np.cumsum(bounds, out=bounds)
+    starts = bounds[:-1].reshape(counts.shape)
+    run_in_parallel(_move_rows, block_count, endpoints, starts, rows, chunk_size=chunk_size)
+    offsets = np.zeros(node_count + 1, np.uint32)
+    chunk_size = max(bucket_count * _BLOCK_SIZE // (len(rows) + 1), bucket_count // 256, 1)
+    stops = bounds[1:].reshape(counts.shape)
     run_in_parallel(
-        _group_block, len(endpoints), endpoints, entries, bounds, chunk_size=_BLOCK_SIZE
+        _sort_buckets, bucket_count, starts, stops, offsets[1:], rows, chunk_size=chunk_size
     )
-    starts = bounds.sum(axis=1, dtype=np.int64)
-    starts -= starts[0]
-    first = 0
-    while first < bucket_count:
-        stop = int(min(starts.searchsorted(starts[first] + _PIECE_ROW_COUNT), bucket_count))
-        rows = np.empty(starts[stop] - starts[first], np.uint32)
-        # A task has about one block's rows, so sparse buckets do not cost a call each.
-        chunk_size = max(1, (stop - first) * _BLOCK_SIZE // (len(rows) + 1))
-        arguments = (first, entries, bounds, starts, offsets[1:], rows)
-        run_in_parallel(_sort_buckets, stop - first, *arguments, chunk_size=chunk_size)
-        yield rows
-        first = stop
+    return offsets
 
 
 @compile_kernel
-def _group_block(start: int, stop: int, endpoints: Words, entries: Words, bounds: Words) -> None:
-    """Group one block's `entries`. Those of a bucket start at `bounds[bucket, block]`."""
-    nodes, shift = endpoints[start:stop], np.uint32(_BUCKET_BITS)
-    cursors = np.zeros(len(bounds), np.uint32)
-    for index in range(len(nodes)):
-        cursors[nodes[index] >> shift] += 1
-    position = start
-    for bucket in range(len(cursors)):
-        bounds[bucket, start >> _BLOCK_BITS] = position
-        cursors[bucket], position = position, position + cursors[bucket]
-    for index in range(len(nodes)):
-        node = nodes[index]
-        cursor = cursors[node >> shift]
-        entries[cursor] = (node & (_BUCKET_SIZE - 1)) << _BLOCK_BITS | index
-        cursors[node >> shift] = cursor + 1
+def _count_buckets(start: int, stop: int, endpoints: Words, counts: Words) -> None:
+    """Fill `counts[bucket, block]` for the blocks `start:stop`."""
+    block_counts, shift = np.empty(len(counts), np.uint32), np.uint32(_BUCKET_BITS)
+    for block in range(start, stop):
+        nodes = endpoints[block * _BLOCK_SIZE : (block + 1) * _BLOCK_SIZE]
+        block_counts[:] = 0
+        for index in range(len(nodes)):
+            block_counts[nodes[index] >> shift] += 1
+        for bucket in range(len(counts)):
+            counts[bucket, block] = block_counts[bucket]
+
+
+@compile_kernel
+def _move_rows(start: int, stop: int, endpoints: Words, starts: Words, entries: Words) -> None:
+    """Write the `entries` of the blocks `start:stop`, each from `starts[bucket, block]`."""
+    cursors, shift = starts[:, start].copy(), np.uint32(_BUCKET_BITS)
+    for block in range(start, stop):
+        nodes = endpoints[block * _BLOCK_SIZE : (block + 1) * _BLOCK_SIZE]
+        for index in range(len(nodes)):
+            node = nodes[index]
+            cursor = cursors[node >> shift]
+            prefetch(entries, cursor + _LINE_WORD_COUNT)
+            entries[cursor] = (node & (_BUCKET_SIZE - 1)) << _BLOCK_BITS | index
+            cursors[node >> shift] = cursor + 1
 
 
 @compile_kernel
 def _sort_buckets(
-    start: int,
-    stop: int,
-    first_bucket: int,
-    entries: Words,
-    bounds: Words,
-    starts: NDArray[np.int64],
-    ends: Words,
-    rows: Words,
+    start: int, stop: int, starts: Words, stops: Words, ends: Words, rows: Words
 ) -> None:
-    """Fill `ends` for the buckets' nodes, and `rows`, which begins with `first_bucket`."""
-    shift, first_row = np.uint32(_BLOCK_BITS), np.uint64(starts[first_bucket])
-    block_count = bounds.shape[1]
-    for bucket in range(first_bucket + start, first_bucket + stop):
+    """Replace the entries of the buckets `start:stop` with their sorted rows, and fill `ends`."""
+    shift, block_count = np.uint32(_BLOCK_BITS), starts.shape[1]
+    for bucket in range(start, stop if block_count else start):
         cursors = ends[bucket * _BUCKET_SIZE : (bucket + 1) * _BUCKET_SIZE]
-        for block in range(block_count):
-            ahead = bounds[bucket, min(block + _PREFETCH_BLOCK_COUNT, block_count - 1)]
-            for word in range(0, 128, 16):
-                prefetch(entries, ahead + word)
-            run = entries[bounds[bucket, block] : bounds[bucket + 1, block]]
-            for index in range(len(run)):
-                cursors[run[index] >> shift] += 1
-        position = starts[bucket]
+        first = np.int64(starts[bucket, 0])
+        entries = rows[first : stops[bucket, -1]].copy()
+        for index in range(len(entries)):
+            cursors[entries[index] >> shift] += 1
+        position = first
         for node in range(len(cursors)):
             cursors[node], position = position, position + cursors[node]
         for block in range(block_count):
-            run = entries[bounds[bucket, block] : bounds[bucket + 1, block]]
+            run = entries[starts[bucket, block] - first : stops[bucket, block] - first]
             for index in range(len(run)):
                 entry = run[index]
                 cursor = cursors[entry >> shift]
-                rows[cursor - first_row] = block << _BLOCK_BITS | entry & (_BLOCK_SIZE - 1)
+                rows[cursor] = block << _BLOCK_BITS | entry & (_BLOCK_SIZE - 1)
                 cursors[entry >> shift] = cursor + 1

@@ -1,16 +1,18 @@
-"""Canonical frames converted to the arrays that are stored. Any thread may convert a batch."""
+"""Canonical rows converted to the arrays that are stored. Any thread may convert a batch."""
 
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-import polars as pl
+import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import compute_node_keys, encode_ids
-from fedspectra.graph.index.node_table import MISSING, NodeTable
-from fedspectra.graph.tables.source import ACCOUNT_ROLES
-from fedspectra.protocol.errors import InputError
+from fedspectra.graph.ids import mix_codes
+from fedspectra.graph.index.node_table import Lookup, NodeTable
+from fedspectra.graph.tables.rows import Rows
+
+OPTIONAL_COLUMNS = {"amount": "amount", "timestamp": "timestamp", "transfer_id": "transfer_key"}
+"""The stored column of each role."""
 
 
 @dataclass(frozen=True)
@@ -28,77 +30,44 @@ class LabelBatch(Batch):
 
 @dataclass(frozen=True)
 class AccountBatch(LabelBatch):
-    ids: pl.Series
+    ids: pa.Array
     id_file: NDArray[np.uint8]
     feature_names: tuple[str, ...]
     features: NDArray[np.float32]
 
 
 @dataclass(frozen=True)
-class Endpoints:
-    """The nodes of one column, except those that the node table did not have yet."""
-
-    nodes: NDArray[np.uint32]
-    missing_rows: NDArray[np.int64]
-    missing_keys: NDArray[np.uint64]
-
-
-@dataclass(frozen=True)
 class TransferBatch(Batch):
-    src: Endpoints
-    dst: Endpoints
+    src: Lookup
+    dst: Lookup
     optional_columns: dict[str, NDArray[Any]]
 
 
-def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
-    labels = np.full(len(frame), -1, np.int16)
-    if "label" in frame.columns:
-        labels = frame["label"].cast(pl.Int16).fill_null(-1).to_numpy()
-    return LabelBatch(origin, len(frame), _compute_keys(frame["account_id"], origin), labels)
+def convert_label_batch(rows: Rows, origin: str) -> LabelBatch:
+    keys = mix_codes(rows.columns["account_id"])
+    return LabelBatch(origin, len(rows), keys, rows.columns["label"])
 
 
-def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
-    labelled = convert_label_batch(frame, origin)
-    ids = frame["account_id"]
-    id_file = ids.to_frame().write_ipc(None, compat_level=pl.CompatLevel.oldest()).getbuffer()
-    features = pl.DataFrame([column for column in frame if column.name not in ACCOUNT_ROLES])
-    if set(features.dtypes) != {pl.Float32}:
-        features = features.cast(pl.Float32)
+def convert_account_batch(rows: Rows, origin: str) -> AccountBatch:
+    labelled = convert_label_batch(rows, origin)
+    ids = pa.RecordBatch.from_arrays([rows.account_ids], ["account_id"])
+    id_file = pa.BufferOutputStream()
+    with pa.ipc.new_file(id_file, ids.schema) as writer:
+        writer.write_batch(ids)
     return AccountBatch(
         origin,
-        len(frame),
+        len(rows),
         labelled.keys,
         labelled.labels,
-        ids,
-        np.frombuffer(id_file, np.uint8),
-        tuple(features.columns),
-        features.to_numpy(order="c").reshape(len(frame), features.width),
+        rows.account_ids,
+        np.frombuffer(id_file.getvalue(), np.uint8),
+        rows.feature_names,
+        rows.features,
     )
 
 
-def convert_transfer_batch(frame: pl.DataFrame, origin: str, table: NodeTable) -> TransferBatch:
-    columns: dict[str, NDArray[Any]] = {
-        name: frame[name].cast(dtype).to_numpy()
-        for name, dtype in (("amount", pl.Float32), ("timestamp", pl.Float64))
-        if name in frame.columns
-    }
-    if "transfer_id" in frame.columns:
-        columns["transfer_key"] = encode_ids(frame["transfer_id"])
-    src, dst = (_find_endpoints(frame[name], origin, table) for name in ("src", "dst"))
-    return TransferBatch(origin, len(frame), src, dst, columns)
-
-
-def _find_endpoints(ids: pl.Series, origin: str, table: NodeTable) -> Endpoints:
-    keys = _compute_keys(ids, origin)
-    nodes = table.find_nodes(keys)
-    missing_rows = np.flatnonzero(nodes == MISSING)
-    return Endpoints(nodes, missing_rows, keys[missing_rows])
-
-
-def _compute_keys(ids: pl.Series, origin: str) -> NDArray[np.uint64]:
-    if ids.has_nulls():
-        raise InputError(
-            f'{origin}: column "{ids.name}" is empty in {ids.null_count()} rows. '
-            "Fill in the ids or remove those rows."
-        )
-    return compute_node_keys(ids)
+def convert_transfer_batch(rows: Rows, origin: str, table: NodeTable) -> TransferBatch:
+    values = rows.columns
+    columns = {name: values[role] for role, name in OPTIONAL_COLUMNS.items() if role in values}
+    src, dst = (table.find_codes(values[role]) for role in ("src", "dst"))
+    return TransferBatch(origin, len(rows), src, dst, columns)

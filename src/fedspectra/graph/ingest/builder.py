@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 import polars as pl
+import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -134,7 +135,7 @@ class SnapshotBuilder:
         return nodes
 
     def _check_new_accounts(
-        self, accounts: AccountsLayout, ids: pl.Series, nodes: NDArray[np.uint32], origin: str
+        self, accounts: AccountsLayout, ids: pa.Array, nodes: NDArray[np.uint32], origin: str
     ) -> None:
         if self._is_account is None:
             self._is_account = np.zeros(self.node_table.node_count, np.bool_)
@@ -144,7 +145,7 @@ class SnapshotBuilder:
         if not np.all(nodes[1:] > nodes[:-1]):
             is_duplicate |= pl.Series(nodes).is_duplicated().to_numpy()
         if is_duplicate.any():
-            duplicates = ids.filter(is_duplicate).unique(maintain_order=True)
+            duplicates = pl.Series(ids).filter(is_duplicate).unique(maintain_order=True)
             examples = ", ".join(repr(value) for value in duplicates.head(10))
             raise InputError(
                 f"{origin}: duplicate account_id {examples} ({len(duplicates)} in total). Keep one "

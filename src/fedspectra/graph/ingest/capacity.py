@@ -8,7 +8,8 @@ from pathlib import Path
 
 from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.parquet_file import PARQUET_MAGIC, list_group_sizes
+from fedspectra.graph.tables.parquet_file import count_rows, is_parquet
+from fedspectra.graph.tables.parts import open_part
 from fedspectra.protocol.errors import InputError, StorageError
 
 _SAMPLE_BYTES = 1 << 16
@@ -31,10 +32,9 @@ def check_free_space(directory: Path, byte_count: int, purpose: str) -> None:
 
 def _estimate_part_rows(part: Part) -> int:
     try:
-        with part.path.open("rb") as file:
-            sample = file.read(_SAMPLE_BYTES)
-        if sample.startswith(PARQUET_MAGIC):
-            return sum(list_group_sizes(part.path))
+        if is_parquet(file := open_part(part)):
+            return count_rows(part.path, file)
+        sample = file.read_at(_SAMPLE_BYTES, 0)
         text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
     except (OSError, zlib.error, InputError):
         # The table reader reports what is wrong with the file.

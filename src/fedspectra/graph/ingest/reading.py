@@ -6,8 +6,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import polars as pl
-import pyarrow as pa
 from msgspec.structs import replace
 
 from fedspectra.graph.ingest.batches import (
@@ -31,19 +29,22 @@ from fedspectra.graph.ingest.changes import (
     record_part,
 )
 from fedspectra.graph.progress import ProgressLog
+from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.graph.tables import BankSource, Part, TableOptions
-from fedspectra.graph.tables.chunks import Chunk, iter_chunks
+from fedspectra.graph.tables.chunks import iter_chunks, open_table
+from fedspectra.graph.tables.conversion import Converter
 from fedspectra.graph.tables.parts import check_unchanged, release_cached_pages
 from fedspectra.graph.tables.read_ahead import ReadAhead
 from fedspectra.graph.tables.reader import create_label_options
+from fedspectra.graph.tables.rows import Rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 
-BatchConverter = Callable[[pl.DataFrame, str], Batch]
+BatchConverter = Callable[[Rows, str], Batch]
 
-_ACCOUNT_OVERHEAD_BYTES = 20
-"""An account's node, node key and two index offsets."""
-_TRANSFER_OVERHEAD_BYTES = 16
-"""A transfer's two nodes and two index entries."""
+_ACCOUNT_BYTES = 30
+"""An account's id, label, node, node key and two index offsets."""
+_TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id": 8}
+"""By role. An endpoint has a node and an index entry."""
 _MIN_RELEASED_INPUT_BYTES = 1 << 32
 """Smaller files displace little, and releasing one takes up to 10 ms."""
 _MIN_CHECKED_ROW_COUNT = 1 << 20
@@ -51,9 +52,9 @@ _MIN_CHECKED_ROW_COUNT = 1 << 20
 
 
 def apply_change(
-    builder: SnapshotBuilder, source: BankSource, change: SourceChange, directory: Path
+    builder: SnapshotBuilder, source: BankSource, change: SourceChange, storage: FileStorage
 ) -> IngestedSource:
-    """Apply `change` to `builder`, which writes to `directory`, and return the resulting parts."""
+    """Apply `change` to `builder`, which writes to `storage`, and return the resulting parts."""
     if not change.accounts.kept:
         builder.accounts = None
     if not change.labels.kept:
@@ -69,12 +70,12 @@ def apply_change(
         (change.transfers, TRANSFER_ROLES, source, convert_transfers),
     ]
     streams = [
-        _iter_tasks(part, iter_chunks(part, roles, options), convert)
+        _iter_tasks(part, iter_chunks(part, roles, options, Converter.convert_rows), convert)
         for table, roles, options, convert in tables
         for part in table.added
     ]
     input_bytes = sum(part.size for table, *_ in tables for part in table.added)
-    with ReadAhead(streams) as batches, ThreadPoolExecutor(1, "release") as releaser:
+    with ReadAhead(streams, storage.pool) as batches, ThreadPoolExecutor(1, "release") as releaser:
 
         def release_part(part: Part) -> None:
             if input_bytes >= _MIN_RELEASED_INPUT_BYTES:
@@ -83,17 +84,17 @@ def apply_change(
         counts = [estimate_row_count(table.added) for table, *_ in tables]
         account_count, label_count, transfer_count = counts
         if account_count + transfer_count >= _MIN_CHECKED_ROW_COUNT:
-            _check_capacity(source, change, account_count, transfer_count, directory)
+            _check_capacity(
+                account_options, change, account_count, transfer_count, storage.directory
+            )
         builder.node_table.reserve(account_count)
         add_parts = partial(_add_parts, batches, release_part)
-        ingested = IngestedSource(
+        return IngestedSource(
             change.options,
             add_parts(change.accounts, builder.add_accounts, "accounts", account_count),
             add_parts(change.labels, builder.add_labels, "labels", label_count),
             add_parts(change.transfers, builder.add_transfers, "transfers", transfer_count),
         )
-    pa.default_memory_pool().release_unused()  # The indexes need that memory next.
-    return ingested
 
 
 def _fix_features(
@@ -104,19 +105,15 @@ def _fix_features(
         return replace(source, features=builder.accounts.feature_names)
     if source.features is None and len(parts) > 1:
         for part in parts:
-            if (batch := _read_first_batch(part, ACCOUNT_ROLES, source)).height:
-                return replace(source, features=tuple(batch.columns[2:]))
+            if rows := next(iter_chunks(part, ACCOUNT_ROLES, source, Converter.convert_rows))():
+                return replace(source, features=rows.feature_names)
     return source
 
 
-def _read_first_batch(part: Part, roles: Sequence[str], source: BankSource) -> pl.DataFrame:
-    return next(iter_chunks(part, roles, source))()
-
-
 def _iter_tasks(
-    part: Part, chunks: Iterator[Chunk], convert: BatchConverter
+    part: Part, chunks: Iterator[Callable[[], Rows]], convert: BatchConverter
 ) -> Iterator[Callable[[], Batch]]:
-    def read_batch(chunk: Chunk) -> Batch:
+    def read_batch(chunk: Callable[[], Rows]) -> Batch:
         return convert(chunk(), str(part.path))
 
     return (partial(read_batch, chunk) for chunk in chunks)
@@ -152,22 +149,17 @@ def _check_capacity(
     transfer_count: int,
     directory: Path,
 ) -> None:
-    byte_count = 0.0
+    byte_count = 0
     if change.accounts.added:
         part = change.accounts.added[0]
         check_limit(str(part.path), "accounts", account_count, MAX_NODE_COUNT)
-        batch = _read_first_batch(part, ACCOUNT_ROLES, source)
-        byte_count += account_count * (_measure_row_bytes(batch) + _ACCOUNT_OVERHEAD_BYTES)
+        converter = open_table(part, ACCOUNT_ROLES, source)[1]
+        feature_count = len(source.features or converter.columns[len(converter.roles) :])
+        byte_count += account_count * (_ACCOUNT_BYTES + 4 * feature_count)
     if change.transfers.added:
         part = change.transfers.added[0]
         kept_count = sum(part.row_count for part in change.transfers.kept)
         check_limit(str(part.path), "transfers", kept_count + transfer_count, MAX_TRANSFER_COUNT)
-        batch = _read_first_batch(part, TRANSFER_ROLES, source)
-        row_bytes = _measure_row_bytes(batch.drop("src", "dst", "transfer_id", strict=False))
-        row_bytes += 8 * ("transfer_id" in batch.columns) + _TRANSFER_OVERHEAD_BYTES
-        byte_count += transfer_count * row_bytes
-    check_free_space(directory, int(byte_count), "the next snapshot")
-
-
-def _measure_row_bytes(batch: pl.DataFrame) -> float:
-    return batch.estimated_size() / max(len(batch), 1)
+        roles = open_table(part, TRANSFER_ROLES, source)[1].roles
+        byte_count += transfer_count * sum(_TRANSFER_BYTES[role] for role in roles)
+    check_free_space(directory, byte_count, "the next snapshot")

@@ -4,8 +4,9 @@ import mmap
 import secrets
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from fedspectra.graph.compute import get_thread_count
+from fedspectra.graph.index.row_index import Words
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, read_checksum
 from fedspectra.graph.storage.layout import ArrayReference
@@ -24,6 +26,7 @@ Arrays = Mapping[ArrayReference, NDArray[Any]]
 
 # A mapping holds a file descriptor, which hundreds of small graphs in one process cannot afford.
 _MIN_MAPPED_BYTES = 1 << 20
+_SYNC_THREAD_COUNT = 16
 
 
 class ArrayStorage(ABC):
@@ -37,6 +40,13 @@ class ArrayStorage(ABC):
         """Return a reference to a new array that holds `values`."""
         return self.append_values(self.create_array(role, values.dtype), values)
 
+    @contextmanager
+    def fill_array(self, role: str, length: int) -> Iterator[tuple[ArrayReference, Words]]:
+        """Yield a new array and its words, all of which the caller writes, in any order."""
+        array = self.create_array(role, np.uint32)
+        with self._fill_words(array, length) as words:
+            yield ArrayReference(array.name, array.dtype, length), words
+
     def append_values(self, array: ArrayReference, values: NDArray[Any]) -> ArrayReference:
         """Return a reference to `array` followed by the flattened `values`."""
         values = np.ascontiguousarray(values, array.dtype).reshape(-1)
@@ -46,6 +56,9 @@ class ArrayStorage(ABC):
 
     def load_array(self, array: ArrayReference) -> NDArray[Any]:
         return self._read_values(array) if array.length else np.empty(0, array.dtype)
+
+    @abstractmethod
+    def _fill_words(self, array: ArrayReference, length: int) -> AbstractContextManager[Words]: ...
 
     @abstractmethod
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None: ...
@@ -59,6 +72,10 @@ class MemoryStorage(ArrayStorage):
 
     def __init__(self, inherited: Arrays) -> None:
         self._chunks = defaultdict(list, {key.name: [value] for key, value in inherited.items()})
+
+    def _fill_words(self, array: ArrayReference, length: int) -> AbstractContextManager[Words]:
+        self._chunks[array.name].append(words := np.empty(length, np.uint32))
+        return nullcontext(words)
 
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None:
         self._chunks[array.name].append(np.require(values, requirements="W"))
@@ -75,18 +92,32 @@ class FileStorage(ArrayStorage):
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._pool = ThreadPoolExecutor(get_thread_count(), "writer")
+        self.pool = ThreadPoolExecutor(get_thread_count(), "ingest")
+        """Runs the writes. The readers share it, as more threads than cores wait for the GIL."""
+        self._sync_pool = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
         self._writers: dict[str, ArrayWriter] = {}
+
+    def start_sync(self) -> None:
+        """Start making durable what has been written, so that `sync_writes` has less to do."""
+        for writer in self._writers.values():
+            writer.start_sync()
 
     def sync_writes(self) -> None:
         """Make everything that was written through this object durable."""
-        for writer in self._writers.values():
-            writer.wait_until_written()
-            writer.start_sync()
+        self.start_sync()
+        sync_directory(self.directory)
         for writer in self._writers.values():
             writer.finish_sync()
-        self._pool.shutdown()
-        sync_directory(self.directory)
+
+    def close_files(self, *, discard: bool) -> None:
+        """End the writes. With `discard`, free the space of everything that was written."""
+        self.pool.shutdown(cancel_futures=True)
+        self._sync_pool.shutdown()
+        with ExitStack() as stack:
+            for writer in self._writers.values():
+                stack.callback(writer.close_file)
+                if discard:
+                    stack.callback(writer.discard_values)
 
     def extend_checksums(self, checksums: Mapping[str, int]) -> dict[str, int]:
         """Return the arrays' `checksums` with the synced writes of this object added."""
@@ -95,17 +126,20 @@ class FileStorage(ArrayStorage):
             extended[name] = (extended.get(name, 0) + writer.checksum) % CHECKSUM_MODULUS
         return extended
 
-    def discard_writes(self) -> None:
-        """Free the space of everything that was written through this object."""
-        self._pool.shutdown(cancel_futures=True)
-        for writer in self._writers.values():
-            writer.discard_values()
+    def _get_writer(self, array: ArrayReference) -> ArrayWriter:
+        if array.name not in self._writers:
+            path, offset = (
+                self.directory / array.name,
+                array.length * np.dtype(array.dtype).itemsize,
+            )
+            self._writers[array.name] = ArrayWriter(path, offset, self.pool, self._sync_pool)
+        return self._writers[array.name]
+
+    def _fill_words(self, array: ArrayReference, length: int) -> AbstractContextManager[Words]:
+        return self._get_writer(array).fill_words(length)
 
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None:
-        if array.name not in self._writers:
-            offset = array.length * values.itemsize
-            self._writers[array.name] = ArrayWriter(self.directory / array.name, offset, self._pool)
-        self._writers[array.name].append_values(values)
+        self._get_writer(array).append_values(values)
 
     def _read_values(self, array: ArrayReference) -> NDArray[Any]:
         path = self.directory / array.name

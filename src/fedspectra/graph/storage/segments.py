@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.graph.index.row_index import stream_row_index
+from fedspectra.graph.index.row_index import Words, sort_rows
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import IndexLayout, SegmentLayout, TransfersLayout
@@ -27,16 +27,8 @@ def index_new_rows(
     progress = ProgressLog("Indexing transfer endpoints", len(ENDPOINT_COLUMNS) * (stop - start))
     for direction, name in ENDPOINT_COLUMNS.items():
         endpoints = storage.load_array(transfers.columns[name])[start:]
-        nodes, offsets, pieces = stream_row_index(endpoints, node_count)
-        rows = storage.create_array(f"{name}_rows", np.uint32)
-        for piece in pieces:
-            rows = storage.append_values(rows, piece)
-            progress.add_items(len(piece))
-        indexes[direction] = IndexLayout(
-            None if nodes is None else storage.save_array(f"{name}_nodes", nodes),
-            storage.save_array(f"{name}_offsets", offsets),
-            rows,
-        )
+        indexes[direction] = _write_index(storage, name, endpoints, node_count)
+        progress.add_items(len(endpoints))
     return replace(transfers, segments=(*transfers.segments, SegmentLayout(start, stop, indexes)))
 
 
@@ -61,6 +53,18 @@ def compact_transfers(
         return index_new_rows(storage, TransfersLayout(columns, 0, ()), node_count)
     segments = transfers.segments[: _count_stable_segments(transfers)]
     return index_new_rows(storage, replace(transfers, segments=segments), node_count)
+
+
+def _write_index(
+    storage: ArrayStorage, name: str, endpoints: Words, node_count: int
+) -> IndexLayout:
+    with storage.fill_array(f"{name}_rows", len(endpoints)) as (rows, words):
+        nodes, offsets = sort_rows(endpoints, node_count, words)
+    return IndexLayout(
+        None if nodes is None else storage.save_array(f"{name}_nodes", nodes),
+        storage.save_array(f"{name}_offsets", offsets),
+        rows,
+    )
 
 
 def _count_stable_segments(transfers: TransfersLayout) -> int:

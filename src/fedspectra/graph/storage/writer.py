@@ -4,19 +4,21 @@ import mmap
 import os
 import sys
 from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Iterator
+from concurrent.futures import Executor, Future
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.storage.checksums import compute_checksum
+from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
 
 _BLOCK_BYTES = 1 << 22
 """A multiple of the huge page size, so that the page cache holds the file in huge pages."""
-_MAX_PENDING_BLOCK_COUNT = 6
+_WINDOW_BLOCK_COUNT = 8
+_MAX_PENDING_BLOCK_COUNT = 3
 _SYNC_INTERVAL_BYTES = 1 << 24
 
 
@@ -24,18 +26,19 @@ class ArrayWriter:
     """Writes values from byte `offset` of `path`. Any later bytes are from a killed process.
 
     Filling the page cache is the slowest step of an ingest, so the threads of `pool` write the
-    blocks, and one more thread keeps the disk busy with fsync.
+    blocks, and one of `sync_pool` keeps the disk busy with fsync.
     """
 
-    def __init__(self, path: Path, offset: int, pool: ThreadPoolExecutor) -> None:
+    def __init__(self, path: Path, offset: int, pool: Executor, sync_pool: Executor) -> None:
         self.checksum = 0
         """What the written values add to the array's checksum."""
         self._path = path
-        self._pool = pool
+        self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._pool, self._sync_pool = pool, sync_pool
         self._original_size = self._submitted_size = self._size = self._synced_size = offset
         self._pieces: list[NDArray[Any]] = []
+        self._window_offset, self._window = offset, np.empty(0, np.uint8)
         self._writes: deque[Future[int]] = deque()
-        self._syncer = ThreadPoolExecutor(1, "sync")
         self._sync: Future[None] | None = None
 
     def append_values(self, values: NDArray[Any]) -> None:
@@ -46,65 +49,103 @@ class ArrayWriter:
             self._size += self._pieces[-1].nbytes
             values = values[count:]
             if self._size % _BLOCK_BYTES == 0:
-                self._writes.append(
-                    self._pool.submit(_write_block, self._path, *self._take_pieces())
-                )
+                self._submit_block()
                 self._wait_for_writes(_MAX_PENDING_BLOCK_COUNT)
                 is_due = self._size - self._synced_size >= _SYNC_INTERVAL_BYTES
                 if is_due and (self._sync is None or self._sync.done()):
                     self.start_sync()
 
+    @contextmanager
+    def fill_words(self, word_count: int) -> Iterator[NDArray[np.uint32]]:
+        """Yield the whole content of a new file, for the caller to write."""
+        if not _can_map(4 * word_count):
+            yield (words := np.empty(word_count, np.uint32))
+            self.append_values(words)
+            return
+        yield (words := self._map_range(0, 4 * word_count).view(np.uint32))
+        self._submitted_size = self._size = words.nbytes
+        self.start_sync()
+        self.checksum = read_checksum(words, 0)
+
     def wait_until_written(self) -> None:
         """Return once the file has all appended values."""
+        self._submit_block()
         self._wait_for_writes(0)
-        if self._pieces:
-            self.checksum += _write_block(self._path, *self._take_pieces())
 
     def start_sync(self) -> None:
-        """Start making the written values durable. `finish_sync` waits for that."""
-        if self._sync:
-            self._sync.result()
-        self._synced_size = self._size
-        self._sync = self._syncer.submit(_sync_file, self._path)
+        """Start making all appended values durable. `finish_sync` waits for that."""
+        self._submit_block()
+        if self._synced_size == self._size:
+            return
+        # The kernel reports a failed write only once, so no result may be lost.
+        steps: list[Future[Any]] = [*self._writes, self._sync] if self._sync else [*self._writes]
+
+        def sync_file() -> None:
+            for step in steps:
+                step.result()
+            os.fsync(self._descriptor)
+
+        self._sync, self._synced_size = self._sync_pool.submit(sync_file), self._size
 
     def finish_sync(self) -> None:
-        self._syncer.shutdown()
+        self._wait_for_writes(0)
         if self._sync:
             self._sync.result()
+        if len(self._window):
+            os.ftruncate(self._descriptor, self._size)
 
     def discard_values(self) -> None:
-        """Return the file to its original size. The caller has shut the pool down."""
-        self._syncer.shutdown()
+        """Return the file to its original size. The caller has shut the pools down."""
         if self._original_size:
-            os.truncate(self._path, self._original_size)
+            os.ftruncate(self._descriptor, self._original_size)
         else:
             self._path.unlink(missing_ok=True)
 
-    def _take_pieces(self) -> tuple[int, list[NDArray[Any]]]:
+    def close_file(self) -> None:
+        """The caller has shut the pools down."""
+        self._window = self._window[:0].copy()
+        os.close(self._descriptor)
+
+    def _submit_block(self) -> None:
         offset, pieces = self._submitted_size, self._pieces
         self._submitted_size, self._pieces = self._size, []
-        return offset, pieces
+        if _can_map(self._size - offset):
+            if self._size > self._window_offset + len(self._window):
+                self._window = self._map_range(offset, _WINDOW_BLOCK_COUNT * _BLOCK_BYTES)
+                self._window_offset = offset
+            target = self._window[offset - self._window_offset :][:_BLOCK_BYTES]
+            self._writes.append(self._pool.submit(_copy_pieces, target, offset, pieces))
+        elif pieces:
+            self._writes.append(self._pool.submit(_write_pieces, self._descriptor, offset, pieces))
+
+    def _map_range(self, offset: int, size: int) -> NDArray[np.uint8]:
+        # A full disk must fail the allocation, because it would make a page fault end the process.
+        os.posix_fallocate(self._descriptor, offset, size)
+        mapping = mmap.mmap(self._descriptor, size, offset=offset)
+        mapping.madvise(mmap.MADV_RANDOM)
+        request_huge_pages(mapping)
+        return np.frombuffer(mapping, np.uint8)
 
     def _wait_for_writes(self, pending_count: int) -> None:
         while len(self._writes) > pending_count:
             self.checksum += self._writes.popleft().result()
 
 
-def _write_block(path: Path, offset: int, pieces: list[NDArray[Any]]) -> int:
-    """Write `pieces` at `offset`, and return what they add to the checksum."""
-    with _open_file(path) as file:
-        if sys.platform == "linux" and sum(piece.nbytes for piece in pieces) == _BLOCK_BYTES:
-            # The kernel serializes the `write` calls of a file, but not its page faults. A full
-            # disk must fail the allocation, because it would make a page fault end the process.
-            os.posix_fallocate(file.fileno(), offset, _BLOCK_BYTES)
-            mapping = mmap.mmap(file.fileno(), _BLOCK_BYTES, offset=offset)
-            mapping.madvise(mmap.MADV_RANDOM)
-            request_huge_pages(mapping)
-            values = np.concatenate(pieces, out=np.frombuffer(mapping, pieces[0].dtype))
-        else:
-            values = np.concatenate(pieces)
-            file.seek(offset)
-            file.write(values.data)
+def _can_map(byte_count: int) -> bool:
+    """The kernel serializes the `write` calls of a file, but not the page faults of a mapping."""
+    return sys.platform == "linux" and byte_count >= _BLOCK_BYTES
+
+
+def _copy_pieces(target: NDArray[np.uint8], offset: int, pieces: list[NDArray[Any]]) -> int:
+    values = np.concatenate(pieces, out=target.view(pieces[0].dtype))
+    return compute_checksum(values, offset // values.itemsize)
+
+
+def _write_pieces(descriptor: int, offset: int, pieces: list[NDArray[Any]]) -> int:
+    values, written_size = np.concatenate(pieces), 0
+    while written_size < values.nbytes:
+        remainder = values.view(np.uint8)[written_size:]
+        written_size += os.pwrite(descriptor, remainder.data, offset + written_size)
     return compute_checksum(values, offset // values.itemsize)
 
 
@@ -113,12 +154,3 @@ def request_huge_pages(mapping: mmap.mmap) -> None:
     if sys.platform == "linux":
         with suppress(OSError):  # The kernel may be built without huge pages.
             mapping.madvise(mmap.MADV_HUGEPAGE)
-
-
-def _sync_file(path: Path) -> None:
-    with _open_file(path) as file:
-        os.fsync(file.fileno())
-
-
-def _open_file(path: Path) -> BinaryIO:
-    return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b")

@@ -1,6 +1,5 @@
 """The state that the conversions of one file's batches share."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import polars as pl
@@ -57,10 +56,6 @@ class FileContext:
             f'{self.origin}: column "{values.name}" has type {values.dtype}. '
             f"Export it as {expected}."
         )
-
-
-Decoder = Callable[[FileContext], pl.DataFrame]
-"""Returns one batch of a file's columns. Any thread may call it, also repeatedly."""
 
 
 def is_text(values: pl.Series) -> bool:

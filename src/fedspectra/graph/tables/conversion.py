@@ -1,11 +1,14 @@
 """Converts a batch of a file's columns to a canonical frame."""
 
 from collections.abc import Sequence
+from contextlib import suppress
+from copy import copy
 
 import polars as pl
 
 from fedspectra.graph.tables.columns import Header
 from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.decoder import RawBatch
 from fedspectra.graph.tables.features import (
     Feature,
     convert_features,
@@ -14,6 +17,8 @@ from fedspectra.graph.tables.features import (
 )
 from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
 from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
+from fedspectra.graph.tables.plain.conversion import NotPlainError, convert_plain_batch
+from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
 
@@ -25,13 +30,13 @@ class Converter:
 
     def __init__(self, header: Header, roles: Sequence[str], options: TableOptions) -> None:
         self._header = header
-        self._roles = header.resolve_roles(roles, options)
+        self.roles = header.resolve_roles(roles, options)
         self._features: list[Feature] | None = []
-        self._number_columns = [self._roles["amount"]] if "amount" in self._roles else []
+        self._number_columns = [self.roles["amount"]] if "amount" in self.roles else []
         if roles == ACCOUNT_ROLES:
             self._features = None
-            self._number_columns = select_feature_columns(header, self._roles.values(), options)
-        self.columns = list(dict.fromkeys([*self._roles.values(), *self._number_columns]))
+            self._number_columns = select_feature_columns(header, self.roles.values(), options)
+        self.columns = list(dict.fromkeys([*self.roles.values(), *self._number_columns]))
         """The file's columns that a batch must have."""
         self.needs_first_batch = self._features is None and options.features is None
         """Whether the first batch determines the features, and so must be converted first."""
@@ -42,20 +47,46 @@ class Converter:
         if context.decimal_separator is None:
             for column in self._number_columns:
                 learn_decimal_separator(batch[column].head(_FORMAT_SAMPLE_SIZE), context)
-        convert = self._convert_transfers if "src" in self._roles else self._convert_accounts
+        convert = self._convert_transfers if "src" in self.roles else self._convert_accounts
         decimal_separator = context.decimal_separator
         frame = convert(batch, context)
         # A separator that a later row has determined also applies to the earlier columns.
         return frame if context.decimal_separator == decimal_separator else convert(batch, context)
 
+    def convert_frame(self, batch: RawBatch, context: FileContext) -> pl.DataFrame:
+        return self.convert_batch(batch.read_frame(context), context)
+
+    def convert_rows(self, batch: RawBatch, context: FileContext) -> Rows:
+        """Return the canonical frame's values as arrays."""
+        features = self._plan_plain_features(context.options)
+        if batch.read_plain and features is not None:
+            with suppress(NotPlainError):
+                attempt = copy(context)
+                columns = {feature.name: feature.column for feature in features}
+                rows = convert_plain_batch(batch.read_plain(attempt), self.roles, columns)
+                self._features = features
+                vars(context).update(vars(attempt))
+                return rows
+        extract_rows = extract_transfer_rows if "src" in self.roles else extract_account_rows
+        return extract_rows(self.convert_frame(batch, context), context.origin)
+
+    def _plan_plain_features(self, options: TableOptions) -> list[Feature] | None:
+        """Return the features if the batch is plain, or None if the options rule that out."""
+        features = self._features
+        if features is None:
+            features = plan_features(self._header, self._number_columns, None, options)
+        has_categories = any(feature.category_bit is not None for feature in features)
+        has_named_labels = "label" in self.roles and options.label_values
+        return None if has_categories or has_named_labels else features
+
     def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         if self._features is None:
             columns, options = self._number_columns, context.options
             self._features = plan_features(self._header, columns, batch, options)
-        ids = batch[self._roles["account_id"]]
+        ids = batch[self.roles["account_id"]]
         reject_total_row(ids, context)
-        if "label" in self._roles:
-            labels = convert_labels(batch[self._roles["label"]], context)
+        if "label" in self.roles:
+            labels = convert_labels(batch[self.roles["label"]], context)
         else:
             labels = pl.repeat(None, batch.height, dtype=pl.Int16, eager=True)
         ids = convert_ids(ids, context)
@@ -64,7 +95,7 @@ class Converter:
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         converted = []
-        for role, column in self._roles.items():
+        for role, column in self.roles.items():
             values = batch[column]
             if role == "amount":
                 values = convert_numbers(values, context, pl.Float32())

@@ -62,9 +62,12 @@ def select_feature_columns(
 
 
 def plan_features(
-    header: Header, columns: list[str], first_batch: pl.DataFrame, options: TableOptions
+    header: Header, columns: list[str], first_batch: pl.DataFrame | None, options: TableOptions
 ) -> list[Feature]:
-    """Return the model's features, or without a model the features that `columns` give."""
+    """Return the model's features, or without a model the features that `columns` give.
+
+    Without `first_batch`, no column is taken to hold text.
+    """
     if options.features is not None:
         return _match_schema(header, options)
     categorical = {
@@ -73,7 +76,9 @@ def plan_features(
     }
     features = []
     for column in columns:
-        if column in categorical or _is_categorical(first_batch[column]):
+        if column in categorical or (
+            first_batch is not None and _is_categorical(first_batch[column])
+        ):
             features += [
                 Feature(f"{column}#{bit}", column, bit) for bit in range(CATEGORY_BIT_COUNT)
             ]

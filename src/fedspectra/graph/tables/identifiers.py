@@ -1,13 +1,18 @@
 """Converts id columns without changing any id."""
 
+import numpy as np
 import polars as pl
+import pyarrow as pa
+from numpy.typing import NDArray
 
-from fedspectra.graph.ids import export_text
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.ids import export_values, view_text
 from fedspectra.graph.tables.context import FileContext, is_text
 
 _REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
-_TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
-_NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
+TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
+NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
+_COMMA, _POINT = b",."
 
 
 def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = False) -> pl.Series:
@@ -34,8 +39,23 @@ def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = Fal
 
 def reject_total_row(values: pl.Series, context: FileContext) -> None:
     """Refuse a spreadsheet's last row, which would be read as one more account."""
-    if context.separator is not None and values.tail(1).str.contains(_TOTAL_ROW).any():
+    if context.separator is not None and values.tail(1).str.contains(TOTAL_ROW).any():
         context.reject_values(values, values == values[-1], "is a total row. Remove the row.")
+
+
+def has_plain_characters(text: pa.LargeStringArray) -> bool:
+    """Return whether `text` is ASCII without any character that the clean-up of ids looks for."""
+    offsets, characters = view_text(text)
+    return not _has_special_character(characters[offsets[0] :])
+
+
+@compile_kernel
+def _has_special_character(characters: NDArray[np.uint8]) -> bool:
+    is_special = False
+    for index in range(len(characters)):
+        character = np.int8(characters[index])
+        is_special |= (character <= _COMMA) | (character == _POINT)
+    return is_special
 
 
 def _decode_binary_ids(values: pl.Series, context: FileContext) -> pl.Series:
@@ -63,12 +83,9 @@ def _infer_ids(text: pl.Series, context: FileContext) -> pl.Series:
 
 
 def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
-    # Most ids have no character that is checked here, which their bytes show 5 times faster.
-    _, characters = export_text(text)
-    is_plain = ord(",") < characters.min(initial=255) and characters.max(initial=0) < 128
-    is_plain = is_plain and not (characters == ord(".")).any()
+    is_plain = has_plain_characters(export_values(text))
     text = text if is_plain else text.str.strip_chars()
-    if (is_null := text.is_in(_NULL_SPELLINGS)).any():
+    if (is_null := text.is_in(NULL_SPELLINGS)).any():
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
         if context.separator is not None:

@@ -10,8 +10,8 @@ BOOLEAN_VALUES = {
     **dict.fromkeys(("false", "f", "no", "n"), 0),
     **dict.fromkeys(("true", "t", "yes", "y"), 1),
 }
-_UNLABELLED = -1
-_MAX_LABEL = 2**15 - 1
+UNLABELLED = -1
+MAX_LABEL = 2**15 - 1
 _NUMBER_PATTERNS: dict[DecimalSeparator, str] = {
     ".": r"^[+-]?(\d*|[1-9]\d{0,2}(,\d{2,3})*,\d{3})(\.\d*)?([eE][+-]?\d+)?$",
     ",": r"^[+-]?(\d*|[1-9]\d{0,2}(\.\d{3})+)(,\d*)?([eE][+-]?\d+)?$",
@@ -47,17 +47,17 @@ def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
         numbers = convert_numbers(values, context, pl.Float64()).fill_nan(None)
         is_unknown = pl.Series([False])
     fix = "Use 0, 1, true, false or an empty cell, or map it with --label-value TEXT=CLASS."
-    is_valid = numbers.is_between(_UNLABELLED, _MAX_LABEL) & (numbers == numbers.floor())
+    is_valid = numbers.is_between(UNLABELLED, MAX_LABEL) & (numbers == numbers.floor())
     context.reject_values(values, is_unknown | ~is_valid, f"is not a label. {fix}")
     labels = numbers.cast(pl.Int16)
     if not named and (labels == 1).any() and not (labels == 0).any():
         context.reject_values(
             values,
-            labels == _UNLABELLED,
+            labels == UNLABELLED,
             "is ambiguous in a column without 0. Pass --label-value=-1=0 if it is the negative "
             "class, or --label-value=-1=-1 if it means unlabelled.",
         )
-    return labels.set((labels == _UNLABELLED).fill_null(False), None)
+    return labels.set((labels == UNLABELLED).fill_null(False), None)
 
 
 def learn_decimal_separator(values: pl.Series, context: FileContext) -> None:
@@ -71,14 +71,14 @@ def learn_decimal_separator(values: pl.Series, context: FileContext) -> None:
 
 def parse_plain_numbers(text: pl.Expr, context: FileContext) -> pl.Expr:
     """Return Float64 for each of `text` that is unambiguous and has no decoration, else null."""
-    if not _is_point_certain(context):
+    if not is_point_certain(context):
         text = text.str.replace(".", "?", literal=True)
     if context.decimal_separator == ",":
         text = text.str.replace(",", ".", literal=True)
     return text.cast(pl.Float64, strict=False)
 
 
-def _is_point_certain(context: FileContext) -> bool:
+def is_point_certain(context: FileContext) -> bool:
     # In a file separated by semicolons, "1.234" can be 1234.
     return context.decimal_separator == "." or (
         context.decimal_separator is None and context.separator != ";"
@@ -100,7 +100,7 @@ def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
         if comma_numbers.null_count() < numbers.null_count():
             numbers = comma_numbers
         elif numbers.null_count() == text.null_count() and (
-            not _is_point_certain(context) or text.str.contains(",", literal=True).any()
+            not is_point_certain(context) or text.str.contains(",", literal=True).any()
         ):
             context.reject_values(
                 values,

@@ -1,7 +1,8 @@
 """Streams a Parquet file."""
 
+import itertools
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -10,77 +11,185 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet
 
-from fedspectra.graph.tables.context import Decoder, FileContext
+from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.decoder import Decoder, RawBatch
+from fedspectra.graph.tables.plain.arrow_batch import (
+    COLUMN_GROUP_SIZE,
+    ArrowBatch,
+    is_number_type,
+    is_text_type,
+)
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
-PARQUET_MAGIC = b"PAR1"
+_MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
 _MAX_GROUP_CELL_COUNT = 1 << 23
 _MIN_BATCH_SIZE = 1 << 15
+_DECODING_ERRORS = (
+    pl.exceptions.PolarsError,
+    pl.exceptions.PanicException,
+    pa.ArrowException,
+    OSError,
+)
 
 # Polars panics on a column with an offset such as +05:30. Only the instant is read, never the zone.
 os.environ.setdefault("POLARS_IGNORE_TIMEZONE_PARSE_ERROR", "1")
 
 
 class ParquetFile:
-    """The column names and the batches of one Parquet file."""
+    """The column names and the batches of one Parquet file.
+
+    PyArrow decodes numbers, text and timestamps, because it does so on the calling thread. Polars
+    decodes the files with other types, some of which PyArrow refuses or changes.
+    """
 
     separator = None
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        with path.open("rb") as file:
-            file.seek(-len(PARQUET_MAGIC), 2)
-            if file.tell() == 0 or file.read() != PARQUET_MAGIC:
-                raise IncompleteFileError(
-                    f"{path}: the Parquet file has no footer, so it is truncated or still being "
-                    "written. Write it under a name that ends in .tmp, then rename it."
-                )
-        with _translate_errors(self._path):
-            self._scan = pl.scan_parquet(path, glob=False, hive_partitioning=False)
-            self.names = self._scan.collect_schema().names()
+    def __init__(self, path: Path, file: pa.NativeFile) -> None:
+        self._path, self._file = path, file
+        self._metadata = _read_metadata(file)
+        if self._metadata is None and not _has_footer(file):
+            raise IncompleteFileError(
+                f"{path}: the Parquet file has no footer, so it is truncated or still being "
+                "written. Write it under a name that ends in .tmp, then rename it."
+            )
+        with _translate_errors(path):
+            if self._metadata is None:
+                self.names = _scan_file(path).collect_schema().names()
+            else:
+                self._schema = self._metadata.schema.to_arrow_schema()
+                self.names = self._schema.names
+        self._indices = {name: index for index, name in enumerate(self.names)}
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one."""
-        indices = {name: index for index, name in enumerate(self.names)}
-        scan = self._scan.select(pl.nth([indices[column] for column in columns]))
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
-        sizes = list_group_sizes(self._path)
-        if max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT:
-            # A row group is decoded whole, and one this large per thread would not fit.
-            with _translate_errors(self._path):
-                for batch in scan.collect_batches(chunk_size=batch_size):
-                    yield partial(self._collect_rows, batch.lazy())
-            return
-        start = stop = 0
-        for size in sizes:
-            if stop - start >= batch_size:
-                yield partial(self._collect_rows, scan.slice(start, stop - start))
-                start = stop
-            stop += size
-        yield partial(self._collect_rows, scan.slice(start, stop - start))
-
-    def _collect_rows(self, rows: pl.LazyFrame, context: FileContext) -> pl.DataFrame:
+        sizes = _list_group_sizes(self._path, self._metadata)
+        indices = [self._indices[column] for column in columns]
+        # A row group is decoded whole, and a very large one per thread would not fit.
+        is_streamed = max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT
         with _translate_errors(self._path):
-            return rows.collect()
+            if self._has_plain_types(indices):
+                if is_streamed:
+                    for batch in self._open_reader().iter_batches(
+                        batch_size, range(len(sizes)), indices
+                    ):
+                        table = pa.Table.from_batches([batch])
+                        yield partial(self._wrap_columns, len(table), columns, table.select)
+                else:
+                    for groups in _join_groups(sizes, batch_size):
+                        row_count = sum(sizes[index] for index in groups)
+                        yield partial(self._read_groups, groups, row_count, columns)
+                return
+            scan = _scan_file(self._path).select(pl.nth(indices))
+            if is_streamed:
+                for frame in scan.collect_batches(chunk_size=batch_size):
+                    yield partial(self._collect_rows, frame.lazy())
+            else:
+                starts = [0, *itertools.accumulate(sizes)]
+                for groups in _join_groups(sizes, batch_size):
+                    start, stop = starts[groups.start], starts[groups.stop]
+                    yield partial(self._collect_rows, scan.slice(start, stop - start))
+
+    def _has_plain_types(self, indices: Sequence[int]) -> bool:
+        if self._metadata is None or self._metadata.num_columns != len(self.names):
+            return False
+        for index in indices:
+            data_type = self._schema.field(index).type
+            if pa.types.is_timestamp(data_type):
+                if self._metadata.schema.column(index).physical_type == "INT96":
+                    return False
+            elif not is_number_type(data_type) and not is_text_type(data_type):
+                return False
+        return True
+
+    def _open_reader(self) -> pyarrow.parquet.ParquetReader:
+        reader = pyarrow.parquet.ParquetReader()
+        reader.open(
+            self._file, metadata=self._metadata, pre_buffer=False, binary_type=pa.large_binary()
+        )
+        return reader
+
+    def _read_groups(self, groups: range, row_count: int, columns: Sequence[str]) -> RawBatch:
+        with _translate_errors(self._path):
+            reader = self._open_reader()
+
+        def read_columns(names: Sequence[str]) -> pa.Table:
+            with _translate_errors(self._path):
+                indices = [self._indices[name] for name in names]
+                return reader.read_row_groups(groups, indices, use_threads=False)
+
+        if len(columns) <= COLUMN_GROUP_SIZE:
+            return self._wrap_columns(row_count, columns, read_columns(columns).select)
+        return self._wrap_columns(row_count, columns, read_columns)
+
+    def _wrap_columns(
+        self, row_count: int, columns: Sequence[str], read: Callable[[Sequence[str]], pa.Table]
+    ) -> RawBatch:
+        def read_frame(context: FileContext) -> pl.DataFrame:
+            with _translate_errors(self._path):
+                (table := read(columns)).validate(full=True)  # The decoder accepts invalid UTF-8.
+                return pl.DataFrame(table)
+
+        return RawBatch(read_frame, lambda context: ArrowBatch(row_count, read))
+
+    def _collect_rows(self, rows: pl.LazyFrame) -> RawBatch:
+        with _translate_errors(self._path):
+            frame = rows.collect()
+        return RawBatch(lambda context: frame)
 
 
-def list_group_sizes(path: Path) -> list[int]:
-    """Return the row count of each row group."""
+def count_rows(path: Path, file: pa.NativeFile) -> int:
+    metadata = _read_metadata(file)
+    return metadata.num_rows if metadata else sum(_list_group_sizes(path, None))
+
+
+def is_parquet(file: pa.NativeFile) -> bool:
+    return bool(file.read_at(len(_MAGIC), 0) == _MAGIC)
+
+
+def _has_footer(file: pa.NativeFile) -> bool:
+    offset = file.size() - len(_MAGIC)
+    return bool(offset > 0 and file.read_at(len(_MAGIC), offset) == _MAGIC)
+
+
+def _read_metadata(file: pa.NativeFile) -> pyarrow.parquet.FileMetaData | None:
+    """Return None for a damaged footer, or for the 128-bit integers that only Polars reads."""
+    reader = pyarrow.parquet.ParquetReader()
     try:
-        metadata = pyarrow.parquet.read_metadata(path)
+        reader.open(file)
     except (pa.ArrowException, OSError):
-        # Polars does not expose row groups, but only it reads the 128-bit integers that it writes.
+        return None
+    return reader.metadata
+
+
+def _scan_file(path: Path) -> pl.LazyFrame:
+    return pl.scan_parquet(path, glob=False, hive_partitioning=False)
+
+
+def _list_group_sizes(path: Path, metadata: pyarrow.parquet.FileMetaData | None) -> list[int]:
+    if metadata is None:
         with _translate_errors(path):
-            return [pl.scan_parquet(path, glob=False).select(pl.len()).collect().item()]
+            return [_scan_file(path).select(pl.len()).collect().item()]
     return [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+
+
+def _join_groups(sizes: Sequence[int], batch_size: int) -> Iterator[range]:
+    """Yield ranges of row groups, at least one. All but the last have `batch_size` rows or more."""
+    first = row_count = 0
+    for index, size in enumerate(sizes):
+        if row_count >= batch_size:
+            yield range(first, index)
+            first, row_count = index, 0
+        row_count += size
+    yield range(first, len(sizes))
 
 
 @contextmanager
 def _translate_errors(path: Path) -> Iterator[None]:
     try:
         yield
-    except (pl.exceptions.PolarsError, pl.exceptions.PanicException) as error:
+    except _DECODING_ERRORS as error:
         raise InputError(
             f"{path}: invalid Parquet data ({str(error).splitlines()[0]}). Export the file again."
         ) from error

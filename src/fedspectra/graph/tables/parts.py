@@ -9,6 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import pyarrow as pa
+
 from fedspectra.graph.tables.source import Location
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
@@ -45,6 +47,11 @@ def stat_part(path: Path) -> Part:
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}. Check the path.") from error
     return Part(path, status.st_size, status.st_mtime_ns)
+
+
+def open_part(part: Part) -> pa.NativeFile:
+    """Return the file of `part`, which is closed with its last reference."""
+    return pa.OSFile(os.fsencode(part.path))
 
 
 def check_unchanged(part: Part) -> None:

@@ -3,7 +3,7 @@
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
@@ -13,7 +13,7 @@ from fedspectra.graph.compute import get_thread_count
 
 T = TypeVar("T")
 
-_RESULTS_PER_THREAD = 2
+_SPARE_RESULT_COUNT = 4
 
 
 @dataclass
@@ -30,14 +30,15 @@ class ReadAhead(Generic[T]):
 
     Taking a task from a stream is serial and can be slow, as in a compressed file. A thread
     therefore takes one from the earliest stream that no other thread is in. A task starts before
-    the later tasks of its stream, so those may wait for it.
+    the later tasks of its stream, so those may wait for it. Other work can share `pool`, as each
+    task is submitted by itself.
     """
 
-    def __init__(self, streams: Iterable[Iterator[Callable[[], T]]]) -> None:
+    def __init__(self, streams: Iterable[Iterator[Callable[[], T]]], pool: Executor) -> None:
         self._streams = deque(map(_Stream, streams))
         self._thread_count = get_thread_count()
         self._condition = threading.Condition()
-        self._pool = ThreadPoolExecutor(self._thread_count, "reader")
+        self._pool = pool
         self._worker_count = 0
 
     def __enter__(self) -> Self:
@@ -48,7 +49,7 @@ class ReadAhead(Generic[T]):
     def __exit__(self, *exception: object) -> None:
         with self._condition:
             self._streams.clear()
-        self._pool.shutdown()
+            self._condition.wait_for(lambda: self._worker_count == 0)
 
     def iter_next_stream(self) -> Iterator[T]:
         """Yield the results of the first stream that has not been consumed, or raise its error."""
@@ -67,11 +68,11 @@ class ReadAhead(Generic[T]):
     def _add_worker(self) -> None:
         # Workers are added one at a time, so that a small file does not start them all.
         if self._worker_count < self._thread_count and self._select_stream():
-            self._pool.submit(self._run_tasks)
+            self._pool.submit(self._run_worker)
             self._worker_count += 1
 
     def _select_stream(self) -> _Stream[T] | None:
-        limit = _RESULTS_PER_THREAD * self._thread_count
+        limit = self._thread_count + _SPARE_RESULT_COUNT
         streams = list(islice(self._streams, limit))
         has_room = sum(len(stream.results) + stream.is_busy for stream in streams) < limit
         for stream in streams:
@@ -81,15 +82,19 @@ class ReadAhead(Generic[T]):
                 return stream
         return None
 
-    def _run_tasks(self) -> None:
-        while True:
-            with self._condition:
-                if (stream := self._select_stream()) is None:
-                    # A worker that waited for an abandoned consumer would block the process's exit.
-                    self._worker_count -= 1
-                    return
+    def _run_worker(self) -> None:
+        # A worker that waited for an abandoned consumer would block the process's exit.
+        with self._condition:
+            if stream := self._select_stream():
                 stream.is_busy = True
+        if stream:
             self._run_next_task(stream)
+        with self._condition:
+            self._worker_count -= 1
+            with suppress(RuntimeError):  # The interpreter is exiting.
+                self._add_worker()
+            if self._worker_count == 0:
+                self._condition.notify_all()
 
     def _run_next_task(self, stream: _Stream[T]) -> None:
         result: Future[T] = Future()

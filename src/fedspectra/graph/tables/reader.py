@@ -1,11 +1,13 @@
 """Turns files and data frames into canonical frames."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import polars as pl
 
+from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.tables.chunks import iter_chunks
 from fedspectra.graph.tables.columns import Header
 from fedspectra.graph.tables.context import FileContext
@@ -92,7 +94,11 @@ def _convert_frame(frame: pl.DataFrame, roles: Sequence[str], context: FileConte
 
 def _iter_file(path: Path, roles: Sequence[str], options: TableOptions) -> Iterator[pl.DataFrame]:
     part = stat_part(path)
-    with ReadAhead([iter_chunks(part, roles, options)]) as frames:
+    chunks = iter_chunks(part, roles, options, Converter.convert_frame)
+    with (
+        ThreadPoolExecutor(get_thread_count(), "reader") as pool,
+        ReadAhead([chunks], pool) as frames,
+    ):
         yield from frames.iter_next_stream()
     check_unchanged(part)
 

@@ -11,6 +11,7 @@ from fedspectra.protocol.errors import ConfigurationError
 
 ACCOUNT_ROLES = ("account_id", "label")
 TRANSFER_ROLES = ("src", "dst", "amount", "timestamp", "transfer_id")
+TRANSFER_ID_ROLES = ("src", "dst", "transfer_id")
 REQUIRED_ROLES = ("account_id", "src", "dst")
 
 Location = Path | tuple[Path, ...]

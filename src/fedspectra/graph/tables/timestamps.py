@@ -7,7 +7,9 @@ from datetime import UTC, datetime
 import numpy as np
 import polars as pl
 import pyarrow as pa
+from numpy.typing import NDArray
 
+from fedspectra.graph.tables.buffers import mark_nulls, view_values
 from fedspectra.graph.tables.context import FileContext, clean_text, is_text
 from fedspectra.graph.tables.numbers import convert_numbers
 from fedspectra.graph.tables.source import DateOrder
@@ -21,6 +23,7 @@ _DATE_AND_TIME = (
     r"(?::(?<second>[0-6]\d(?:[.,]\d+)?))?\s*(?<meridiem>[AaPp][Mm])?\s*(?:Z|UTC|GMT)?"
     r"(?:(?<sign>[+-])(?<offset_hour>\d\d):?(?<offset_minute>\d\d)?)?)?$"
 )
+_TICKS_PER_SECOND = {"s": 1.0, "ms": 1e3}
 _UNAMBIGUOUS_FORMATS = (
     *("%Y %m %d", "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y", "%d %b %y"),
     *("%a %d %b %Y", "%A %d %B %Y", "%a %b %d %Y", "%A %B %d %Y"),
@@ -34,7 +37,8 @@ _ORDERED_FORMATS: dict[DateOrder, tuple[str, ...]] = {
 def convert_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
     """Return Float64 Unix seconds, or the values themselves for a numeric column."""
     if values.dtype in (pl.Datetime, pl.Date):
-        seconds = _convert_datetimes(values)
+        datetimes = values.cast(pl.Datetime("ms")) if values.dtype == pl.Date else values
+        seconds = pl.Series(convert_datetimes(datetimes.to_arrow()))
     elif is_text(values) and _has_dates(values):
         seconds = _parse_timestamps(values.cast(pl.String), context)
     else:
@@ -46,18 +50,26 @@ def _has_dates(values: pl.Series) -> bool:
     return clean_text(values.drop_nulls().head(1000)).str.contains(DATE_PREFIX).any()
 
 
-def _convert_datetimes(values: pl.Series) -> pl.Series:
-    microseconds = values if values.dtype == pl.Datetime("us") else values.dt.epoch("us")
-    return pl.Series(microseconds.to_physical().to_numpy() / 1e6)
+def convert_datetimes(values: pa.TimestampArray) -> NDArray[np.float64]:
+    """Return Unix seconds, rounded down to microseconds, and NaN for each null."""
+    ticks = view_values(values) // 1000 if values.type.unit == "ns" else view_values(values)
+    return mark_nulls(ticks / _TICKS_PER_SECOND.get(values.type.unit, 1e6), values)
+
+
+def parse_iso_timestamps(text: pa.Array) -> NDArray[np.float64] | None:
+    """Return Unix seconds if all of `text` is ISO 8601, with offsets or without."""
+    for time_zone in (None, "UTC"):
+        with suppress(pa.ArrowInvalid):
+            for sample in (text[:100], text):
+                datetimes = sample.cast(pa.timestamp("ns", time_zone))
+            return convert_datetimes(datetimes)
+    return None
 
 
 def _parse_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
     # Arrow parses ISO 8601 about 30 times faster than the general pattern below.
-    for time_zone in (None, "UTC"):
-        with suppress(pa.ArrowInvalid):
-            for sample in (values.head(100), values):
-                datetimes = sample.to_arrow().cast(pa.timestamp("ns", time_zone))
-            return _convert_datetimes(pl.Series(datetimes))
+    if (iso_seconds := parse_iso_timestamps(values.to_arrow())) is not None:
+        return pl.Series(iso_seconds)
 
     text = clean_text(values)
     fields = text.str.extract_groups(_DATE_AND_TIME).struct.unnest()
