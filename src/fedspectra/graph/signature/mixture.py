@@ -46,7 +46,7 @@ def score_mixtures(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     by_pair = np.full((len(NAMES), len(pairs.sizes)), np.nan)
     by_pair[:, chosen] = 1
     by_pair[:, novel] -= _count_phantoms(sample, pairs.first_rows[novel], accounts)
-    return dict(zip(NAMES, by_pair[:, pairs.index], strict=True))
+    return dict(zip(NAMES, by_pair.take(pairs.index, axis=1), strict=True))
 
 
 def _count_phantoms(sample: WeightedSample, real: Indices, accounts: NDArray[np.uint32]) -> Floats:
