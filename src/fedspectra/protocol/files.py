@@ -3,6 +3,8 @@
 import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 
@@ -15,19 +17,26 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_atomically(path: Path, content: bytes) -> None:
-    """Replace `path` durably: after a crash it has either the old or the new content."""
+@contextmanager
+def replace_atomically(path: Path) -> Iterator[Path]:
+    """Yield a file to write. It replaces `path` durably, so a crash leaves the old or the new."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".tmp")
+    os.close(descriptor)
     temporary_path = Path(temporary_name)
     try:
-        with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(descriptor)
+        yield temporary_path
+        with temporary_path.open("rb") as file:
+            os.fsync(file.fileno())
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def write_atomically(path: Path, content: bytes) -> None:
+    """Replace `path` durably: after a crash it has either the old or the new content."""
+    with replace_atomically(path) as temporary_path:
+        temporary_path.write_bytes(content)
 
 
 def try_lock_file(descriptor: int) -> bool:

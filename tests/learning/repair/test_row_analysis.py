@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from itertools import pairwise
+from unittest import mock
 
 import numpy as np
 import polars as pl
@@ -11,7 +12,7 @@ import pytest
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
-from fedspectra.learning.repair import partitions, phantoms, related_rows, repair_graph
+from fedspectra.learning.repair import partitions, phantoms, procedure, related_rows, repair_graph
 from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.node_records import _write_totals
 from fedspectra.learning.repair.row_analysis import RowAnalysis
@@ -165,9 +166,10 @@ def test_skipping_shared_rows_gives_the_result_of_comparing_all_rows(
 
 
 def test_rate_of_appended_rows_applies_to_every_append_of_a_sliding_window(tmp_path):
-    clean = [export_days(day, day + 8) for day in range(0, 64, 8)]
-    parts = clean[:5] + [corrupt_rows(rows, "random_drop") for rows in clean[5:]]
+    clean = [export_days(day, day + 8, ("timestamp",)) for day in range(0, 64, 8)]
+    parts = clean[:5] + [corrupt_rows(rows, "uniform_phantom") for rows in clean[5:]]
     trusted, *_, snapshot = ingest_parts(tmp_path, parts, [(part, part + 5) for part in range(4)])
-    imputed = get_changed_rows(repair_appended_rows(snapshot, trusted, "drop"), "imputed")
-    missing_count = sum(map(len, clean)) - sum(map(len, parts))
-    assert len(imputed) == pytest.approx(missing_count, rel=0.2)
+    with mock.patch.object(procedure, "select_phantoms", wraps=phantoms.select_phantoms) as select:
+        repair_appended_rows(snapshot, trusted, "phantom")
+    injected_count = sum(map(len, parts)) - sum(map(len, clean))
+    assert select.call_args.args[1] == pytest.approx(injected_count, rel=0.1)

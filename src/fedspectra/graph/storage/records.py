@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from safetensors import SafetensorError
-from safetensors.numpy import load_file, save
+from safetensors.numpy import load_file, save_file
 
 from fedspectra.graph.ingest.changes import IngestedSource
 from fedspectra.graph.overlay import AppliedOverlay
@@ -13,7 +13,7 @@ from fedspectra.graph.storage.arrays import create_damage_error
 from fedspectra.graph.storage.layout import SnapshotLayout
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.files import replace_atomically, write_atomically
 
 FORMAT_VERSION = 1
 
@@ -55,7 +55,12 @@ def read_record(path: Path) -> SnapshotRecord:
 
 def write_overlay(path: Path, overlay: AppliedOverlay) -> None:
     arrays = {"removed_rows": overlay.removed_rows, "added_node_keys": overlay.added_node_keys}
-    write_atomically(path, save(arrays | overlay.added_columns))
+    # Serializing to bytes would copy up to 2 GB, and hold the GIL meanwhile.
+    with replace_atomically(path) as temporary_path:
+        try:
+            save_file(arrays | overlay.added_columns, temporary_path)
+        except SafetensorError as error:
+            raise OSError(str(error)) from error
 
 
 def read_overlay(path: Path) -> Overlay:

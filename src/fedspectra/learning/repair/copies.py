@@ -19,7 +19,9 @@ from fedspectra.learning.repair.rows import (
 
 _LAST_COPY_CLASS = CLASS_COUNT - 4
 """Delays of up to an eighth of the window."""
-_MIN_COPY_SHARE = 0.4
+_MIN_CLASS_SHARE = 0.4
+_MIN_TOTAL_SHARE = 0.0002
+"""Of all rows. Fewer copies are a tenth of the smallest change, and not worth a pass."""
 _RATE_MARGIN = 1.1
 
 
@@ -90,9 +92,11 @@ def _estimate_copy_probabilities(analysis: RowAnalysis, rate: float) -> Floats:
         limit = _RATE_MARGIN * counts.sum() * rate / (1 + rate)
         excess = np.diff(np.cumsum(excess).clip(max=limit), prepend=0)
     probabilities = np.clip(excess / np.maximum(unmatched_counts, 1), 0, 1)
-    probabilities[excess < _MIN_COPY_SHARE * counts] = 0
+    probabilities[excess < _MIN_CLASS_SHARE * counts] = 0
     probabilities[0] = probabilities[_LAST_COPY_CLASS + 1 :] = 0
-    return np.asarray(probabilities)
+    return np.asarray(
+        probabilities * (probabilities @ unmatched_counts > _MIN_TOTAL_SHARE * len(rows))
+    )
 
 
 def _count_distant_rows(counts: NDArray[np.intp]) -> int:

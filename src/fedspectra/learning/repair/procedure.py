@@ -67,15 +67,18 @@ def repair_graph(
     row_source = history if history and (can_use_flagged_rows or not history.is_flagged) else None
 
     repair.try_change(Change("repeated_id", analysis.repeated_rows))
-    if row_source is not None:
-        rows = find_rows(row_source.statuses, RowStatus.CONFLICTING)
-        repair.try_change(Change("restored", rows[-MAX_ADDED_ROW_COUNT:]))
+    removals = []
     if history is None or not history.is_flagged or diagnosis.kind == "phantom":
+        # Selected before any rows are added, whose memory would add to that of the comparison.
         copy_count = repair.count_unexplained_rows("duplicate")
         copy_rate = copy_count / max(repair.count_remaining_rows() - copy_count, 1)
         copies, backdated_rows = select_copies(analysis, copy_rate)
-        repair.try_change(Change("copy", copies))
-        repair.try_change(Change("backdated", backdated_rows))
+        removals = [Change("copy", copies), Change("backdated", backdated_rows)]
+    if row_source is not None:
+        rows = find_rows(row_source.statuses, RowStatus.CONFLICTING)[-MAX_ADDED_ROW_COUNT:].copy()
+        repair.try_change(Change("restored", rows))
+    for change in removals:
+        repair.try_change(change)
     if not repair.guard.has_enough_labels:
         return repair.create_result()
 
