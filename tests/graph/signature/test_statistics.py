@@ -228,7 +228,11 @@ def test_sample_estimates_agree_with_the_whole_graph(accounts, transfers, monkey
         assert sampled[name] == pytest.approx(exact[name], abs=3 * sampled[name + ".error"])
 
 
-def test_removing_the_suspect_rows_removes_the_copies(accounts, transfers):
+@pytest.mark.parametrize("group_row_count", [1000, 1 << 18])
+def test_removing_the_suspect_rows_removes_the_copies(
+    accounts, transfers, monkeypatch, group_row_count
+):
+    monkeypatch.setattr("fedspectra.graph.signature.suspects._GROUP_ROW_COUNT", group_row_count)
     graph = build_graph(accounts, pl.concat([transfers, transfers[:500]]))
     suspects = find_suspect_rows(graph)["repeated_ids"]
     assert suspects.tolist() == list(range(ROW_COUNT, ROW_COUNT + 500))

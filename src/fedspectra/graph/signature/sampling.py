@@ -134,13 +134,6 @@ def choose_accounts(graph: Graph, count: int) -> NDArray[np.uint32]:
     return nodes[np.argsort(graph.node_keys[nodes])].astype(np.uint32)
 
 
-def sample_graph(graph: Graph, row_count: int = 2 * SAMPLE_ROW_COUNT) -> Sample:
-    """Return about `row_count` rows from one range of sender keys; all rows if there are fewer."""
-    nodes = choose_nodes(graph, row_count / max(graph.transfer_count, 1))
-    senders = nodes[graph.out_degree[nodes] <= row_count]
-    return Sample(graph, graph.gather_transfers(senders, "outgoing").transfers)
-
-
 def draw_graph_sample(graph: Graph) -> WeightedSample:
     """Return a weighted sample of the whole graph."""
     share = SAMPLE_ROW_COUNT / max(graph.transfer_count, 1)

@@ -94,9 +94,9 @@ def _estimate_copy_probabilities(analysis: RowAnalysis, rate: float) -> Floats:
     probabilities = np.clip(excess / np.maximum(unmatched_counts, 1), 0, 1)
     probabilities[excess < _MIN_CLASS_SHARE * counts] = 0
     probabilities[0] = probabilities[_LAST_COPY_CLASS + 1 :] = 0
-    return np.asarray(
-        probabilities * (probabilities @ unmatched_counts > _MIN_TOTAL_SHARE * len(rows))
-    )
+    if probabilities @ unmatched_counts < _MIN_TOTAL_SHARE * len(rows):
+        probabilities[:] = 0
+    return np.asarray(probabilities)
 
 
 def _count_distant_rows(counts: NDArray[np.intp]) -> int:
