@@ -110,6 +110,16 @@ def test_replaced_accounts_file_keeps_the_append_incremental(bank):
     assert describe_graph(graph) == bank.describe_rebuild()
 
 
+def test_counterparty_that_becomes_an_account_stays_external_in_earlier_snapshots(bank):
+    graphs = [bank.ingest()]
+    descriptions = [bank.describe_rebuild()]
+    for count in (10, 30, 5, 200):
+        bank.add_accounts(count)
+        graphs.append(bank.ingest())
+        descriptions.append(bank.describe_rebuild())
+    assert list(map(describe_graph, graphs)) == descriptions
+
+
 def test_changed_options_rebuild_the_graph(bank):
     bank.ingest()
     source = BankSource(accounts=bank.source.accounts, transfers=bank.source.transfers, features=())

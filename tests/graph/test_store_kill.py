@@ -7,12 +7,13 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.storage import writer
+from fedspectra.graph.storage import arrays, writer
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.graph.transfers import Overlay
@@ -41,11 +42,15 @@ def digest_graph(graph):
 
 def slide_window_until_killed(directory, pinned_version):
     writer._BLOCK_BYTES = 1 << 16  # Small arrays are then written by the background threads too.
+    arrays._MIN_MAPPED_BYTES = 0
     store = GraphStore(directory / "store")
+    pool, compaction = ThreadPoolExecutor(1), None
     for snapshot in itertools.count(store.get_latest().snapshot + 1):
         print(store.ingest(select_window(directory, snapshot)).snapshot, flush=True)
-        store.compact()
+        if compaction:
+            compaction.result()
         store.collect_garbage([pinned_version])
+        compaction = pool.submit(store.compact)
 
 
 def test_sigkill_leaves_a_whole_snapshot_and_the_pinned_version(bank):

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from fedspectra.graph.ingest import reading
-from fedspectra.graph.storage import arrays, writer
+from fedspectra.graph.storage import arrays, compaction, writer
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.errors import InputError, StorageError
@@ -193,3 +193,48 @@ def test_kill_before_any_file_operation_leaves_a_usable_store(bank, monkeypatch)
         assert describe_graph(store.get_latest()) == new_description
         assert describe_graph(store.open_version(pinned.version)) == pinned_description
         assert len(list(directory.glob("*/*"))) == len(bank.list_store_files())
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+@pytest.mark.parametrize("change", ["append", "expiry", "full window"])
+def test_ingests_finish_during_a_compaction(bank, monkeypatch, is_copied, change):
+    def change_files():
+        for step in range(3):
+            bank.add_accounts(2)
+            path = bank.add_transfers(20, first_dst=100 * step)
+            if change == "expiry" and step:
+                bank.expire_oldest_part()
+            if change == "full window":
+                min(bank.source.transfers.iterdir()).write_bytes(path.read_bytes())
+            graphs.append(bank.ingest())
+            GraphStore(bank.store.directory).collect_garbage([graphs[0].version])
+
+    def index_after_changes(*arguments):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(change_files).result(timeout=60)
+        return index_new_rows(*arguments)
+
+    bank.add_accounts(2000)  # The node count then does not double, which would renumber.
+    bank.ingest()
+    for _ in range(2):
+        bank.add_transfers(100)
+        bank.ingest()
+    if is_copied:
+        bank.expire_oldest_part()
+        bank.ingest()
+    graphs = [bank.store.get_latest()]
+    first_description, index_new_rows = describe_graph(graphs[0]), compaction.index_new_rows
+    with monkeypatch.context() as patch:
+        patch.setattr(compaction, "index_new_rows", index_after_changes)
+        bank.store.compact()
+
+    store = GraphStore(bank.store.directory)
+    store.collect_garbage([graphs[0].version])
+    latest = store.get_latest()
+    assert (latest.version, latest.new_row_start) == (graphs[3].version, graphs[3].new_row_start)
+    assert describe_graph(latest) == describe_graph(graphs[3]) == bank.describe_rebuild()
+    assert describe_graph(store.open_version(graphs[0].version)) == first_description
+    is_compacted = latest.storage.layout != graphs[3].storage.layout
+    assert is_compacted == (change != "full window")
+    bank.add_transfers(5)
+    assert describe_graph(bank.ingest()) == bank.describe_rebuild()

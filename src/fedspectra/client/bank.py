@@ -43,7 +43,7 @@ class Client:
 
     The next snapshot is ingested only after an update on the current one has been counted, so the
     detector sees the new rows of every snapshot. Ingest, repair and compaction run in threads, and
-    no round waits for a repair. Only an ingest waits for a compaction.
+    no round waits for a repair or a compaction.
     """
 
     def __init__(self, config: ClientConfig) -> None:

@@ -24,8 +24,9 @@ def build_graph(
     """
     base = previous.storage if previous is not None and append else None
     storage = MemoryStorage(base.arrays if base else {})
-    builder = SnapshotBuilder(storage, base.layout if base else None)
-    builder.accounts = builder.labels = None
+    builder = SnapshotBuilder(storage, base)
+    builder.remove_accounts()
+    builder.labels = None
     builder.add_accounts(
         convert_account_batch(extract_account_rows(accounts, "accounts"), "accounts")
     )
@@ -35,4 +36,4 @@ def build_graph(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,
     )
-    return Graph(LoadedSnapshot(layout, storage, builder.node_table))
+    return Graph(LoadedSnapshot(layout, storage, builder.get_indexes()))

@@ -11,19 +11,20 @@ refers to. Deletion takes the opposite order. A kill therefore leaves unreferenc
 import fcntl
 import weakref
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pyarrow as pa
 from msgspec.structs import replace
 
-from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.ingest.builder import SnapshotBuilder
-from fedspectra.graph.ingest.capacity import check_free_space
 from fedspectra.graph.ingest.changes import IngestedSource, SourceChange, compare_source
 from fedspectra.graph.ingest.reading import apply_change
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
+from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
 from fedspectra.graph.storage.layout import iter_references
+from fedspectra.graph.storage.mappings import FileMappings
 from fedspectra.graph.storage.records import (
     SnapshotRecord,
     read_overlay,
@@ -31,19 +32,18 @@ from fedspectra.graph.storage.records import (
     write_overlay,
     write_record,
 )
-from fedspectra.graph.storage.segments import compact_transfers, estimate_compaction_bytes
-from fedspectra.graph.storage.snapshot import LoadedSnapshot
+from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import IncompleteFileError, StorageError
-from fedspectra.protocol.files import sync_directory
+from fedspectra.protocol.files import sync_directory, try_lock_file
 
 
 class GraphStore:
     """Immutable graph versions on disk. Any thread or process may call any method.
 
-    `ingest`, `compact` and `collect_garbage` wait for each other; the other methods do not wait
-    for an ingest or a compaction. A `Graph` stays valid whatever happens to the store.
+    `ingest` and `collect_garbage` wait for each other, and for the instants at which a compaction
+    starts and is published. A `Graph` stays valid whatever happens to the store.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -56,6 +56,7 @@ class GraphStore:
             path.mkdir(exist_ok=True)
         sync_directory(directory)
         self._verifier = ArrayVerifier(self._arrays)
+        self._mappings = FileMappings()
         self._latest: Graph | None = None
         self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
         # After a compaction, two objects can have the same version.
@@ -116,27 +117,32 @@ class GraphStore:
     def compact(self) -> None:
         """Merge the latest snapshot's segments and drop its expired rows, if that is due.
 
-        The snapshot keeps its id and its content. `collect_garbage` frees the replaced arrays.
+        Ingests continue meanwhile, and the result applies to the snapshot that is then the latest.
+        That keeps its id and its content. `collect_garbage` frees the replaced arrays.
         """
-        with self._write_exclusively():
-            record = self._read_latest_record()
-            if record is None or not (size := estimate_compaction_bytes(record.layout.transfers)):
-                return
-            snapshot = self._open_latest(record).storage
+        with ExitStack() as locks, self._translate_errors(), use_background_pool():
+            locks.enter_context(self._lock_file("compaction.lock", fcntl.LOCK_EX))
+            with self._write_exclusively():
+                record = self._read_latest_record()
+                if record is None or not estimate_compaction_bytes(record.layout.transfers):
+                    return
+                self._open_latest(record)
+                with self._lock_file("delete.lock", fcntl.LOCK_EX):
+                    self._delete_unreferenced_arrays()
             with self._write_arrays() as storage:
-                check_free_space(self.directory, size, "compaction")
-                layout = record.layout
-                transfers = compact_transfers(storage, layout.transfers, layout.node_keys.length)
-                if transfers.columns != layout.transfers.columns:
-                    # The copy would give a valid checksum to damage since the store was opened.
-                    ArrayVerifier(self._arrays).verify_arrays(snapshot.arrays, record.checksums)
-            record = replace(record, layout=replace(layout, transfers=transfers))
-            self._publish_record(record, storage, snapshot.node_table)
+                compaction = Compaction(storage, record)
+                locks.enter_context(self._write_exclusively())
+                record = self._read_latest_record() or record
+                indexes = self._open_latest(record).storage.indexes
+                compacted = compaction.apply_to_record(record)
+            if compacted:
+                self._publish_record(compacted, storage, indexes)
 
     def collect_garbage(self, keep: Collection[str] = ()) -> None:
         """Delete every version except `keep`, the latest snapshot, and those still in use.
 
         A version is in use while a `Graph` that this object returned for it is referenced.
+        While a compaction runs, the versions' arrays remain until the next call.
         """
         with self._write_exclusively(), self._lock_file("delete.lock", fcntl.LOCK_EX):
             overlays, records = _list_versions(self._overlays), _list_versions(self._snapshots)
@@ -149,7 +155,7 @@ class GraphStore:
                     for path in obsolete_paths:
                         path.unlink()
                     sync_directory(directory)
-            self._delete_unreferenced_arrays()
+            self._delete_arrays_unless_compacting()
 
     def _ingest_change(
         self, source: BankSource, change: SourceChange, record: SnapshotRecord | None
@@ -161,21 +167,22 @@ class GraphStore:
         # their count doubles bounds that waste at a constant cost per row.
         if base and change.transfers.expired and len(base.node_keys) > 2 * initial_node_count:
             base = None
+        # A killed process may have left arrays that use the space that this write needs.
+        with self._lock_file("delete.lock", fcntl.LOCK_EX):
+            self._delete_arrays_unless_compacting()
         with self._write_arrays() as storage:
-            if base:
-                builder = SnapshotBuilder(storage, base.layout, base.node_table)
-            else:
-                builder, change = SnapshotBuilder(storage, None), change.reread_parts()
+            builder = SnapshotBuilder(storage, base)
+            change = change if base else change.reread_parts()
             ingested = apply_change(builder, source, change, storage)
             storage.start_sync()
             number = record.layout.snapshot + 1 if record else 1
             layout = builder.finish_snapshot(number, kept_row_count)
         node_count = initial_node_count if base else layout.node_keys.length
         record = SnapshotRecord(layout, record.checksums if record else {}, ingested, node_count)
-        return self._publish_record(record, storage, builder.node_table)
+        return self._publish_record(record, storage, builder.get_indexes())
 
     def _publish_record(
-        self, record: SnapshotRecord, storage: FileStorage, node_table: NodeTable | None
+        self, record: SnapshotRecord, storage: FileStorage, indexes: NodeIndexes
     ) -> Graph:
         """Publish `record`, whose checksums are those from before the writes of `storage`."""
         checksums = storage.extend_checksums(record.checksums)
@@ -184,7 +191,7 @@ class GraphStore:
         record = replace(record, checksums=checksums)
         write_record(self._snapshots, record)
         self._verifier.accept_arrays(arrays, checksums)
-        self._latest = self._open_record(record, node_table)
+        self._latest = self._open_record(record, indexes)
         return self._latest
 
     def _read_latest_record(self) -> SnapshotRecord | None:
@@ -197,8 +204,8 @@ class GraphStore:
             self._latest = graph = self._open_record(record)
         return graph
 
-    def _open_record(self, record: SnapshotRecord, node_table: NodeTable | None = None) -> Graph:
-        snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays), node_table)
+    def _open_record(self, record: SnapshotRecord, indexes: NodeIndexes | None = None) -> Graph:
+        snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays, self._mappings), indexes)
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)
         return self._track_graph(Graph(snapshot))
 
@@ -206,6 +213,12 @@ class GraphStore:
         self._open_graphs[graph.version] = graph
         self._pinned_graphs.add(graph)
         return graph
+
+    def _delete_arrays_unless_compacting(self) -> None:
+        """No record need refer to the arrays that a compaction reads and writes."""
+        with (self.directory / "compaction.lock").open("a") as file:
+            if try_lock_file(file.fileno()):
+                self._delete_unreferenced_arrays()
 
     def _delete_unreferenced_arrays(self) -> None:
         layouts = [read_record(path).layout for path in _list_versions(self._snapshots).values()]
@@ -216,10 +229,7 @@ class GraphStore:
 
     @contextmanager
     def _write_arrays(self) -> Iterator[FileStorage]:
-        # A killed process may have left arrays that use the space that this write needs.
-        with self._lock_file("delete.lock", fcntl.LOCK_EX):
-            self._delete_unreferenced_arrays()
-        storage = FileStorage(self._arrays)
+        storage = FileStorage(self._arrays, self._mappings)
         try:
             yield storage
             storage.sync_writes()

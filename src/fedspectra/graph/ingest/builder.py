@@ -9,6 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBatch
 from fedspectra.graph.storage.arrays import ArrayStorage
@@ -19,6 +20,7 @@ from fedspectra.graph.storage.layout import (
     TransfersLayout,
 )
 from fedspectra.graph.storage.segments import index_new_rows
+from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.protocol.errors import InputError
 
 MAX_NODE_COUNT = 2**31 - 1
@@ -27,27 +29,34 @@ MAX_TRANSFER_COUNT = 2**31 - 1
 
 
 class SnapshotBuilder:
-    """Appends batches to the tables of `base`, or to empty tables.
+    """Appends batches to the tables of `base`, or to empty tables."""
 
-    To replace a table instead, set its attribute to None before adding its first batch.
-    """
-
-    def __init__(
-        self,
-        storage: ArrayStorage,
-        base: SnapshotLayout | None,
-        node_table: NodeTable | None = None,
-    ) -> None:
+    def __init__(self, storage: ArrayStorage, base: LoadedSnapshot | None) -> None:
         self._storage = storage
-        self._node_keys = base.node_keys if base else storage.create_array("node_keys", np.uint64)
-        # A failed ingest leaves nodes in the table that no snapshot has.
-        if node_table is None or node_table.node_count != self._node_keys.length:
-            node_table = NodeTable.from_distinct_keys(storage.load_array(self._node_keys))
-        self.node_table = node_table
-        self.accounts = base.accounts if base else None
-        self.labels = base.labels if base else None
-        self.transfers = base.transfers if base else None
-        self._is_account: NDArray[np.bool_] | None = None
+        layout = base.layout if base else None
+        self.accounts = layout.accounts if layout else None
+        self.labels = layout.labels if layout else None
+        self.transfers = layout.transfers if layout else None
+        if base is None:
+            self._node_keys = storage.create_array("node_keys", np.uint64)
+            self.node_table = NodeTable(np.empty(0, np.uint64))
+            self.remove_accounts()
+            return
+        self._node_keys, self.node_table = base.layout.node_keys, base.get_node_table()
+        self._account_rows = base.get_account_index().create_successor()
+        if self.node_table.node_count != len(base.node_keys):
+            # Another builder, which may have failed, has added nodes to both indexes.
+            self.node_table = NodeTable.from_distinct_keys(base.node_keys)
+            self._account_rows = AccountRows.from_nodes(base.account_nodes, len(base.node_keys))
+
+    def remove_accounts(self) -> None:
+        """Empty the accounts table. Its nodes become external."""
+        self.accounts = None
+        self._account_rows = AccountRows.from_nodes(np.empty(0, np.uint32), 0)
+
+    def get_indexes(self) -> NodeIndexes:
+        self._account_rows.add_nodes(self.node_table.node_count)
+        return NodeIndexes(self.node_table, self._account_rows)
 
     def add_accounts(self, batch: AccountBatch) -> None:
         storage = self._storage
@@ -66,7 +75,7 @@ class SnapshotBuilder:
         if batch.feature_names != accounts.feature_names:
             features = features[:, [*map(batch.feature_names.index, accounts.feature_names)]]
         nodes = self._assign_nodes(batch.keys, batch.origin)
-        self._check_new_accounts(accounts, batch.ids, nodes, batch.origin)
+        self._assign_account_rows(accounts, batch.ids, nodes, batch.origin)
         ids = storage.append_values(accounts.ids, batch.id_file)
         self.accounts = replace(
             accounts,
@@ -108,13 +117,6 @@ class SnapshotBuilder:
         }
         self.transfers = replace(transfers, columns=columns)
 
-    def expire_transfers(self, row_count: int) -> None:
-        """Remove the oldest `row_count` transfers."""
-        assert self.transfers is not None
-        expired_count = self.transfers.expired_count + row_count
-        segments = tuple(item for item in self.transfers.segments if item.stop > expired_count)
-        self.transfers = replace(self.transfers, expired_count=expired_count, segments=segments)
-
     def finish_snapshot(self, snapshot: int, new_row_start: int) -> SnapshotLayout:
         """Index the added transfers. Both tables must have received a batch or have a base."""
         assert self.accounts is not None and self.transfers is not None
@@ -134,24 +136,20 @@ class SnapshotBuilder:
         check_limit(origin, "distinct ids", self.node_table.node_count, MAX_NODE_COUNT)
         return nodes
 
-    def _check_new_accounts(
+    def _assign_account_rows(
         self, accounts: AccountsLayout, ids: pa.Array, nodes: NDArray[np.uint32], origin: str
     ) -> None:
-        if self._is_account is None:
-            self._is_account = np.zeros(self.node_table.node_count, np.bool_)
-            self._is_account[self._storage.load_array(accounts.nodes)] = True
-        self._is_account.resize(self.node_table.node_count, refcheck=False)
-        is_duplicate = self._is_account[nodes]
-        if not np.all(nodes[1:] > nodes[:-1]):
+        self._account_rows.add_nodes(self.node_table.node_count)
+        first_row = accounts.nodes.length
+        if not self._account_rows.add_accounts(nodes, first_row):
+            is_duplicate = self._account_rows.values[nodes] != first_row + np.arange(len(nodes))
             is_duplicate |= pl.Series(nodes).is_duplicated().to_numpy()
-        if is_duplicate.any():
             duplicates = pl.Series(ids).filter(is_duplicate).unique(maintain_order=True)
             examples = ", ".join(repr(value) for value in duplicates.head(10))
             raise InputError(
                 f"{origin}: duplicate account_id {examples} ({len(duplicates)} in total). Keep one "
                 "row per account across all account files; later labels belong in the labels table."
             )
-        self._is_account[nodes] = True
 
 
 def check_limit(origin: str, quantity: str, count: int, limit: int) -> None:

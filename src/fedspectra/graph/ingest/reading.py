@@ -30,6 +30,7 @@ from fedspectra.graph.ingest.changes import (
 )
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import FileStorage
+from fedspectra.graph.storage.segments import expire_rows
 from fedspectra.graph.tables import BankSource, Part, TableOptions
 from fedspectra.graph.tables.chunks import iter_chunks, open_table
 from fedspectra.graph.tables.conversion import Converter
@@ -56,11 +57,12 @@ def apply_change(
 ) -> IngestedSource:
     """Apply `change` to `builder`, which writes to `storage`, and return the resulting parts."""
     if not change.accounts.kept:
-        builder.accounts = None
+        builder.remove_accounts()
     if not change.labels.kept:
         builder.labels = None
     if builder.transfers is not None:
-        builder.expire_transfers(sum(part.row_count for part in change.transfers.expired))
+        expired_count = sum(part.row_count for part in change.transfers.expired)
+        builder.transfers = expire_rows(builder.transfers, expired_count)
 
     account_options = _fix_features(builder, source, change.accounts.added)
     convert_transfers = partial(convert_transfer_batch, table=builder.node_table)

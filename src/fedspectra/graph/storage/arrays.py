@@ -1,6 +1,5 @@
 """Append-only arrays, in memory or in memory-mapped files."""
 
-import mmap
 import secrets
 from abc import ABC, abstractmethod
 from collections import defaultdict
@@ -18,13 +17,14 @@ from fedspectra.graph.index.row_index import Words
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, read_checksum
 from fedspectra.graph.storage.layout import ArrayReference
-from fedspectra.graph.storage.writer import ArrayWriter, request_huge_pages
+from fedspectra.graph.storage.mappings import FileMappings
+from fedspectra.graph.storage.writer import ArrayWriter
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
 
 Arrays = Mapping[ArrayReference, NDArray[Any]]
 
-# A mapping holds a file descriptor, which hundreds of small graphs in one process cannot afford.
+# A process may have only 65,530 mappings, which thousands of small graphs would use up.
 _MIN_MAPPED_BYTES = 1 << 20
 _SYNC_THREAD_COUNT = 16
 
@@ -90,8 +90,9 @@ class MemoryStorage(ArrayStorage):
 class FileStorage(ArrayStorage):
     """One file of raw values per array. The caller must not modify values after appending them."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, mappings: FileMappings) -> None:
         self.directory = directory
+        self._mappings = mappings
         self.pool = ThreadPoolExecutor(get_thread_count(), "ingest")
         """Runs the writes. The readers share it, as more threads than cores wait for the GIL."""
         self._sync_pool = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
@@ -150,12 +151,7 @@ class FileStorage(ArrayStorage):
             raise create_damage_error(path, f"is missing or shorter than {byte_count} bytes")
         if byte_count < _MIN_MAPPED_BYTES:
             return np.fromfile(path, array.dtype, array.length)
-        # A copy-on-write mapping protects the file and has the same Numba type as an ordinary
-        # array. A read-only one would make Numba compile each kernel a second time.
-        with path.open("rb") as file:
-            mapping = mmap.mmap(file.fileno(), byte_count, access=mmap.ACCESS_COPY)
-        request_huge_pages(mapping)
-        return np.frombuffer(mapping, array.dtype)
+        return self._mappings.map_prefix(path, byte_count).view(array.dtype)
 
 
 class ArrayVerifier:

@@ -1,5 +1,6 @@
 """A loaded snapshot: its arrays, and the values derived from them on first use."""
 
+from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 
@@ -7,7 +8,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
@@ -18,11 +19,19 @@ from fedspectra.graph.transfers import Direction
 ENDPOINT_COLUMNS: dict[Direction, str] = {"outgoing": "src", "incoming": "dst"}
 
 
+@dataclass
+class NodeIndexes:
+    """What a snapshot builds on first use, unless its builder has passed it on."""
+
+    node_table: NodeTable | None = None
+    account_rows: AccountRows | None = None
+
+
 class LoadedSnapshot:
     """Holds every array open, so it stays valid after its files are compacted or deleted."""
 
     def __init__(
-        self, layout: SnapshotLayout, storage: ArrayStorage, node_table: NodeTable | None = None
+        self, layout: SnapshotLayout, storage: ArrayStorage, indexes: NodeIndexes | None = None
     ) -> None:
         self.layout = layout
         self.arrays = {array: storage.load_array(array) for array in iter_references(layout)}
@@ -35,26 +44,30 @@ class LoadedSnapshot:
             name: self.arrays[array][layout.transfers.expired_count :]
             for name, array in layout.transfers.columns.items()
         }
-        self.node_table = node_table
+        self.indexes = indexes or NodeIndexes()
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1."""
-        if self.node_table is None:
-            self.node_table = NodeTable.from_distinct_keys(self.node_keys)
-        nodes = self.node_table.find_nodes(keys)
+        nodes = self.get_node_table().find_nodes(keys)
         # Later snapshots share the table and add to it.
         nodes[nodes >= len(self.node_keys)] = MISSING
         return nodes.view(np.int32)
 
-    @cached_property
+    @property
     def account_rows(self) -> NDArray[np.int32]:
-        rows = np.full(len(self.node_keys), -1, np.int32)
+        return self.get_account_index().values
 
-        def write_rows(start: int, stop: int) -> None:
-            rows[self.account_nodes[start:stop]] = np.arange(start, stop, dtype=np.int32)
+    def get_account_index(self) -> AccountRows:
+        if self.indexes.account_rows is None:
+            self.indexes.account_rows = AccountRows.from_nodes(
+                self.account_nodes, len(self.node_keys)
+            )
+        return self.indexes.account_rows
 
-        run_in_parallel(write_rows, len(self.account_nodes), chunk_size=1 << 19)
-        return rows
+    def get_node_table(self) -> NodeTable:
+        if self.indexes.node_table is None:
+            self.indexes.node_table = NodeTable.from_distinct_keys(self.node_keys)
+        return self.indexes.node_table
 
     @cached_property
     def labels(self) -> NDArray[np.int16]:

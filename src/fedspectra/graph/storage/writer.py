@@ -6,7 +6,7 @@ import sys
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Executor, Future
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -14,12 +14,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
+from fedspectra.graph.storage.mappings import map_file
 
 _BLOCK_BYTES = 1 << 22
 """A multiple of the huge page size, so that the page cache holds the file in huge pages."""
 _WINDOW_BLOCK_COUNT = 8
 _MAX_PENDING_BLOCK_COUNT = 3
 _SYNC_INTERVAL_BYTES = 1 << 24
+_MIN_BACKGROUND_BYTES = 1 << 19
+_NO_WINDOW = np.empty(0, np.uint8)
 
 
 class ArrayWriter:
@@ -37,7 +40,7 @@ class ArrayWriter:
         self._pool, self._sync_pool = pool, sync_pool
         self._original_size = self._submitted_size = self._size = self._synced_size = offset
         self._pieces: list[NDArray[Any]] = []
-        self._window_offset, self._window = offset, np.empty(0, np.uint8)
+        self._window_offset, self._window = offset, _NO_WINDOW
         self._writes: deque[Future[int]] = deque()
         self._sync: Future[None] | None = None
 
@@ -92,6 +95,7 @@ class ArrayWriter:
         if self._sync:
             self._sync.result()
         if len(self._window):
+            self._window = _NO_WINDOW
             os.ftruncate(self._descriptor, self._size)
 
     def discard_values(self) -> None:
@@ -103,7 +107,7 @@ class ArrayWriter:
 
     def close_file(self) -> None:
         """The caller has shut the pools down."""
-        self._window = self._window[:0].copy()
+        self._window = _NO_WINDOW
         os.close(self._descriptor)
 
     def _submit_block(self) -> None:
@@ -115,16 +119,15 @@ class ArrayWriter:
                 self._window_offset = offset
             target = self._window[offset - self._window_offset :][:_BLOCK_BYTES]
             self._writes.append(self._pool.submit(_copy_pieces, target, offset, pieces))
-        elif pieces:
+        elif self._size - offset >= _MIN_BACKGROUND_BYTES:
             self._writes.append(self._pool.submit(_write_pieces, self._descriptor, offset, pieces))
+        elif pieces:
+            self.checksum += _write_pieces(self._descriptor, offset, pieces)
 
     def _map_range(self, offset: int, size: int) -> NDArray[np.uint8]:
         # A full disk must fail the allocation, because it would make a page fault end the process.
         os.posix_fallocate(self._descriptor, offset, size)
-        mapping = mmap.mmap(self._descriptor, size, offset=offset)
-        mapping.madvise(mmap.MADV_RANDOM)
-        request_huge_pages(mapping)
-        return np.frombuffer(mapping, np.uint8)
+        return map_file(self._descriptor, offset, size, mmap.MAP_SHARED)
 
     def _wait_for_writes(self, pending_count: int) -> None:
         while len(self._writes) > pending_count:
@@ -147,10 +150,3 @@ def _write_pieces(descriptor: int, offset: int, pieces: list[NDArray[Any]]) -> i
         remainder = values.view(np.uint8)[written_size:]
         written_size += os.pwrite(descriptor, remainder.data, offset + written_size)
     return compute_checksum(values, offset // values.itemsize)
-
-
-def request_huge_pages(mapping: mmap.mmap) -> None:
-    """Have the kernel load and map the file of `mapping` in huge pages, where it can."""
-    if sys.platform == "linux":
-        with suppress(OSError):  # The kernel may be built without huge pages.
-            mapping.madvise(mmap.MADV_HUGEPAGE)

@@ -1,0 +1,55 @@
+"""Memory mappings of array files, which the snapshots of a store share."""
+
+import ctypes
+import mmap
+import os
+import sys
+import weakref
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64]
+_libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+_libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+
+
+class FileMappings:
+    """Maps each file once and past its end, so that an append faults in only the new pages."""
+
+    def __init__(self) -> None:
+        self._mappings: weakref.WeakValueDictionary[Path, NDArray[np.uint8]]
+        self._mappings = weakref.WeakValueDictionary()
+
+    def map_prefix(self, path: Path, byte_count: int) -> NDArray[np.uint8]:
+        """Return the first `byte_count` bytes of `path`, which must have that many."""
+        mapping = self._mappings.get(path)
+        if mapping is None or len(mapping) < byte_count:
+            # Only Linux promises that a private mapping shows later writes to the file.
+            spare_count = byte_count // 2 if sys.platform == "linux" else 0
+            with path.open("rb", buffering=0) as file:
+                # A private mapping protects the file and has the same Numba type as an ordinary
+                # array. A read-only one would make Numba compile each kernel a second time.
+                mapping = map_file(file.fileno(), 0, byte_count + spare_count, mmap.MAP_PRIVATE)
+            self._mappings[path] = mapping
+        return mapping[:byte_count]
+
+
+def map_file(descriptor: int, offset: int, size: int, flags: int) -> NDArray[np.uint8]:
+    """Return a writable mapping, in huge pages where possible, that lasts as long as its views.
+
+    Python's `mmap` cannot map past the end of a file, and holds a descriptor per mapping.
+    """
+    address = _libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, descriptor, offset)
+    if address == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    memory = (ctypes.c_uint8 * size).from_address(address)
+    weakref.finalize(memory, _libc.munmap, address, size).atexit = False
+    if sys.platform == "linux":
+        _libc.madvise(address, size, mmap.MADV_HUGEPAGE)  # It fails in a kernel without them.
+        if flags == mmap.MAP_SHARED:
+            _libc.madvise(address, size, mmap.MADV_RANDOM)  # Each writer takes its own faults.
+    return np.frombuffer(memoryview(memory), np.uint8)
