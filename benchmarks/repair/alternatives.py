@@ -179,10 +179,8 @@ def apply_fedsdr_rule(snapshot: Graph, model: GlobalModel) -> Graph:
 def _embed_nodes(graph: Graph, model: GlobalModel) -> np.ndarray:
     """Return the classifier's hidden states, with unit length."""
     builder = InputBuilder(graph, model.spec)
-    inputs = builder.allocate_inputs(graph.node_count)
     nodes = np.arange(graph.node_count, dtype=np.uint32)
-    label_sets = builder.allocate_label_sets(graph.node_count)
-    builder.write_node_inputs(nodes, builder.sample_transfers(nodes), inputs, label_sets)
+    inputs, _ = builder.build_node_inputs(nodes, builder.sample_transfers(nodes))
     states = instantiate_model(model.spec, model.parameters).network.encode(
         torch.from_numpy(inputs)
     )

@@ -1,10 +1,13 @@
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 from sklearn.metrics import roc_auc_score
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning import predict_accounts, predict_scores
+from fedspectra.learning import create_initial_parameters, predict_accounts, predict_scores, register_architecture
+from fedspectra.learning.network import DefaultNetwork
+from fedspectra.protocol.model import ModelSpec
 from tests.learning.small_banks import (
     MODEL,
     compute_log_odds,
@@ -28,6 +31,37 @@ def test_whole_graph_inference_matches_mini_batch_inference(parameters):
         compute_log_odds(predict_accounts(graph, parameters, MODEL, rows)),
         atol=0.02,
     )
+
+
+class UnfusedNetwork(DefaultNetwork):
+    """Inference calls the methods of a subclass."""
+
+
+@pytest.mark.parametrize(
+    ("feature_count", "hidden_size", "class_count", "columns"),
+    [
+        (0, 64, 2, ()),
+        (1, 2, 2, ("amount",)),
+        (32, 64, 2, ("amount", "timestamp")),
+        (45, 75, 3, ("timestamp",)),
+        (130, 200, 40, ("amount", "timestamp")),
+    ],
+)
+def test_fused_kernels_compute_the_default_network(feature_count, hidden_size, class_count, columns):
+    generator = np.random.default_rng(feature_count)
+    features = {f"feature_{index}": generator.normal(size=600) for index in range(feature_count)}
+    labels = generator.integers(class_count, size=600)
+    accounts = pl.DataFrame({"account_id": np.arange(600), "label": labels, **features})
+    transfers = create_frames(0)[1].select("src", "dst", *columns)
+    graph = build_graph(accounts, pl.concat([transfers, transfers.with_columns(pl.col("src") % 3)]))
+    model = ModelSpec(feature_names=tuple(features), hidden_size=hidden_size, class_count=class_count)
+    parameters = create_initial_parameters(model, seed=0)
+    register_architecture("unfused", UnfusedNetwork)
+    fused = predict_scores(graph, parameters, model)
+    unfused = predict_scores(graph, parameters, replace(model, architecture="unfused"))
+    np.testing.assert_allclose(fused, unfused, rtol=2e-3)
+    batch_scores = predict_accounts(graph, parameters, model, np.arange(600))
+    np.testing.assert_allclose(compute_log_odds(fused), compute_log_odds(batch_scores), atol=0.02)
 
 
 @pytest.mark.parametrize("row", range(4))

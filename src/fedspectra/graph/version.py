@@ -54,6 +54,8 @@ class Graph:
         self.account_count = len(self.account_nodes)
         self.snapshot_row_count = layout.transfers.row_count
         """Rows before the overlay. The rows that an overlay adds are numbered from here."""
+        self.row_count = self.snapshot_row_count + (overlay.added_count if overlay else 0)
+        """Rows of the snapshot and the overlay, including the hidden ones."""
         self.transfer_count = self.snapshot_row_count
         if overlay is not None:
             self.transfer_count += overlay.added_count - len(overlay.removed_rows)
@@ -116,9 +118,8 @@ class Graph:
                 chunk = chunk.select_rows(is_kept)
             yield chunk
         start = max(start, self.snapshot_row_count)
-        stop = self.snapshot_row_count + (self.overlay.added_count if self.overlay else 0)
-        if start < stop:
-            yield self.read_transfers(np.arange(start, stop, dtype=np.uint32), columns)
+        if start < self.row_count:
+            yield self.read_transfers(np.arange(start, self.row_count, dtype=np.uint32), columns)
 
     def slice_transfers(
         self, start: int, stop: int, columns: Sequence[Column] = ALL_COLUMNS
@@ -144,8 +145,7 @@ class Graph:
         self, rows: NDArray[Any], columns: Sequence[Column] = ALL_COLUMNS
     ) -> Transfers:
         """Return the transfers at `rows`, including any that the overlay hides."""
-        added_count = self.overlay.added_count if self.overlay else 0
-        rows = _check_indices("rows", rows, self.snapshot_row_count + added_count)
+        rows = _check_indices("rows", rows, self.row_count)
         names = self._select_column_names(columns)
         return Transfers(rows, **self._read_columns(names, rows))
 
@@ -179,6 +179,16 @@ class Graph:
             raise ValueError(f"fanout is {fanout}, but must not be negative")
         return self._select_transfers(nodes, direction, fanout, seed, columns)
 
+    def sample_rows(
+        self, nodes: NDArray[Any], direction: Direction, fanout: int, seed: int
+    ) -> tuple[NDArray[np.int64], NDArray[np.uint32], NDArray[np.uint32]]:
+        """Return the offsets and the rows of `sample_transfers`, and the node of each row."""
+        # The kernel checks uint32 nodes itself, which saves two GIL handovers.
+        if getattr(nodes, "dtype", None) != np.uint32:
+            nodes = _check_indices("nodes", nodes, self.node_count)
+        nodes = np.require(nodes, np.uint32, ["C", "W"])
+        return self._get_adjacency(direction).select_rows(nodes, fanout, seed, self.node_keys)
+
     def _select_transfers(
         self,
         nodes: NDArray[Any],
@@ -187,12 +197,7 @@ class Graph:
         seed: int,
         columns: Sequence[Column],
     ) -> Neighborhoods:
-        # The kernel checks uint32 nodes itself, which saves two GIL handovers.
-        if getattr(nodes, "dtype", None) != np.uint32:
-            nodes = _check_indices("nodes", nodes, self.node_count)
-        nodes = np.require(nodes, np.uint32, ["C", "W"])
-        adjacency = self._get_adjacency(direction)
-        offsets, rows, owners = adjacency.select_rows(nodes, fanout, seed, self.node_keys)
+        offsets, rows, owners = self.sample_rows(nodes, direction, fanout, seed)
         own_name = ENDPOINT_COLUMNS[direction]
         names = [name for name in self._select_column_names(columns) if name != own_name]
         values = {own_name: owners, **self._read_columns(names, rows)}

@@ -5,37 +5,34 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import BinaryIO
+from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
 
-from fedspectra.graph.compute import run_concurrently, run_in_parallel
+from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs.builder import InputBuilder, Nodes
-from fedspectra.learning.inputs.sampling import FANOUT, TransferSample
+from fedspectra.learning.fused import FusedStages
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.sampling import FANOUT, Nodes
 from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraphs
 from fedspectra.learning.intercept import fit_intercept
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.model import FederatedModel, instantiate_model
-from fedspectra.learning.network import Network, NetworkShape
-from fedspectra.learning.states import StateFile, Words
+from fedspectra.learning.network import DefaultNetwork, NetworkShape
+from fedspectra.learning.record_file import RecordFile, Words
+from fedspectra.learning.stages import NetworkStages
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 _CHUNK_VALUE_COUNT = 12_000_000
 """Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
-_MAX_BATCH_SIZE = 1 << 17
-"""Nodes whose transfers one thread reads at once. The more, the closer together their rows are."""
-_MIN_BATCH_COUNT = 256
 _SHARED_BATCH_COUNT = 16
 """Mini-batches that read the store together, which is one pass over it at worst."""
 
-_Stage = Callable[[Nodes, TransferSample], tuple[Tensor, Words]]
-"""Returns the states and the label sets of some nodes."""
+Floats = NDArray[np.float32]
 
 
 def predict_accounts(
@@ -68,113 +65,110 @@ def predict_scores(
     """Return [account, class] probabilities.
 
     An account's own label only enters the intercept, which shifts all of the bank's logits alike.
-    The nodes' states are in an unnamed file in `temporary_directory`, by default the system's.
+    Large tables are in unnamed files in `temporary_directory`, by default the system's.
     """
     if graph.account_count == 0:
         return np.empty((0, model.class_count), np.float32)
     builder = InputBuilder(graph, model)
     scores = _compute_all_logits(instantiate_model(model, parameters), builder, temporary_directory)
-    intercept = fit_intercept(scores, builder.labels)
-
-    def convert_logits(start: int, stop: int) -> None:
-        scores[start:stop] = (torch.from_numpy(scores[start:stop]) + intercept).softmax(1).numpy()
-
-    run_in_parallel(convert_logits, len(scores))
+    intercept = fit_intercept(scores, builder.labels).numpy()
+    run_in_parallel(_convert_logits, len(scores), intercept, scores)
     return scores
 
 
 def _compute_all_logits(
     module: FederatedModel, builder: InputBuilder, directory: Path | None
-) -> NDArray[np.float32]:
+) -> Floats:
     """Compute each hop once for all nodes. Only one table of a cache line per node is in memory."""
-    graph, network = builder.graph, module.network
-    logits = np.empty((graph.account_count, builder.shape.class_count), np.float32)
+    graph, network, class_count = builder.graph, module.network, builder.shape.class_count
+    general = NetworkStages(network)
+    # A subclass may override any stage.
+    stages = FusedStages(network) if type(network) is DefaultNetwork else general
     with ExitStack() as stack:
 
-        def compute_states(stage: _Stage) -> StateFile:
-            return _compute_states(
-                stage, builder, stack.enter_context(TemporaryFile(dir=directory))
-            )
+        def create_file(record_count: int, *, is_cached: bool = False) -> RecordFile:
+            file = stack.enter_context(TemporaryFile(dir=directory))
+            return RecordFile(file, record_count, is_cached=is_cached)
 
-        states = compute_states(partial(_encode_nodes, network, builder.with_partner_table()))
+        def compute_states(stage: Callable[[Nodes], tuple[Words, Words]]) -> list[RecordFile]:
+            files = [create_file(graph.node_count), create_file(graph.node_count)]
+
+            def write_states(nodes: Nodes) -> None:
+                for file, records in zip(files, stage(nodes), strict=True):
+                    file.write_records(int(nodes[0]), records)
+
+            _visit_nodes("Encoding nodes", write_states, builder, is_account_only=False)
+            return files
+
+        builder = builder.with_transfer_table(create_file(graph.row_count, is_cached=True))
+        files = compute_states(partial(stages.encode_nodes, builder.with_partner_table()))
         for hop in range(network.hop_count - 1):
-            states = compute_states(_Hop(network, builder, hop, states).propagate_states)
-        last_hop = _Hop(network, builder, network.hop_count - 1, states)
+            files = compute_states(_bind_states(partial(general.propagate_states, hop, builder), *files))
+        classify_accounts = _bind_states(partial(stages.classify_accounts, builder), *files)
+        logits = np.empty((graph.account_count, class_count), np.float32)
+        with torch.inference_mode():
+            offsets = module.compute_offsets(builder.count_other_labels(np.arange(-1, class_count))).numpy()
 
-        def classify_accounts(nodes: Nodes, sample: TransferSample) -> None:
+        def write_logits(nodes: Nodes) -> None:
             rows = graph.account_rows[nodes]
-            last_states, _ = last_hop.propagate_states(nodes, sample)
-            label_counts = builder.count_other_labels(rows)
-            logits[rows] = module.compute_logits(last_states, label_counts).numpy()
+            _scatter_logits(classify_accounts(nodes), rows, builder.tables.labels, offsets, logits)
 
-        _visit_nodes("Scoring accounts", classify_accounts, builder, graph.account_rows >= 0)
+        _visit_nodes("Scoring accounts", write_logits, builder, is_account_only=True)
     return logits
 
 
-def _encode_nodes(
-    network: Network, builder: InputBuilder, nodes: Nodes, sample: TransferSample
-) -> tuple[Tensor, Words]:
-    inputs = builder.allocate_inputs(len(nodes))
-    label_sets = builder.allocate_label_sets(len(nodes))
-    builder.write_node_inputs(nodes, sample, inputs, label_sets)
-    return network.encode(torch.from_numpy(inputs)), label_sets.reshape(len(nodes), -1)
-
-
-class _Hop:
-    """One call of `Network.propagate`, for any chunk of targets."""
-
-    def __init__(
-        self, network: Network, builder: InputBuilder, index: int, states: StateFile
-    ) -> None:
-        self._network, self._builder, self._index, self._states = network, builder, index, states
-        self._sources = states.load_table(network.source_size)
-
-    def propagate_states(self, targets: Nodes, sample: TransferSample) -> tuple[Tensor, Words]:
-        """Return the next states of ascending `targets`, and their label sets."""
-        sources, partner_tags = self._sources.read_states(sample.partners)
-        label_sets = None
-        if self._index == self._network.hop_count - 1:
-            label_sets = partner_tags.reshape(len(sources), 3, self._builder.shape.class_count)
-        block = self._builder.build_block(targets, sample, np.arange(len(sources)), label_sets)
-        states, tags = self._states.read_states(targets)
-        return self._network.propagate(self._index, sources, states, block), tags
-
-
-def _compute_states(stage: _Stage, builder: InputBuilder, file: BinaryIO) -> StateFile:
-    """Return the results of `stage` for all nodes, stored in `file`."""
-    node_count, first_node = builder.graph.node_count, np.zeros(1, np.uint32)
-    with torch.inference_mode():
-        first_state, first_tags = stage(first_node, builder.sample_transfers(first_node))
-    states = StateFile(file, node_count, first_state.shape[1], first_tags.shape[1])
-    _visit_nodes(
-        "Encoding nodes",
-        lambda nodes, sample: states.write_states(int(nodes[0]), *stage(nodes, sample)),
-        builder,
-        np.ones(node_count, np.bool_),
+def _bind_states(
+    stage: Callable[[Nodes, Words, Words, Words], Any], sources: RecordFile, targets: RecordFile
+) -> Callable[[Nodes], Any]:
+    """Return `stage` as a function of ascending nodes. All of `sources` is loaded now."""
+    table = sources.load_records()
+    return lambda nodes: stage(
+        nodes, table, targets.read_records(int(nodes[0]), int(nodes[-1]) + 1), nodes - nodes[0]
     )
-    return states
 
 
 def _visit_nodes(
-    step: str,
-    visit: Callable[[Nodes, TransferSample], None],
-    builder: InputBuilder,
-    is_selected: NDArray[np.bool_],
+    step: str, visit: Callable[[Nodes], None], builder: InputBuilder, *, is_account_only: bool
 ) -> None:
-    """Call `visit` in parallel for ascending chunks of the selected nodes."""
-    chunk_size = _get_chunk_size(builder.shape)
-    progress = ProgressLog(step, int(np.count_nonzero(is_selected)))
+    """Call `visit` in parallel for ascending, non-empty chunks of nodes."""
+    graph = builder.graph
+    progress = ProgressLog(step, graph.account_count if is_account_only else graph.node_count)
 
     @torch.inference_mode()
-    def visit_batch(start: int, stop: int) -> None:
-        nodes = (start + np.flatnonzero(is_selected[start:stop])).astype(np.uint32)
-        batch = builder.read_batch(nodes)
-        for first in range(0, len(nodes), chunk_size):
-            visit(nodes[first : first + chunk_size], batch.create_sample(first, first + chunk_size))
+    def visit_chunk(start: int, stop: int) -> None:
+        nodes = np.arange(start, stop, dtype=np.uint32)
+        if is_account_only:
+            nodes = nodes[graph.account_rows[start:stop] >= 0]
+        if len(nodes):
+            visit(nodes)
         progress.add_items(len(nodes))
 
-    batch_size = min(max(len(is_selected) // _MIN_BATCH_COUNT, chunk_size), _MAX_BATCH_SIZE)
-    run_in_parallel(visit_batch, len(is_selected), chunk_size=batch_size)
+    run_in_parallel(visit_chunk, graph.node_count, chunk_size=_get_chunk_size(builder.shape))
+
+
+@compile_kernel
+def _scatter_logits(
+    values: Floats, rows: NDArray[np.int32], labels: NDArray[np.int16], offsets: Floats, logits: Floats
+) -> None:
+    """Write `values` to `logits[rows]`, plus the row of `offsets` for each label from -1."""
+    for index, row in enumerate(rows):
+        for column in range(logits.shape[1]):
+            logits[row, column] = values[index, column] + offsets[labels[row] + 1, column]
+
+
+@compile_kernel
+def _convert_logits(start: int, stop: int, intercept: Floats, scores: Floats) -> None:
+    """Replace logits by probabilities. PyTorch's softmax takes 50 ns per row of two."""
+    for row in range(start, stop):
+        largest, total = np.float32(-np.inf), np.float32(0)
+        for column in range(len(intercept)):
+            scores[row, column] += intercept[column]
+            largest = max(largest, scores[row, column])
+        for column in range(len(intercept)):
+            scores[row, column] = np.exp(scores[row, column] - largest)
+            total += scores[row, column]
+        for column in range(len(intercept)):
+            scores[row, column] /= total
 
 
 def _get_chunk_size(shape: NetworkShape) -> int:

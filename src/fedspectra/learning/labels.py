@@ -34,6 +34,11 @@ def resolve_labels(graph: Graph, class_count: int) -> NDArray[np.int16]:
     return labels
 
 
+def count_labels(labels: NDArray[np.int16], class_count: int) -> NDArray[np.int64]:
+    """Return the number of accounts of each class."""
+    return np.array([np.count_nonzero(labels == label) for label in range(class_count)])
+
+
 def group_labelled_accounts(
     graph: Graph, labels: NDArray[np.int16], class_count: int
 ) -> tuple[list[AccountRows], list[AccountRows]]:

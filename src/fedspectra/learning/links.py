@@ -6,7 +6,9 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs.builder import InputBuilder, Nodes
+from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.sampling import Nodes
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, instantiate_model
 from fedspectra.learning.optimizer import Adam
 from fedspectra.protocol.model import ModelSpec
@@ -45,7 +47,7 @@ def _sample_link_batches(
         return None
     pairs = generator.choice(candidates, (step_count, _PAIRS_PER_STEP))
     inputs = builder.build_link_inputs(np.stack([payers[pairs], payees[pairs]], axis=1).ravel())
-    return inputs.view(step_count, 2, _PAIRS_PER_STEP, -1)
+    return torch.from_numpy(inputs).view(step_count, 2, _PAIRS_PER_STEP, -1)
 
 
 def _compute_link_loss(link_head: LinkHead, pair_inputs: Tensor) -> Tensor:
@@ -61,9 +63,10 @@ class LinkScorer:
 
     def __init__(self, graph: Graph, parameters: Tensors, model: ModelSpec) -> None:
         self._builder = InputBuilder(graph, model)
-        self._link_head = instantiate_model(model, parameters).link_head
+        head = instantiate_model(model, parameters).link_head
+        self._hidden = pack_layer(head.hidden.weight, head.hidden.bias)
+        self._output = pack_layer(head.output.weight, head.output.bias)
 
-    @torch.inference_mode()
     def embed_nodes(self, nodes: Nodes) -> NDArray[np.float32]:
         """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee.
 
@@ -71,9 +74,10 @@ class LinkScorer:
         """
         if len(nodes) and not 0 <= nodes.min() <= nodes.max() < self._builder.graph.node_count:
             raise IndexError(f"nodes ranges from {nodes.min()} to {nodes.max()}, outside the graph")
-        embeddings = np.empty((len(nodes), 2, LINK_EMBEDDING_SIZE), np.float32)
+        embeddings = allocate_outputs(self._output, len(nodes))
+        hidden = allocate_outputs(self._hidden, min(len(nodes), _CHUNK_SIZE))
         for start in range(0, len(nodes), _CHUNK_SIZE):
-            chunk = slice(start, start + _CHUNK_SIZE)
-            inputs = self._builder.build_link_inputs(np.ascontiguousarray(nodes[chunk], np.uint32))
-            embeddings[chunk] = self._link_head(inputs).numpy()
-        return embeddings
+            chunk = np.array(nodes[start : start + _CHUNK_SIZE], np.uint32)
+            apply_layer(self._hidden, self._builder.build_link_inputs(chunk), len(chunk), RELU, hidden)
+            apply_layer(self._output, hidden, len(chunk), LINEAR, embeddings[start:])
+        return embeddings[:, : 2 * LINK_EMBEDDING_SIZE].reshape(len(nodes), 2, LINK_EMBEDDING_SIZE)

@@ -84,12 +84,13 @@ class FederatedModel(nn.Module):
                 block = replace(block, edge_inputs=edge_inputs)
             targets = states.index_select(0, target_indices)
             states = self.network.propagate(hop, states, targets, block)
-        return self.compute_logits(states, subgraph.other_label_counts)
+        logits: Tensor = self.network.classify(states)
+        return logits + self.compute_offsets(subgraph.other_label_counts)
 
-    def compute_logits(self, states: Tensor, other_label_counts: Tensor) -> Tensor:
-        """Return the logits of accounts from their last states."""
-        logits: Tensor = self.network.classify(states) + self.prior(other_label_counts)
-        return logits if self.training else logits + self.calibration
+    def compute_offsets(self, other_label_counts: Tensor) -> Tensor:
+        """Return what is added to the network's logits of accounts."""
+        offsets: Tensor = self.prior(other_label_counts)
+        return offsets if self.training else offsets + self.calibration
 
 
 def create_initial_parameters(model: ModelSpec, seed: int) -> Tensors:

@@ -9,7 +9,7 @@ from torch import Tensor, nn
 
 from fedspectra.learning.pooling import pool_messages
 
-_EDGE_INPUT_GAIN = 3.0
+EDGE_INPUT_GAIN = 3.0
 
 
 @dataclass(frozen=True)
@@ -88,7 +88,7 @@ class DefaultNetwork(Network):
 
     def propagate(self, hop: int, sources: Tensor, targets: Tensor, block: Block) -> Tensor:
         # The gain speeds up learning from the few edge inputs, labels among them.
-        edge_terms = block.edge_inputs @ (self.edge_encoder.weight.T * _EDGE_INPUT_GAIN)
+        edge_terms = block.edge_inputs @ (self.edge_encoder.weight.T * EDGE_INPUT_GAIN)
         sums, maxima = pool_messages(
             sources, block.source_indices, edge_terms, block.segment_offsets
         )

@@ -7,6 +7,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.graph import simd
 from fedspectra.graph.compute import compile_kernel
 
 Floats = NDArray[np.float32]
@@ -21,17 +22,21 @@ def pool_messages(
     A message is `relu(sources[source_indices, :size] + edge_terms)`, with `size` the column count
     of `edge_terms`. An empty segment gives 0.
     """
-    sums, maxima = _Pooling.apply(sources, source_indices, edge_terms, segment_offsets)  # type: ignore[no-untyped-call]
-    shape = (len(sums) // 2, 2 * edge_terms.shape[1])
-    return sums.view(shape), maxima.view(shape)
+    pooled = _Pooling.apply(sources, source_indices, edge_terms, segment_offsets)  # type: ignore[no-untyped-call]
+    sums, maxima = pooled.chunk(2, dim=1)
+    return sums, maxima
 
 
 class _Pooling(torch.autograd.Function):
     @staticmethod
-    def forward(context: Any, *inputs: Tensor) -> tuple[Tensor, Tensor]:
-        sums, maxima = map(torch.from_numpy, _pool_messages(*_convert_tensors(inputs)))
-        context.save_for_backward(*inputs, maxima)
-        return sums, maxima
+    def forward(context: Any, *inputs: Tensor) -> Tensor:
+        sources, indices, edge_terms, offsets = _convert_tensors(inputs)
+        size = edge_terms.shape[1]
+        pooled = np.empty((len(offsets) // 2, 4 * size), np.float32)
+        write_pooled_messages(sources, indices, edge_terms, offsets, size, pooled)
+        result = torch.from_numpy(pooled)
+        context.save_for_backward(*inputs, result)
+        return result
 
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> tuple[Tensor, None, Tensor, None]:
@@ -45,20 +50,20 @@ def _convert_tensors(tensors: tuple[Tensor, ...]) -> list[NDArray[Any]]:
 
 
 @compile_kernel
-def _pool_messages(
-    sources: Floats, source_indices: Indices, edge_terms: Floats, offsets: Indices
-) -> tuple[Floats, Floats]:
-    size = edge_terms.shape[1]
-    sums = np.zeros((len(offsets) - 1, size), np.float32)
-    maxima = np.zeros_like(sums)
-    for segment in range(len(sums)):
-        for edge in range(offsets[segment], offsets[segment + 1]):
-            source, terms = sources[source_indices[edge]], edge_terms[edge]
-            for column in range(size):
-                message = max(source[column] + terms[column], np.float32(0))
-                sums[segment, column] += message
-                maxima[segment, column] = max(maxima[segment, column], message)
-    return sums, maxima
+def write_pooled_messages(
+    sources: Floats, source_indices: Indices, edge_terms: Floats, offsets: Indices, size: int, pooled: Floats
+) -> None:
+    """Write each target's two sums and two maxima to the last `4 * size` columns of `pooled`."""
+    for segment in range(len(offsets) - 1):
+        target, first_sum = segment >> 1, pooled.shape[1] - (4 - (segment & 1)) * size
+        for column in range(0, size, simd.LANE_COUNT):
+            count, sums, maxima = size - column, simd.broadcast(0.0), simd.broadcast(0.0)
+            for edge in range(np.uint64(offsets[segment]), np.uint64(offsets[segment + 1])):
+                source = simd.load(sources, (source_indices[edge], column), count)
+                messages = simd.maximum(0, source + simd.load(edge_terms, (edge, column), count))
+                sums, maxima = sums + messages, simd.maximum(maxima, messages)
+            simd.store(pooled, (target, first_sum + column), sums, count)
+            simd.store(pooled, (target, first_sum + 2 * size + column), maxima, count)
 
 
 @compile_kernel
@@ -67,26 +72,26 @@ def _distribute_gradients(
     source_indices: Indices,
     edge_terms: Floats,
     offsets: Indices,
-    maxima: Floats,
-    sum_gradient: Floats,
-    max_gradient: Floats,
+    pooled: Floats,
+    pooled_gradient: Floats,
 ) -> tuple[Floats, Floats]:
-    source_gradient, edge_gradient = np.zeros_like(sources), np.empty_like(edge_terms)
-    size = edge_terms.shape[1]
-    remaining = np.empty(size, np.float32)
-    for segment in range(len(maxima)):
-        # Of tied maxima, only the first gets the gradient.
-        for column in range(size):
-            remaining[column] = max_gradient[segment, column]
-        for edge in range(offsets[segment], offsets[segment + 1]):
-            index = source_indices[edge]
-            source, terms, gradient = sources[index], edge_terms[edge], edge_gradient[edge]
-            for column in range(size):
-                message = source[column] + terms[column]
-                share = remaining[column] * np.float32(message == maxima[segment, column])
-                remaining[column] -= share
-                gradient[column] = (sum_gradient[segment, column] + share) * np.float32(message > 0)
-            accumulated = source_gradient[index]
-            for column in range(size):
-                accumulated[column] += gradient[column]
+    source_gradient = np.zeros(sources.shape, np.float32)
+    edge_gradient, size = np.empty(edge_terms.shape, np.float32), edge_terms.shape[1]
+    for segment in range(len(offsets) - 1):
+        target, first_sum = segment >> 1, (segment & 1) * size
+        for column in range(0, size, simd.LANE_COUNT):
+            count, max_position = size - column, (target, first_sum + 2 * size + column)
+            sum_gradient = simd.load(pooled_gradient, (target, first_sum + column), count)
+            maxima = simd.load(pooled, max_position, count)
+            # Of tied maxima, only the first gets the gradient.
+            remaining = simd.load(pooled_gradient, max_position, count)
+            for edge in range(offsets[segment], offsets[segment + 1]):
+                position = (source_indices[edge], column)
+                messages = simd.load(sources, position, count) + simd.load(edge_terms, (edge, column), count)
+                share = simd.where(messages == maxima, remaining, 0)
+                remaining = remaining - share
+                gradient = simd.where(messages > 0, sum_gradient + share, 0)
+                simd.store(edge_gradient, (edge, column), gradient, count)
+                accumulated = simd.load(source_gradient, position, count) + gradient
+                simd.store(source_gradient, position, accumulated, count)
     return source_gradient, edge_gradient

@@ -15,7 +15,6 @@ from fedspectra.learning.labels import (
     BalancedSample,
     draw_balanced_sample,
     group_labelled_accounts,
-    resolve_labels,
 )
 from fedspectra.learning.links import train_link_head
 from fedspectra.learning.model import FederatedModel, instantiate_model
@@ -79,15 +78,15 @@ def adapt_parameters(
     fraud labels would overfit, so the change shrinks with their number.
     """
     generator = np.random.default_rng(0)
-    labels = resolve_labels(graph, model.class_count)
-    class_rows, _ = group_labelled_accounts(graph, labels, model.class_count)
+    builder = InputBuilder(graph, model)
+    class_rows, _ = group_labelled_accounts(graph, builder.labels, model.class_count)
     minority_count = sum(map(len, class_rows)) - max(map(len, class_rows))
     if minority_count == 0:
         return parameters
     module = instantiate_model(model, parameters).train()
     training = replace(training, learning_rate=_ADAPTATION_RATE_SHARE * training.learning_rate)
     for _ in range(_ADAPTATION_ROUND_COUNT):
-        builder = InputBuilder(graph, model, seed=int(generator.integers(2**31)))
+        builder = builder.with_seed(int(generator.integers(2**31)))
         _train_classifier(module, builder, class_rows, training, generator)
     share = minority_count / (minority_count + _ADAPTATION_PRIOR_COUNT)
     return {

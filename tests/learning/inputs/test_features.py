@@ -2,7 +2,7 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning.inputs.features import FeatureEncoder, get_encoded_size
+from fedspectra.learning.inputs.features import create_feature_encoder, encode_accounts, get_encoded_size
 
 VALUES = np.random.default_rng(0).lognormal(0, 1, 1000)
 
@@ -12,9 +12,8 @@ def encode_column(values):
     accounts = pl.DataFrame({"account_id": np.arange(len(values)), "value": np.float32(values)})
     graph = build_graph(accounts, pl.DataFrame({"src": [0], "dst": [1]}))
     output = np.zeros((len(values), get_encoded_size(1)), np.float32)
-    FeatureEncoder(graph, ("value",)).encode_accounts(
-        np.arange(len(values), dtype=np.int32), output
-    )
+    encoder = create_feature_encoder(graph, ("value",))
+    encode_accounts(encoder, np.arange(len(values), dtype=np.int32), output)
     return output
 
 

@@ -1,5 +1,3 @@
-from collections import Counter
-
 import numpy as np
 import polars as pl
 import pytest
@@ -7,8 +5,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning.inputs.sampling import FANOUT, TransferSampler
-from fedspectra.learning.inputs.transfer_statistics import compare_transfers
+from fedspectra.graph.transfers import Overlay
+from fedspectra.learning.inputs.sampling import FANOUT, TransferSampler, merge_partners
+from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT
+from fedspectra.learning.record_file import RecordFile
 from tests.learning.small_banks import create_graph
 
 ENDPOINTS = st.integers(0, 7)
@@ -21,57 +21,53 @@ def build_from_rows(rows, account_count):
 
 
 def sample_accounts(graph, phantom_rate=0):
-    batch = TransferSampler(graph, seed=0).read_batch(graph.account_nodes, phantom_rate)
-    return batch.create_sample(0, graph.account_count)
+    return TransferSampler(graph).sample_transfers(graph.account_nodes, 0, phantom_rate)
 
 
 @settings(deadline=None, derandomize=True)
 @given(st.lists(st.tuples(ENDPOINTS, ENDPOINTS, st.integers(0, 9), st.just(1)), max_size=FANOUT))
-def test_edges_are_the_distinct_partners_with_their_counts_and_reciprocity(rows):
+def test_edges_are_the_distinct_partners_of_transfers_in_time_order(rows):
     graph = build_from_rows(rows, account_count=8)
     sample = sample_accounts(graph)
-    pairs = Counter((src, dst) for src, dst, _, _ in rows)
+    edges = merge_partners(sample)
     for segment in range(16):
         account, direction = divmod(segment, 2)
-        expected = sorted(
-            (pair[1 - direction], count, pair[::-1] in pairs)
-            for pair, count in pairs.items()
-            if pair[direction] == account
-        )
-        edges = slice(*sample.edge_offsets[segment : segment + 2])
-        partners = graph.account_rows[sample.partners[edges]]
-        actual = zip(
-            partners, sample.repeat_counts[edges], sample.is_reciprocal[edges], strict=True
-        )
-        assert sorted(actual) == expected
-        times = sample.times[slice(*sample.transfer_offsets[segment : segment + 2])]
-        assert (np.diff(times) >= 0).all()
+        own_rows = sorted((row for row in rows if row[direction] == account), key=lambda row: row[2])
+        expected = [row[1 - direction] for row in own_rows]
+        transfers = slice(*sample.offsets[account : account + 2, direction])
+        assert graph.account_rows[sample.partners[transfers]].tolist() == expected
+        assert (np.diff(sample.codes[transfers].astype(int) >> AMOUNT_BIT_COUNT) >= 0).all()
+        partners = edges.partners[slice(*edges.offsets[segment : segment + 2])]
+        assert graph.account_rows[partners].tolist() == list(dict.fromkeys(expected))
 
 
-def test_hub_contributes_only_the_fanout():
+@pytest.mark.parametrize("phantom_rate", [0, 1])
+def test_hub_contributes_only_the_fanout(phantom_rate):
     graph = build_from_rows([(payer, 0, 0, 1) for payer in range(1, 5000)], account_count=1)
-    sample = sample_accounts(graph)
-    assert sample.transfer_offsets.tolist() == [0, 0, FANOUT]
+    assert np.diff(sample_accounts(graph, phantom_rate).offsets, axis=0).tolist() == [[0, FANOUT]]
 
 
 def test_phantoms_add_the_given_rate_of_transfers():
     graph = create_graph(0)
     real, noisy = (sample_accounts(graph, rate) for rate in (0, 0.3))
-    assert len(noisy.times) / len(real.times) == pytest.approx(1.3, abs=0.03)
-    assert (np.diff(noisy.transfer_offsets) >= np.diff(real.transfer_offsets)).all()
-
-
-def test_forwarded_payment_is_closer_to_its_counterpart_than_an_unrelated_one():
-    graph = build_from_rows([(1, 0, 10, 500), (0, 2, 11, 495), (0, 3, 900, 20)], account_count=1)
-    sample = sample_accounts(graph)
-    forwarded, unrelated, received = compare_transfers(sample)[:, 1:]
-    assert (forwarded > unrelated + 1).all()
-    np.testing.assert_array_equal(received, forwarded)
+    assert len(noisy.codes) / len(real.codes) == pytest.approx(1.3, abs=0.03)
+    assert (np.diff(noisy.offsets, axis=0) >= np.diff(real.offsets, axis=0)).all()
 
 
 def test_sample_of_a_node_is_independent_of_its_batch():
     graph = create_graph(0)
-    sampler, nodes = TransferSampler(graph, seed=0), graph.account_nodes
-    expected = sampler.read_batch(nodes[7:20], phantom_rate=0).create_sample(0, 13)
-    actual = sampler.read_batch(nodes, phantom_rate=0).create_sample(7, 20)
-    np.testing.assert_equal(actual, expected)
+    sampler, nodes = TransferSampler(graph), graph.account_nodes
+    part, whole = (sampler.sample_transfers(each, 0, 0) for each in (nodes[7:20], nodes))
+    indices = np.concatenate([np.arange(*bounds) for bounds in whole.offsets[[7, 20]].T])
+    np.testing.assert_equal(part[1:], (whole.codes[indices], whole.partners[indices]))
+
+
+def test_table_gives_the_same_sample_with_hidden_and_added_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.learning.inputs.sampling._TABLE_CHUNK_SIZE", 1000)
+    graph = create_graph(0)
+    rows = np.arange(0, graph.transfer_count, 3, dtype=np.uint32)
+    graph = graph.with_overlay(Overlay(rows, added=graph.read_transfers(rows + 1)))
+    with (tmp_path / "table").open("w+b") as file:
+        sampler = TransferSampler(graph).with_table(RecordFile(file, graph.row_count))
+        actual = sampler.sample_transfers(graph.account_nodes, 0, 0)
+    np.testing.assert_equal(actual, sample_accounts(graph))

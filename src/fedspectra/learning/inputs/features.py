@@ -1,19 +1,21 @@
 """Normalization of account features. Its statistics never leave the bank."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch
+from fedspectra.graph.compute import compile_kernel, prefetch, view_read_only
+from fedspectra.graph.simd import (LANE_COUNT, Vector, absolute, broadcast, get_lane_indices, inline_kernel, load, store, where)
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_sine, compress_tails
 from fedspectra.protocol.errors import InputError
 
-MAX_SKETCH_SIZE = 32
+MAX_SKETCH_SIZE = LANE_COUNT
 MAX_NARROW_FEATURE_COUNT = 128
 _MAX_SAMPLE_ROW_COUNT = 4096
 _MAX_SAMPLE_CELL_COUNT = 1 << 22
 _WINSORIZED_SHARE = 0.05
-_PREFETCH_DISTANCE = 12
 _LOG_RESOLUTION = np.float32(256)
 _CYCLES_PER_OCTAVE = np.float32(0.08)
 _SINE_AMPLITUDE = np.float32(0.7)
@@ -22,16 +24,16 @@ Floats = NDArray[np.float32]
 
 
 def get_encoded_size(feature_count: int) -> int:
-    """Return the column count of `FeatureEncoder.encode_accounts`."""
+    """Return the column count of `encode_accounts`."""
     return 4 * feature_count if feature_count <= MAX_NARROW_FEATURE_COUNT else feature_count
 
 
 def get_sketch_size(feature_count: int) -> int:
-    """Return the column count of `FeatureEncoder.average_sketches`."""
+    """Return the number of lanes that `compute_sketch` uses."""
     return min(feature_count, MAX_SKETCH_SIZE)
 
 
-class FeatureEncoder:
+class FeatureEncoder(NamedTuple):
     """Encodes one bank's raw features, in the column order of the model's schema.
 
     Every feature is standardized within the bank, which cancels units and bank-wide offsets. A
@@ -39,37 +41,23 @@ class FeatureEncoder:
     value's logarithm, which have unit range at any magnitude, and a flag for zero or missing.
     """
 
-    def __init__(self, graph: Graph, feature_names: tuple[str, ...]) -> None:
-        self._features = np.asarray(graph.features)
-        self._columns = _find_columns(graph.feature_names, feature_names)
-        self._center, self._inverse_scale = _estimate_location_and_scale(self._features)
-        self._buckets, self._bucket_weights = _assign_buckets(len(feature_names))
+    features: Floats
+    columns: NDArray[np.uint32]
+    is_ordered: bool
+    """Whether `columns` are the leading columns of `features`, in order."""
+    coefficients: Floats
+    """The center, the inverse scale and the sketch weight of each of `columns`, then padding."""
 
-    def encode_accounts(self, rows: NDArray[np.int32], output: Floats) -> None:
-        """Write the encoded features of account `rows` to zeroed `output`. Row -1 is skipped."""
-        _encode_accounts(
-            self._features, rows, self._columns, self._center, self._inverse_scale, output
-        )
 
-    def average_sketches(self, rows: NDArray[np.int32], offsets: NDArray[np.int64]) -> Floats:
-        """Return the mean standardized features of each segment of `rows`, ignoring row -1.
-
-        Past `MAX_SKETCH_SIZE` features the result is a count sketch, so that a wide schema does
-        not multiply the model's size.
-        """
-        output = np.zeros((len(offsets) - 1, get_sketch_size(len(self._columns))), np.float32)
-        _average_sketches(
-            self._features,
-            rows,
-            offsets,
-            self._columns,
-            self._center,
-            self._inverse_scale,
-            self._buckets,
-            self._bucket_weights,
-            output,
-        )
-        return output
+def create_feature_encoder(graph: Graph, feature_names: tuple[str, ...]) -> FeatureEncoder:
+    """Return the encoder of `feature_names`, with the statistics of `graph`."""
+    features, count = view_read_only(graph.features), len(feature_names)
+    columns = _find_columns(graph.feature_names, feature_names)
+    center, inverse_scale = _estimate_location_and_scale(features)
+    coefficients = np.zeros((3, count + LANE_COUNT), np.float32)
+    coefficients[:, :count] = center[columns], inverse_scale[columns], _get_sketch_weights(count)
+    is_ordered = graph.feature_names[:count] == tuple(feature_names)
+    return FeatureEncoder(features, columns, is_ordered, coefficients)
 
 
 def _find_columns(available: tuple[str, ...], required: tuple[str, ...]) -> NDArray[np.uint32]:
@@ -121,97 +109,69 @@ def _compute_mean(values: NDArray[np.float64]) -> float:
     return total / len(values)
 
 
-def _assign_buckets(feature_count: int) -> tuple[NDArray[np.uint32], Floats]:
-    """Return each feature's sketch column and its signed weight, the same at every bank."""
+def _get_sketch_weights(feature_count: int) -> NDArray[np.float64]:
+    """Return each feature's signed weight in its sketch column, the same at every bank."""
     indices = np.arange(feature_count, dtype=np.uint32)
     signs = np.where((indices * np.uint32(0x9E3779B1)) >> 31, -1.0, 1.0)
-    features_per_bucket = max(feature_count / MAX_SKETCH_SIZE, 1.0)
-    return indices % MAX_SKETCH_SIZE, (signs / np.sqrt(features_per_bucket)).astype(np.float32)
+    return signs / max(feature_count / MAX_SKETCH_SIZE, 1.0) ** 0.5
+
+
+@inline_kernel
+def prefetch_features(encoder: FeatureEncoder, rows: NDArray[np.int32]) -> None:
+    """Start loading the first cache lines of each of `rows`; the hardware continues from there."""
+    cells, width = encoder.features.reshape(-1), encoder.features.shape[1]
+    for row in rows:
+        prefetch(cells, max(row, 0) * width)
+        prefetch(cells, max(row, 0) * width + min(width, 32) - 1)
+
+
+@inline_kernel
+def _load_features(encoder: FeatureEncoder, row: int, start: int) -> tuple[Vector, Vector]:
+    """Return the features of `row` from position `start`, and their z-scores.
+
+    A z-score is linear within two deviations, and 0 for a missing value.
+    """
+    count = min(len(encoder.columns) - start, LANE_COUNT)
+    if encoder.is_ordered:
+        values = load(encoder.features, (row, start), count)
+    else:
+        values = broadcast(0.0)
+        for lane in range(count):
+            value = encoder.features[row, encoder.columns[start + lane]]
+            values = where(get_lane_indices() == lane, value, values)
+    center, inverse_scale = load(encoder.coefficients, (0, start)), load(encoder.coefficients, (1, start))
+    scores = 2 * compress_tails((values - center) * inverse_scale * 0.5)
+    return values, where(absolute(values) < np.inf, scores, 0)
+
+
+@inline_kernel
+def compute_sketch(encoder: FeatureEncoder, row: int) -> Vector:
+    """Return the standardized features of account `row`, or zeros for row -1.
+
+    Past `MAX_SKETCH_SIZE` features the result is a count sketch, so that a wide schema does not
+    multiply the model's size.
+    """
+    sketch = broadcast(0.0)
+    for start in range(0, len(encoder.columns) * (row >= 0), LANE_COUNT):
+        sketch += _load_features(encoder, row, start)[1] * load(encoder.coefficients, (2, start))
+    return sketch
 
 
 @compile_kernel
-def _standardize_value(
-    value: np.float32, center: np.float32, inverse_scale: np.float32
-) -> np.float32:
-    """Return a z-score that is linear within two deviations, and 0 for a missing `value`."""
-    half_score = (value - center) * inverse_scale * np.float32(0.5)
-    return np.float32(2) * compress_tails(half_score) if np.isfinite(value) else np.float32(0)
-
-
-@compile_kernel
-def _encode_accounts(
-    features: Floats,
-    rows: NDArray[np.int32],
-    columns: NDArray[np.uint32],
-    center: Floats,
-    inverse_scale: Floats,
-    output: Floats,
-) -> None:
-    count = len(columns)
-    ordered_center, ordered_inverse_scale = center[columns], inverse_scale[columns]
-    values = np.empty(count, np.float32)
+def encode_accounts(encoder: FeatureEncoder, rows: NDArray[np.int32], output: Floats) -> None:
+    """Write the encoded features of account `rows` to zeroed `output`. Row -1 is skipped."""
+    count = len(encoder.columns)
     for index, row in enumerate(rows):
-        _prefetch_row(features, rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)])
-        if row < 0:
-            continue
-        encoded = output[index]
-        for position in range(count):
-            values[position] = features[row, columns[position]]
-        for position in range(count):
-            encoded[position] = _standardize_value(
-                values[position], ordered_center[position], ordered_inverse_scale[position]
-            )
-        if count > MAX_NARROW_FEATURE_COUNT:
-            continue
-        # One loop per view, over slices, so that each vectorizes.
-        for view, shift in ((1, np.float32(0)), (2, np.float32(0.25))):
-            sines = encoded[view * count :]
-            for position in range(count):
-                value = values[position]
-                phase = compress_tails(value * _LOG_RESOLUTION) * _CYCLES_PER_OCTAVE + shift
-                sine = approximate_sine(phase) * _SINE_AMPLITUDE
-                sines[position] = sine if np.isfinite(value) else np.float32(0)
-        flags = encoded[3 * count :]
-        for position in range(count):
-            value = values[position]
-            flags[position] = np.float32(value == 0) if np.isfinite(value) else np.float32(-1)
-
-
-@compile_kernel
-def _prefetch_row(features: Floats, row: np.int32) -> None:
-    """Start loading the first three cache lines of `row`; the hardware continues from there."""
-    cells, width = features.reshape(-1), features.shape[1]
-    for column in (0, min(16, width - 1), min(32, width - 1)):
-        prefetch(cells, max(row, 0) * width + column)
-
-
-@compile_kernel
-def _average_sketches(
-    features: Floats,
-    rows: NDArray[np.int32],
-    offsets: NDArray[np.int64],
-    columns: NDArray[np.uint32],
-    center: Floats,
-    inverse_scale: Floats,
-    buckets: NDArray[np.uint32],
-    bucket_weights: Floats,
-    output: Floats,
-) -> None:
-    total = np.empty(features.shape[1], np.float32)
-    for segment in range(len(output)):
-        total[:] = 0
-        account_count = 0
-        for index in range(offsets[segment], offsets[segment + 1]):
-            _prefetch_row(features, rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)])
-            row = rows[index]
-            if row >= 0:
-                account_count += 1
-                for column in range(len(total)):
-                    total[column] += _standardize_value(
-                        features[row, column], center[column], inverse_scale[column]
-                    )
-        if account_count > 0:
-            inverse_count = np.float32(1 / account_count)
-            for position in range(len(columns)):
-                mean = total[columns[position]] * inverse_count
-                output[segment, buckets[position]] += bucket_weights[position] * mean
+        for start in range(0, count * (row >= 0), LANE_COUNT):
+            values, scores = _load_features(encoder, row, start)
+            store(output, (index, start), scores, count - start)
+            if count > MAX_NARROW_FEATURE_COUNT:
+                continue
+            is_present = absolute(values) < np.inf
+            phases = compress_tails(values * _LOG_RESOLUTION) * _CYCLES_PER_OCTAVE
+            sines = where(is_present, approximate_sine(phases) * _SINE_AMPLITUDE, 0)
+            cosines = where(is_present, approximate_sine(phases + 0.25) * _SINE_AMPLITUDE, 0)
+            flags = where(is_present, values == 0, -1)
+            store(output, (index, count + start), sines, count - start)
+            store(output, (index, 2 * count + start), cosines, count - start)
+            store(output, (index, 3 * count + start), flags, count - start)

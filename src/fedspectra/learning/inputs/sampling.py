@@ -1,215 +1,197 @@
 """Samples the transfers of a batch of nodes, and merges them into one edge per partner."""
 
-from dataclasses import dataclass
+import copy
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits
-from fedspectra.graph.transfers import Column, Direction
+from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel, view_read_only
+from fedspectra.graph.simd import LANE_COUNT, count_bits, get_lane_indices, inline_kernel, load, pack_mask
+from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs.approximations import approximate_log2
+from fedspectra.learning.inputs.transfer_codes import (
+    AMOUNT_BIT_COUNT,
+    COLUMNS,
+    TransferRecords,
+    encode_transfers,
+    estimate_scale,
+)
+from fedspectra.learning.record_file import RecordFile
 
-FANOUT = 32
+FANOUT = LANE_COUNT
+"""A node's transfers of one direction fill at most one vector."""
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
-_COLUMNS: tuple[Column, ...] = ("amount", "timestamp")
 _CALIBRATION_ACCOUNT_COUNT = 1024
-_HASH_TABLE_SIZE = 512
+_TABLE_CHUNK_SIZE = 1 << 19
+"""In rows. A chunk is a multiple of the huge page size, so the file is cached in huge pages."""
+
+Nodes = NDArray[np.uint32]
 
 
 class TransferSample(NamedTuple):
-    """At most `FANOUT` transfers of each node in each direction.
+    """At most `FANOUT` transfers of each node in each direction, in time order."""
 
-    Segment `2 * i` holds the outgoing transfers of the i-th node and segment `2 * i + 1` its
-    incoming ones, in time order. An edge is a distinct partner within a segment.
-    """
-
-    transfer_offsets: NDArray[np.int64]
-    amounts: NDArray[np.float32]
-    """log2 of the amount over the bank's median amount; 0 if missing."""
-    times: NDArray[np.float32]
-    """Position in the bank's time window, from 0 to 1; 0.5 if missing."""
-    transfer_edges: NDArray[np.uint32]
-    edge_offsets: NDArray[np.int64]
-    partners: NDArray[np.uint32]
-    repeat_counts: NDArray[np.uint8]
-    is_reciprocal: NDArray[np.bool_]
+    offsets: NDArray[np.int64]
+    """[node + 1, direction]: a node's transfers end where those of the next node start."""
+    codes: NDArray[np.uint32]
+    partners: Nodes
 
 
-NodeAttributes = NDArray[np.uint32]
-"""[node, attribute]: the values that the statistics of a sample need."""
-ACCOUNT_ROW, LABEL, DEGREES, ATTRIBUTE_COUNT = 0, 1, 2, 4
-"""The account row and the label are int32, and -1 if absent. Each direction has a degree."""
+class Edges(NamedTuple):
+    """The distinct partners of a sample, in the order of their first transfer."""
+
+    offsets: NDArray[np.int64]
+    """Segment `2 * i` has the payees of the i-th node, and segment `2 * i + 1` its payers."""
+    partners: Nodes
 
 
 class TransferSampler:
-    """Samples one graph version. A node's sample depends on `seed`, and not on its batch."""
+    """Samples one graph version. A node's sample depends on the seed, and not on its batch."""
 
-    def __init__(self, graph: Graph, seed: int) -> None:
+    def __init__(self, graph: Graph) -> None:
         self._graph = graph
-        self._seed = seed
-        stride = max(graph.account_count // _CALIBRATION_ACCOUNT_COUNT, 1)
-        batches = self._sample_directions(graph.account_nodes[::stride], seed=0)
-        amounts = np.concatenate([batch.amounts for batch in batches])
-        timestamps = np.concatenate([batch.timestamps for batch in batches])
-        amounts = np.abs(amounts[np.isfinite(amounts) & (amounts != 0)])
-        timestamps = timestamps[np.isfinite(timestamps)]
-        self.median_amount = float(np.median(amounts)) if len(amounts) else 1.0
-        # Quantiles, because one placeholder date such as 1970 would stretch the window.
-        start, end = np.quantile(timestamps, [0.01, 0.99]) if len(timestamps) else (0.0, 0.0)
-        self._window = (float(start), float(end - start) or 1.0)
+        self._table: TransferRecords | None = None
+        nodes = graph.account_nodes[:: max(graph.account_count // _CALIBRATION_ACCOUNT_COUNT, 1)]
+        self.scale = estimate_scale(
+            [graph.sample_transfers(nodes, each, FANOUT, 0, COLUMNS).transfers for each in DIRECTIONS]
+        )
 
-    def read_batch(self, nodes: NDArray[np.uint32], phantom_rate: float) -> "SampledBatch":
-        """Return the transfers of `nodes`, with `phantom_rate` invented transfers per real one.
+    def with_table(self, file: RecordFile) -> "TransferSampler":
+        """Return a sampler for passes over all nodes, which first encodes all rows into `file`."""
 
-        One large batch is faster than many small ones, and reads each page of the store once.
-        """
-        batches = self._sample_directions(nodes, self._seed)
+        def write_records(start: int, stop: int) -> None:
+            if stop <= self._graph.snapshot_row_count:
+                transfers = self._graph.slice_transfers(start, stop, COLUMNS)
+            else:
+                transfers = self._graph.read_transfers(np.arange(start, stop), COLUMNS)
+            file.write_records(start, encode_transfers(transfers, self.scale))
+
+        sampler = copy.copy(self)
+        if self._graph.row_count:
+            run_in_parallel(write_records, self._graph.row_count, chunk_size=_TABLE_CHUNK_SIZE)
+            sampler._table = file.map_records()
+        return sampler
+
+    def sample_transfers(self, nodes: Nodes, seed: int, phantom_rate: float) -> TransferSample:
+        """Return the transfers of `nodes`, with `phantom_rate` invented transfers per real one."""
+        sample = _collect_sample(*(self._select_records(nodes, each, seed) for each in DIRECTIONS))
         if phantom_rate > 0:
-            batches = [_add_phantoms(batch, phantom_rate, self._seed) for batch in batches]
-        return SampledBatch(batches, self.median_amount, self._window)
+            sample = _add_phantoms(sample, phantom_rate, seed)
+        _sort_by_time(sample)
+        return sample
 
-    def _sample_directions(self, nodes: NDArray[np.uint32], seed: int) -> list["_RawTransfers"]:
-        batches = []
-        for direction in DIRECTIONS:
-            sample = self._graph.sample_transfers(
-                np.ascontiguousarray(nodes), direction, FANOUT, seed, _COLUMNS
-            )
-            transfers = sample.transfers
-            count = len(transfers)
-            amounts, timestamps = transfers.amount, transfers.timestamp
-            batches.append(
-                _RawTransfers(
-                    sample.offsets,
-                    transfers.dst if direction == "outgoing" else transfers.src,
-                    np.full(count, np.nan, np.float32) if amounts is None else amounts,
-                    np.full(count, np.nan) if timestamps is None else timestamps,
-                )
-            )
-        return batches
+    def _select_records(self, nodes: Nodes, direction: Direction, seed: int) -> "_Selection":
+        if self._table is not None:
+            return _Selection(*self._graph.sample_rows(nodes, direction, FANOUT, seed), self._table)
+        found = self._graph.sample_transfers(nodes, direction, FANOUT, seed, COLUMNS)
+        records = view_read_only(encode_transfers(found.transfers, self.scale))
+        owners = found.transfers.src if direction == "outgoing" else found.transfers.dst
+        return _Selection(found.offsets, np.arange(len(records), dtype=np.uint32), owners, records)
 
 
-class _RawTransfers(NamedTuple):
+class _Selection(NamedTuple):
+    """The transfers `records[indices]` of one direction, and the sampled node of each."""
+
     offsets: NDArray[np.int64]
-    partners: NDArray[np.uint32]
-    amounts: NDArray[np.float32]
-    timestamps: NDArray[np.float64]
-
-
-@dataclass(frozen=True)
-class SampledBatch:
-    """The sampled transfers of many nodes, as they were read."""
-
-    directions: list[_RawTransfers]
-    median_amount: float
-    window: tuple[float, float]
-
-    def create_sample(self, start: int, stop: int) -> TransferSample:
-        """Return the sample of the nodes from index `start` to `stop`."""
-        outgoing, incoming = (
-            raw._replace(offsets=raw.offsets[start : stop + 1]) for raw in self.directions
-        )
-        offsets, partners, amounts, times = _interleave_directions(
-            outgoing, incoming, self.median_amount, *self.window
-        )
-        return TransferSample(offsets, amounts, times, *_merge_partners(offsets, partners))
+    indices: NDArray[np.uint32]
+    owners: Nodes
+    records: TransferRecords
 
 
 @compile_kernel
-def _add_phantoms(raw: _RawTransfers, rate: float, seed: int) -> _RawTransfers:
+def _collect_sample(outgoing: _Selection, incoming: _Selection) -> TransferSample:
+    offsets = np.empty((len(outgoing.offsets), 2), np.int64)
+    count, start = len(outgoing.indices) + len(incoming.indices), 0
+    codes, partners = np.empty(count, np.uint32), np.empty(count, np.uint32)
+    gathered = np.empty(2048, np.uint64)
+    for direction, selection in enumerate((outgoing, incoming)):
+        for index, offset in enumerate(selection.offsets):
+            offsets[index, direction] = start + offset
+        records = selection.records.reshape(-1).view(np.uint64)
+        for first in range(0, len(selection.indices), len(gathered)):
+            indices, owners = selection.indices[first : first + len(gathered)], selection.owners[first:]
+            # The shorter this loop, the more of its cache misses are in flight.
+            for index in range(len(indices)):
+                gathered[index] = records[indices[index]]
+            block_codes, block_partners = codes[start:], partners[start:]
+            for index in range(len(indices)):
+                block_codes[index] = gathered[index]
+                block_partners[index] = gathered[index] >> np.uint64(32) ^ owners[index]
+            start += len(indices)
+    return TransferSample(offsets, codes, partners)
+
+
+@compile_kernel
+def _add_phantoms(sample: TransferSample, rate: float, seed: int) -> TransferSample:
     """Give each node copies of random transfers of the batch, which preserves their marginals."""
-    count = len(raw.partners)
-    offsets = np.zeros_like(raw.offsets)
-    indices = np.empty(2 * count, np.int64)
-    state = mix_bits(np.uint64(seed))
-    end = 0
-    for node_index in range(len(offsets) - 1):
-        for index in range(raw.offsets[node_index], raw.offsets[node_index + 1]):
-            bits = mix_bits(state + np.uint64(index))
-            indices[end] = index
-            indices[end + 1] = np.int64(bits & np.uint64(0xFFFFFFFF)) * count >> 32
-            end += 2 if bits < rate * 2.0**64 else 1
-        offsets[node_index + 1] = end
-    indices = indices[:end]
-    return _RawTransfers(
-        offsets, raw.partners[indices], raw.amounts[indices], raw.timestamps[indices]
-    )
+    offsets = np.empty_like(sample.offsets)
+    codes, partners = np.empty(2 * len(sample.codes), np.uint32), np.empty(2 * len(sample.codes), np.uint32)
+    state, end = mix_bits(np.uint64(seed)), 0
+    for direction in range(2):
+        real = sample.offsets[:, direction]
+        offsets[0, direction] = end
+        for node in range(len(real) - 1):
+            count = 0
+            for index in range(real[node], real[node + 1]):
+                bits = mix_bits(state + np.uint64(index))
+                copied = real[0] + (np.int64(bits & np.uint64(0xFFFFFFFF)) * (real[-1] - real[0]) >> 32)
+                for is_phantom in range(1 + (bits < rate * 2.0**64)):
+                    # Reservoir sampling keeps a uniform sample of at most `FANOUT` transfers.
+                    bits = mix_bits(bits)
+                    slot = count if count < FANOUT else np.int64(bits >> np.uint64(32)) * (count + 1) >> 32
+                    if slot < FANOUT:
+                        codes[end + slot] = sample.codes[copied if is_phantom else index]
+                        partners[end + slot] = sample.partners[copied if is_phantom else index]
+                    count += 1
+            end += min(count, FANOUT)
+            offsets[node + 1, direction] = end
+    return TransferSample(offsets, codes[:end], partners[:end])
 
 
 @compile_kernel
-def _interleave_directions(
-    outgoing: _RawTransfers,
-    incoming: _RawTransfers,
-    median_amount: float,
-    window_start: float,
-    window_length: float,
-) -> tuple[NDArray[np.int64], NDArray[np.uint32], NDArray[np.float32], NDArray[np.float32]]:
-    offsets = np.zeros(2 * len(outgoing.offsets) - 1, np.int64)
-    offsets[0::2] = outgoing.offsets + incoming.offsets
-    offsets[1::2] = outgoing.offsets[1:] + incoming.offsets[:-1]
-    offsets -= offsets[0]
-    transfer_count = offsets[-1]
-    partners = np.empty(transfer_count, np.uint32)
-    amounts = np.empty(transfer_count, np.float32)
-    times = np.empty(transfer_count, np.float32)
-    for direction, raw in enumerate((outgoing, incoming)):
-        for node_index in range(len(raw.offsets) - 1):
-            start = end = offsets[2 * node_index + direction]
-            for index in range(raw.offsets[node_index], raw.offsets[node_index + 1]):
-                time = (raw.timestamps[index] - window_start) / window_length
-                time = np.float32(min(max(time, -0.25), 1.25) if np.isfinite(time) else 0.5)
-                ratio = abs(raw.amounts[index]) / median_amount
-                ratio = min(max(ratio, 2.0**-12), 2.0**20) if np.isfinite(ratio) else 1.0
-                # Insertion sort: files are usually in time order already.
-                position = end
-                while position > start and times[position - 1] > time:
-                    times[position] = times[position - 1]
-                    amounts[position] = amounts[position - 1]
-                    partners[position] = partners[position - 1]
-                    position -= 1
-                times[position] = time
-                amounts[position] = approximate_log2(ratio)
-                partners[position] = raw.partners[index]
-                end += 1
-    return offsets, partners, amounts, times
+def slice_sample(sample: TransferSample, start: int, stop: int) -> TransferSample:
+    """Return the sample of the nodes from index `start` to `stop`."""
+    return TransferSample(sample.offsets[start : stop + 1], sample.codes, sample.partners)
+
+
+@inline_kernel
+def get_transfer_range(sample: TransferSample, segment: int) -> tuple[int, int]:
+    """Return the start and the number of the transfers of `segment`, numbered as in `Edges`."""
+    start = sample.offsets[segment >> 1, segment & 1]
+    return start, sample.offsets[(segment >> 1) + 1, segment & 1] - start
 
 
 @compile_kernel
-def _merge_partners(
-    offsets: NDArray[np.int64], transfer_partners: NDArray[np.uint32]
-) -> tuple[
-    NDArray[np.uint32], NDArray[np.int64], NDArray[np.uint32], NDArray[np.uint8], NDArray[np.bool_]
-]:
-    transfer_edges = np.empty(len(transfer_partners), np.uint32)
-    edge_offsets = np.zeros(len(offsets), np.int64)
-    partners = np.empty(len(transfer_partners), np.uint32)
-    repeat_counts = np.zeros(len(transfer_partners), np.uint8)
-    is_reciprocal = np.zeros(len(transfer_partners), np.bool_)
-    # An entry below the current node's first edge is stale, so the table is never cleared.
-    table = np.full(_HASH_TABLE_SIZE, -1, np.int64)
-    edge_count = 0
+def _sort_by_time(sample: TransferSample) -> None:
+    """Sort each segment, stably. Files are usually in time order already."""
+    for segment in range(2 * len(sample.offsets) - 2):
+        start, count = get_transfer_range(sample, segment)
+        codes = load(sample.codes, start, count)
+        times = codes >> AMOUNT_BIT_COUNT
+        next_times = load(sample.codes, start + 1, count - 1) >> AMOUNT_BIT_COUNT
+        if pack_mask((next_times < times) & (get_lane_indices() < count - 1)):
+            partners = load(sample.partners, start, count)
+            keys = times * LANE_COUNT + get_lane_indices()
+            for lane in range(count):
+                rank = count_bits(pack_mask((keys < keys[lane]) & (get_lane_indices() < count)))
+                sample.codes[start + rank] = codes[lane]
+                sample.partners[start + rank] = partners[lane]
+
+
+@compile_kernel
+def merge_partners(sample: TransferSample) -> Edges:
+    """Return the edges of `sample`."""
+    offsets = np.empty(2 * len(sample.offsets) - 1, np.int64)
+    first, last = sample.offsets[0], sample.offsets[-1]
+    distinct = np.empty(last[0] - first[0] + last[1] - first[1], np.uint32)
+    offsets[0] = edge_count = 0
     for segment in range(len(offsets) - 1):
-        node_start = edge_offsets[segment - segment % 2]
-        for index in range(offsets[segment], offsets[segment + 1]):
-            partner = transfer_partners[index]
-            slot = (np.int64(partner) * 0x61C88647 >> 16) & (_HASH_TABLE_SIZE - 1)
-            while table[slot] >= node_start and partners[table[slot]] != partner:
-                slot = (slot + 1) & (_HASH_TABLE_SIZE - 1)
-            edge = table[slot]
-            if edge < edge_offsets[segment]:
-                if edge >= node_start:
-                    is_reciprocal[edge] = is_reciprocal[edge_count] = True
-                edge = table[slot] = edge_count
-                partners[edge] = partner
-                edge_count += 1
-            transfer_edges[index] = edge
-            repeat_counts[edge] += 1
-        edge_offsets[segment + 1] = edge_count
-    return (
-        transfer_edges,
-        edge_offsets,
-        partners[:edge_count],
-        repeat_counts[:edge_count],
-        is_reciprocal[:edge_count],
-    )
+        start, count = get_transfer_range(sample, segment)
+        partners = load(sample.partners, start, count)
+        for lane in range(count):
+            partner = sample.partners[np.uint64(start + lane)]
+            distinct[np.uint64(edge_count)] = partner
+            edge_count += pack_mask(partners == partner) & ((1 << lane) - 1) == 0
+        offsets[segment + 1] = edge_count
+    return Edges(offsets, distinct[:edge_count])

@@ -9,12 +9,11 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.learning.inputs.builder import InputBuilder, Nodes
-from fedspectra.learning.inputs.sampling import TransferSample
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample, merge_partners, slice_sample
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.network import Block
 
-_CHUNK_SIZE = 2048
 
 
 @dataclass(frozen=True)
@@ -35,6 +34,7 @@ class Subgraph:
 class _Hop:
     targets: Nodes
     sample: TransferSample
+    edges: Edges
     sources: Nodes
     indices: NDArray[np.int64]
     """The index in `sources` of each target, then of each edge's partner."""
@@ -50,29 +50,20 @@ def sample_subgraphs(
     batch_hops = _expand_hops(builder, batches, hop_count)
     nodes = np.sort(np.concatenate([hops[0].sources for hops in batch_hops]))
     nodes = nodes[np.diff(nodes, prepend=-1) > 0]  # np.unique hashes, which is slower here.
-    inputs = builder.allocate_inputs(len(nodes))
-    label_sets = builder.allocate_label_sets(len(nodes))
-    transfers = builder.read_batch(nodes)
-
-    def write_inputs(start: int, stop: int) -> None:
-        chunk, sample = slice(start, stop), transfers.create_sample(start, stop)
-        builder.write_node_inputs(nodes[chunk], sample, inputs[chunk], label_sets[chunk])
-
-    run_in_parallel(write_inputs, len(nodes), chunk_size=_CHUNK_SIZE)
+    inputs, label_sets = builder.build_node_inputs(nodes, builder.sample_transfers(nodes))
 
     def build_subgraph(index: int, _: int) -> Subgraph:
         hops = batch_hops[index]
         blocks = []
         for hop in hops:
             target_indices, source_indices = np.split(hop.indices, [len(hop.targets)])
-            partner_label_sets = None
+            labels = None
             if hop is hops[-1]:
-                partner_rows = np.searchsorted(nodes, hop.sources)[source_indices]
-                partner_label_sets = label_sets.take(partner_rows, axis=0)
-            block = builder.build_block(hop.targets, hop.sample, source_indices, partner_label_sets)
+                labels = label_sets, np.searchsorted(nodes, hop.sources).astype(np.uint32)[source_indices]
+            block = builder.build_block(hop.targets, hop.sample, hop.edges, source_indices, labels)
             blocks.append((torch.from_numpy(target_indices), block))
         input_indices = np.searchsorted(nodes, hops[0].sources)
-        label_counts = builder.count_other_labels(batches[index])
+        label_counts = builder.count_other_labels(builder.labels[batches[index]])
         keys = builder.graph.node_keys[hops[0].sources]
         return Subgraph(torch.from_numpy(inputs), input_indices, keys, blocks, label_counts)
 
@@ -92,12 +83,13 @@ def _expand_hops(
 
 
 def _sample_hop(builder: InputBuilder, targets: list[Nodes]) -> list[_Hop]:
-    transfers = builder.read_batch(np.concatenate(targets))
+    transfers = builder.sample_transfers(np.concatenate(targets))
     offsets = np.cumsum([0, *map(len, targets)])
 
     def create_hop(index: int, _: int) -> _Hop:
-        sample = transfers.create_sample(offsets[index], offsets[index + 1])
-        nodes = np.concatenate([targets[index], sample.partners])
-        return _Hop(targets[index], sample, *np.unique(nodes, return_inverse=True))
+        sample = slice_sample(transfers, offsets[index], offsets[index + 1])
+        edges = merge_partners(sample)
+        nodes = np.concatenate([targets[index], edges.partners])
+        return _Hop(targets[index], sample, edges, *np.unique(nodes, return_inverse=True))
 
     return run_in_parallel(create_hop, len(targets), chunk_size=1)

@@ -1,185 +1,209 @@
-"""Statistics of a transfer sample, per node and per edge, scaled to about unit range."""
+"""Statistics of a transfer sample, per node and per edge, scaled to about unit range.
+
+A vector holds the transfers or the edges of one segment. Comparing it with one transfer at a time
+needs no branch that depends on the data.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph import simd
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.learning.inputs.approximations import approximate_log2
-from fedspectra.learning.inputs.sampling import ACCOUNT_ROW, DEGREES, NodeAttributes, TransferSample
+from fedspectra.graph.simd import LANE_COUNT, Vector, broadcast, inline_kernel, load, store, where
+from fedspectra.learning.inputs.approximations import approximate_log2, encode_count
+from fedspectra.learning.inputs.sampling import Edges, TransferSample, get_transfer_range
+from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT, decode_amounts, decode_times
 
-_PARTNER_STATISTIC_COUNT = 10
-_AMOUNT_STATISTIC_COUNT = 7
-_TIME_STATISTIC_COUNT = 8
-_SEGMENT_STATISTIC_COUNT = (
-    _PARTNER_STATISTIC_COUNT + _AMOUNT_STATISTIC_COUNT + _TIME_STATISTIC_COUNT
-)
-NODE_STATISTIC_COUNT = 2 * _SEGMENT_STATISTIC_COUNT
+SEGMENT_STATISTIC_COUNT = 25
+NODE_STATISTIC_COUNT = 2 * SEGMENT_STATISTIC_COUNT
 EDGE_STATISTIC_COUNT = 12
-_AMOUNT_SCALE = 0.4
-_BURST_DURATION = 0.03
+DEGREE_COLUMN, PARTNER_COLUMN = 0, 6
+"""Among a segment's statistics, the node's degree and the first of four about its partners."""
+_AMOUNT_SCALE = np.float32(0.4)
+_BURST_DURATION = np.float32(0.03)
 
 Floats = NDArray[np.float32]
 
 
-@compile_kernel
-def encode_count(count: float) -> float:
-    """Return a logarithm of `count` that is 0 at 0 and 1 at 7."""
-    return float(approximate_log2(1 + count)) * (1 / 3)
+class _Transfers(NamedTuple):
+    """One lane per transfer of a segment. The three proximities are 0 in the other lanes.
 
-
-@compile_kernel
-def _encode_proximity(distance: float) -> float:
-    """Return a logarithmic scale that is 0 from `distance` 1 upward and 2 at `distance` 0."""
-    return max(-float(approximate_log2(distance + 2.0**-12)), 0.0) * (1 / 6)
-
-
-@compile_kernel
-def compare_transfers(sample: TransferSample) -> Floats:
-    """Return how each transfer relates to the node's other transfers, as [transfer, 3].
-
-    The columns are its proximity in time to the nearest transfer of the same direction, and its
-    proximity in time and in amount to its counterpart. The counterpart of an outgoing transfer
-    is the latest incoming one before it, and conversely: together they show pass-through.
+    The counterpart of an outgoing transfer is the latest incoming one before it, and conversely:
+    together they show pass-through.
     """
-    offsets, times, amounts = sample.transfer_offsets, sample.times, sample.amounts
-    output = np.zeros((len(times), 3), np.float32)
-    for segment in range(len(offsets) - 1):
-        for index in range(offsets[segment] + 1, offsets[segment + 1]):
-            proximity = _encode_proximity(times[index] - times[index - 1])
-            output[index, 0] = proximity
-            output[index - 1, 0] = max(output[index - 1, 0], proximity)
-    for segment in range(0, len(offsets) - 1, 2):
-        start, middle, end = offsets[segment], offsets[segment + 1], offsets[segment + 2]
-        sent, received = start, middle
-        while sent < middle:
-            if received < end and times[received] <= times[sent]:
-                index, counterpart = received, sent
-                received += 1
-            else:
-                index, counterpart = sent, received - 1
-                sent += 1
-                if received == middle:
-                    continue
-            output[index, 1] = _encode_proximity(abs(times[index] - times[counterpart]))
-            output[index, 2] = _encode_proximity(abs(amounts[index] - amounts[counterpart]) / 4)
-    return output
+
+    amounts: Vector
+    times: Vector
+    gaps: Vector
+    """The proximity in time to the nearest transfer of the same direction."""
+    delays: Vector
+    """The proximity in time to the counterpart."""
+    matches: Vector
+    """The proximity in amount to the counterpart."""
+
+
+@inline_kernel
+def _encode_proximity(distance: Vector) -> Vector:
+    """Return a logarithmic scale that is 0 from `distance` 1 upward and 2 at `distance` 0."""
+    return simd.minimum(approximate_log2(simd.absolute(distance) + 2.0**-12), 0) * (-1 / 6)
+
+
+@inline_kernel
+def _compare_transfers(
+    sample: TransferSample, segment: int, partners: Vector
+) -> tuple[_Transfers, Vector]:
+    """Return the transfers of a non-empty `segment`, and which `partners` are reciprocal."""
+    start, count = get_transfer_range(sample, segment)
+    lanes, codes = simd.get_lane_indices(), load(sample.codes, start, count)
+    amounts, times = decode_amounts(codes), decode_times(codes)
+    next_times = decode_times(load(sample.codes, start + 1, count - 1))
+    previous_times = simd.shift_lanes(times, -2.0)
+    gaps = simd.minimum(times - previous_times, where(lanes < count - 1, next_times - times, 1))
+
+    # With time reversed for incoming transfers, the counterpart is the last one that is not later.
+    other_start, other_count = get_transfer_range(sample, segment ^ 1)
+    step = 1 - 2 * (segment & 1)
+    index = other_start + (other_count - 1) * (segment & 1)
+    ticks = (codes >> AMOUNT_BIT_COUNT) * step
+    has_counterpart = (ticks >= (sample.codes[index] >> AMOUNT_BIT_COUNT) * step) & (lanes < count) if other_count else lanes < 0
+    counterparts, is_reciprocal = broadcast(0), broadcast(0)
+    for _ in range(other_count):
+        code = sample.codes[np.uint64(index)]
+        counterparts = where(ticks >= (code >> AMOUNT_BIT_COUNT) * step, code, counterparts)
+        is_reciprocal = where(partners == sample.partners[np.uint64(index)], 1, is_reciprocal)
+        index += step
+    transfers = _Transfers(
+        amounts * _AMOUNT_SCALE,
+        times,
+        where(lanes < count, _encode_proximity(gaps), 0),
+        where(has_counterpart, _encode_proximity(times - decode_times(counterparts)), 0),
+        where(has_counterpart, _encode_proximity((amounts - decode_amounts(counterparts)) * 0.25), 0),
+    )
+    return transfers, is_reciprocal
+
+
+@inline_kernel
+def _compute_moments(values: Vector, count: int) -> tuple[np.float32, np.float32]:
+    """Return the mean and the standard deviation of the first `count` lanes."""
+    is_used, share = simd.get_lane_indices() < count, np.float32(1) / np.float32(count)
+    mean = simd.reduce_sum(where(is_used, values, 0)) * share
+    deviations = where(is_used, values - mean, 0)
+    return mean, np.sqrt(simd.reduce_sum(deviations * deviations) * share)
 
 
 @compile_kernel
-def summarize_nodes(
-    sample: TransferSample, nodes: NodeAttributes, partners: NodeAttributes, output: Floats
-) -> None:
+def summarize_nodes(sample: TransferSample, edges: Edges, output: Floats) -> None:
     """Write each node's statistics to the last `NODE_STATISTIC_COUNT` columns of zeroed `output`.
 
-    `partners` has a row per edge.
+    The columns at `DEGREE_COLUMN` and `PARTNER_COLUMN` are left to `summarize_partners`.
     """
-    comparisons = compare_transfers(sample)
-    offsets, amounts, times = sample.transfer_offsets, sample.amounts, sample.times
-    edge_offsets, repeat_counts = sample.edge_offsets, sample.repeat_counts
-    is_reciprocal = sample.is_reciprocal
-    for segment in range(len(offsets) - 1):
-        start, end = offsets[segment], offsets[segment + 1]
-        if start == end:
+    one, lanes = np.float32(1), simd.get_lane_indices()
+    for segment in range(len(edges.offsets) - 1):
+        start, count = get_transfer_range(sample, segment)
+        if count == 0:
             continue
-        node, direction = segment // 2, segment % 2
-        transfer_count, degree = end - start, nodes[node, DEGREES + direction]
-        edge_count = edge_offsets[segment + 1] - edge_offsets[segment]
+        edge_count = edges.offsets[segment + 1] - edges.offsets[segment]
+        partners = load(edges.partners, edges.offsets[segment], edge_count)
+        transfers, is_reciprocal = _compare_transfers(sample, segment, partners)
+        amounts, times, gaps, delays, matches = transfers
+        repeat_counts, burst_sizes = broadcast(0), broadcast(0)
+        for lane in range(count):
+            index = np.uint64(start + lane)
+            repeat_counts = where(partners == sample.partners[index], repeat_counts + 1, repeat_counts)
+            is_in_burst = (lanes > lane) & (times <= decode_times(sample.codes[index]) + _BURST_DURATION)
+            burst_sizes = where(is_in_burst, burst_sizes + 1, burst_sizes)
 
-        one_off_count = reciprocal_count = external_count = max_repeat_count = 0
-        out_degree_sum = in_degree_sum = 0.0
-        max_partner_degree = 0
-        for edge in range(edge_offsets[segment], edge_offsets[segment + 1]):
-            one_off_count += repeat_counts[edge] == 1
-            reciprocal_count += is_reciprocal[edge]
-            external_count += int(np.int32(partners[edge, ACCOUNT_ROW]) < 0)
-            max_repeat_count = max(max_repeat_count, repeat_counts[edge])
-            out_degree_sum += encode_count(partners[edge, DEGREES])
-            in_degree_sum += encode_count(partners[edge, DEGREES + 1])
-            max_partner_degree = max(max_partner_degree, partners[edge, DEGREES + 1 - direction])
-
-        amount_sum = amount_square_sum = time_sum = time_square_sum = 0.0
-        gap_sum = delay_sum = match_sum = max_gap = max_delay = max_match = 0.0
-        min_amount = max_amount = amounts[start]
-        burst_start, burst_size = start, 0
-        for index in range(start, end):
-            amount, time = amounts[index], times[index]
-            amount_sum += amount
-            amount_square_sum += amount * amount
-            min_amount, max_amount = min(min_amount, amount), max(max_amount, amount)
-            time_sum += time
-            time_square_sum += time * time
-            gap, delay, match = comparisons[index, 0], comparisons[index, 1], comparisons[index, 2]
-            gap_sum, delay_sum, match_sum = gap_sum + gap, delay_sum + delay, match_sum + match
-            max_gap, max_delay = max(max_gap, gap), max(max_delay, delay)
-            max_match = max(max_match, match)
-            while time - times[burst_start] > _BURST_DURATION:
-                burst_start += 1
-            burst_size = max(burst_size, index - burst_start)
-
-        per_edge, per_transfer = 1 / edge_count, 1 / transfer_count
-        mean_amount, mean_time = amount_sum * per_transfer, time_sum * per_transfer
-        amount_variance = max(amount_square_sum * per_transfer - mean_amount**2, 0.0)
-        time_variance = max(time_square_sum * per_transfer - mean_time**2, 0.0)
+        is_transfer, is_edge = lanes < count, lanes < edge_count
+        per_edge, per_transfer = one / np.float32(edge_count), one / np.float32(count)
+        one_off_count = simd.count_bits(simd.pack_mask(is_edge & (repeat_counts == 1)))
+        reciprocal_count = simd.count_bits(simd.pack_mask(is_edge & (is_reciprocal == 1)))
+        mean_amount, amount_deviation = _compute_moments(amounts, count)
+        mean_time, time_deviation = _compute_moments(times, count)
         statistics = (
-            encode_count(degree),
+            np.float32(0),
             encode_count(edge_count),
-            edge_count * per_transfer,
-            one_off_count * per_edge,
-            max_repeat_count * per_transfer,
-            reciprocal_count * per_edge,
-            external_count * per_edge,
-            out_degree_sum * per_edge - 1,
-            in_degree_sum * per_edge - 1,
-            encode_count(max_partner_degree) - 1,
-            mean_amount * _AMOUNT_SCALE,
-            np.sqrt(amount_variance) * _AMOUNT_SCALE,
-            min_amount * _AMOUNT_SCALE,
-            max_amount * _AMOUNT_SCALE,
+            np.float32(edge_count) * per_transfer,
+            np.float32(one_off_count) * per_edge,
+            np.float32(simd.reduce_max(where(is_edge, repeat_counts, 0))) * per_transfer,
+            np.float32(reciprocal_count) * per_edge,
+            np.float32(0),
+            np.float32(0),
+            np.float32(0),
+            np.float32(0),
+            mean_amount,
+            amount_deviation,
+            simd.reduce_min(where(is_transfer, amounts, mean_amount)),
+            simd.reduce_max(where(is_transfer, amounts, mean_amount)),
             encode_count(one_off_count),
-            match_sum * per_transfer,
-            max_match,
-            2 * mean_time - 1,
-            4 * np.sqrt(time_variance),
-            np.float64(times[end - 1] - times[start]),
-            encode_count(burst_size),
-            gap_sum * per_transfer,
-            max_gap,
-            delay_sum * per_transfer,
-            max_delay,
+            simd.reduce_sum(matches) * per_transfer,
+            simd.reduce_max(matches),
+            np.float32(2) * mean_time - one,
+            np.float32(4) * time_deviation,
+            decode_times(sample.codes[start + count - 1]) - times[0],
+            encode_count(simd.reduce_max(where(is_transfer, burst_sizes, 0))),
+            simd.reduce_sum(gaps) * per_transfer,
+            simd.reduce_max(gaps),
+            simd.reduce_sum(delays) * per_transfer,
+            simd.reduce_max(delays),
         )
-        first_column = output.shape[1] - (2 - direction) * _SEGMENT_STATISTIC_COUNT
-        for column in range(_SEGMENT_STATISTIC_COUNT):
-            output[node, first_column + column] = statistics[column]
+        first_column = get_segment_column(output, segment)
+        for column in range(SEGMENT_STATISTIC_COUNT):
+            output[np.uint64(segment >> 1), np.uint64(first_column + column)] = statistics[column]
+
+
+@inline_kernel
+def get_segment_column(output: Floats, segment: int) -> int:
+    """Return the first column of the statistics of `segment`."""
+    return int(output.shape[1] - (2 - (segment & 1)) * SEGMENT_STATISTIC_COUNT)
 
 
 @compile_kernel
-def summarize_edges(sample: TransferSample, output: Floats) -> None:
-    """Write `EDGE_STATISTIC_COUNT` statistics per edge to zeroed `output`."""
-    comparisons = compare_transfers(sample)
-    offsets, amounts, times = sample.transfer_offsets, sample.amounts, sample.times
-    edge_offsets, repeat_counts = sample.edge_offsets, sample.repeat_counts
-    transfer_edges, is_reciprocal = sample.transfer_edges, sample.is_reciprocal
-    for segment in range(len(offsets) - 1):
-        next_edge = edge_offsets[segment]
-        amount_sum = 0.0
-        for index in range(offsets[segment], offsets[segment + 1]):
-            edge = transfer_edges[index]
-            amount, time = amounts[index] * _AMOUNT_SCALE, times[index]
-            share = 1 / repeat_counts[edge]
-            if edge == next_edge:  # Edges are numbered in the order of their first transfer.
-                next_edge += 1
-                output[edge, 0] = amount
-                output[edge, 1] = 2 * time - 1
-            amount_sum += amount
-            output[edge, 0] = max(output[edge, 0], amount)
-            output[edge, 2] = time - (output[edge, 1] + 1) / 2
-            output[edge, 3] += amount * share
-            for column in range(3):
-                output[edge, 4 + column] += comparisons[index, column] * share
-        for edge in range(edge_offsets[segment], edge_offsets[segment + 1]):
-            mean_amount = amount_sum / (offsets[segment + 1] - offsets[segment])
-            output[edge, 7] = abs(output[edge, 3] - mean_amount)
-            output[edge, 8] = encode_count(repeat_counts[edge] - 1)
-            output[edge, 9] = repeat_counts[edge] == 1
-            output[edge, 10] = is_reciprocal[edge]
-            output[edge, 11] = 1 - 2 * (segment % 2)
+def summarize_edges(sample: TransferSample, edges: Edges, output: Floats) -> None:
+    """Write the first `EDGE_STATISTIC_COUNT` rows of `output`, which has a column per edge.
+
+    It overwrites up to `LANE_COUNT` more columns.
+    """
+    values = np.empty((5, LANE_COUNT), np.float32)
+    for segment in range(len(edges.offsets) - 1):
+        start, count = get_transfer_range(sample, segment)
+        if count == 0:
+            continue
+        edge = edges.offsets[segment]
+        partners = load(edges.partners, edge, edges.offsets[segment + 1] - edge)
+        transfers, is_reciprocal = _compare_transfers(sample, segment, partners)
+        for field, vector in enumerate(transfers):
+            store(values, (field, 0), vector)
+        repeat_counts = amounts = gaps = delays = matches = broadcast(0.0)
+        max_amounts = last_times = broadcast(-np.inf)
+        first_times = broadcast(np.inf)
+        for lane in range(count):
+            is_own = partners == sample.partners[np.uint64(start + lane)]
+            amount, time = values[0, lane], values[1, lane]
+            repeat_counts = where(is_own, repeat_counts + 1, repeat_counts)
+            max_amounts = where(is_own, simd.maximum(max_amounts, amount), max_amounts)
+            first_times = where(is_own, simd.minimum(first_times, time), first_times)
+            last_times = where(is_own, time, last_times)
+            amounts = where(is_own, amounts + amount, amounts)
+            gaps = where(is_own, gaps + values[2, lane], gaps)
+            delays = where(is_own, delays + values[3, lane], delays)
+            matches = where(is_own, matches + values[4, lane], matches)
+        shares = 1 / repeat_counts
+        mean_amount, _ = _compute_moments(transfers.amounts, count)
+        statistics = (
+            max_amounts,
+            2 * first_times - 1,
+            last_times - first_times,
+            amounts * shares,
+            gaps * shares,
+            delays * shares,
+            matches * shares,
+            simd.absolute(amounts * shares - mean_amount),
+            encode_count(repeat_counts - 1),
+            simd.to_float(repeat_counts == 1),
+            simd.to_float(is_reciprocal),
+            broadcast(1.0 - 2 * (segment & 1)),
+        )
+        for row in range(EDGE_STATISTIC_COUNT):
+            store(output, (row, edge), statistics[row])

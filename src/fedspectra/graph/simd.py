@@ -1,0 +1,263 @@
+"""Explicit SIMD for kernels: a vector of `LANE_COUNT` float32, int32 or boolean lanes.
+
+LLVM does not vectorize loops as short as one node's transfers, and does not keep the accumulators
+of a matrix product in registers. It splits these vectors into the registers that the CPU has.
+
+Vectors support `+ - * / & | << >> == < <= > >=` and `vector[lane]`. Scalar operands are broadcast,
+and mixed operands are promoted from boolean to int32 to float32. `>>` is a logical shift. The
+functions exist only inside kernels, check no bounds, and if lane-wise, accept scalars too.
+"""
+
+import operator
+from collections.abc import Callable
+from functools import partial
+from typing import Any, ParamSpec, TypeAlias, TypeVar, cast
+
+import numba
+from llvmlite import ir
+from numba.core import cgutils, types
+from numba.core.typing.templates import AbstractTemplate, infer_global, signature
+from numba.extending import lower_builtin, models, register_model
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Vector: TypeAlias = Any
+
+LANE_COUNT = 32
+
+_INT, _FLOAT, _BOOL = types.int32, types.float32, types.boolean
+_LLVM_ELEMENTS = {_BOOL: ir.IntType(1), _INT: ir.IntType(32), _FLOAT: ir.FloatType()}
+_LANE_INDICES = ir.Constant(ir.VectorType(ir.IntType(32), LANE_COUNT), list(range(LANE_COUNT)))
+
+
+def inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
+    """Compile `function` into each kernel that calls it. It may take and return vectors."""
+    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "forceinline": True}
+    return cast(Callable[P, T], numba.njit(error_model="numpy", **options)(function))
+
+
+class _VectorType(types.Type):
+    def __init__(self, dtype: Any) -> None:
+        self.dtype = dtype
+        super().__init__(f"Vector({dtype})")
+
+
+@register_model(_VectorType)
+class _VectorModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, vector_type: _VectorType) -> None:
+        llvm_type = ir.VectorType(_LLVM_ELEMENTS[vector_type.dtype], LANE_COUNT)
+        super().__init__(manager, vector_type, llvm_type)
+
+
+def _promote(*operands: Any, dtype: Any = None) -> Any:
+    """Return the common type of `operands`, or their common shape with elements of `dtype`."""
+    elements = [getattr(operand, "dtype", operand) for operand in operands]
+    if dtype is None and any(isinstance(element, types.Float) for element in elements):
+        dtype = _FLOAT
+    elif dtype is None:
+        dtype = _INT if any(isinstance(element, types.Integer) for element in elements) else _BOOL
+    is_vector = any(isinstance(operand, _VectorType) for operand in operands)
+    return _VectorType(dtype) if is_vector else dtype
+
+
+class _Call:
+    """The code generation of one call."""
+
+    def __init__(self, context: Any, builder: Any, call_signature: Any, values: Any) -> None:
+        self.context, self.builder, self.values = context, builder, values
+        self.types, self.result_type = call_signature.args, call_signature.return_type
+        self.is_float = any(getattr(each, "dtype", each) in types.real_domain for each in self.types)
+
+    def convert_argument(self, index: int, target: Any = None) -> Any:
+        """Return an argument as type `target`, by default as the type of the result."""
+        value, source, target = self.values[index], self.types[index], target or self.result_type
+        llvm_type = self.context.get_value_type(target)
+        if not isinstance(source, _VectorType):
+            value = self.context.cast(self.builder, value, source, getattr(target, "dtype", target))
+            if not isinstance(target, _VectorType):
+                return value
+            first = self.builder.insert_element(llvm_type(None), value, cgutils.int32_t(0))
+            return self.builder.shuffle_vector(first, first, _LANE_INDICES.type(None))
+        if source == target:
+            return value
+        instruction = {
+            (_BOOL, _INT): self.builder.zext,
+            (_BOOL, _FLOAT): self.builder.uitofp,
+            (_INT, _FLOAT): self.builder.sitofp,
+            (_FLOAT, _INT): self.builder.fptosi,
+        }[source.dtype, target.dtype]
+        return instruction(value, llvm_type)
+
+    def convert_arguments(self) -> list[Any]:
+        """Return all arguments as their common type."""
+        target = _promote(*self.types)
+        return [self.convert_argument(index, target) for index in range(len(self.values))]
+
+    def call_intrinsic(self, name: str, result: Any, overload: Any, *arguments: Any) -> Any:
+        """Call `llvm.NAME` in its variant for the LLVM type `overload`."""
+        is_vector = isinstance(overload, ir.VectorType)
+        suffix = f"v{LANE_COUNT}{overload.element.intrinsic_name}" if is_vector else None
+        name = f"llvm.{name}.{suffix or overload.intrinsic_name}" + ".p0" * ("masked" in name)
+        function_type = ir.FunctionType(result, [argument.type for argument in arguments])
+        function = cgutils.get_or_insert_function(self.builder.module, function_type, name)
+        flags = ("reassoc", "nnan", "nsz") if "reduce.f" in name else ()
+        return self.builder.call(function, arguments, fastmath=flags)
+
+    def get_pointer(self) -> tuple[Any, Any]:
+        """Return the address of `argument 0 [argument 1]`, and the type of a vector in memory."""
+        array_type, index_type = self.types[:2]
+        array = self.context.make_array(array_type)(self.context, self.builder, self.values[0])
+        pairs = [(self.values[1], index_type)]
+        if isinstance(index_type, types.BaseTuple):
+            pairs = [*zip(cgutils.unpack_tuple(self.builder, self.values[1]), index_type, strict=True)]
+        indices = [self.context.cast(self.builder, *pair, types.intp) for pair in pairs]
+        pointer = cgutils.get_item_pointer(self.context, self.builder, array_type, array, indices)
+        stored_type = ir.VectorType(self.context.get_data_type(array_type.dtype), LANE_COUNT)
+        return self.builder.bitcast(pointer, stored_type.as_pointer()), stored_type
+
+    def create_mask(self, index: int) -> Any:
+        """Return which lanes are below argument `index`."""
+        count = self.convert_argument(index, _VectorType(_INT))
+        return self.builder.icmp_signed("<", _LANE_INDICES, count)
+
+
+def _register(key: Any, infer_type: Any, generate_code: Any, *patterns: tuple[Any, ...]) -> None:
+    class Template(AbstractTemplate):
+        def generic(self, arguments: Any, _: Any) -> Any:
+            result_type = infer_type(*arguments)
+            return None if result_type is None else signature(result_type, *arguments)
+
+    Template.key = key
+    infer_global(key, types.Function(Template))
+    for pattern in patterns:
+        lower_builtin(key, *pattern)(lambda *arguments: generate_code(_Call(*arguments)))
+
+
+def _define_function(infer_type: Any, generate_code: Callable[[_Call], Any]) -> Callable[..., Any]:
+    def call_outside_kernel(*_: Any) -> Any:
+        raise NotImplementedError("SIMD functions can be called only inside a kernel")
+
+    _register(call_outside_kernel, infer_type, generate_code, (types.VarArg(types.Any),))
+    return call_outside_kernel
+
+
+def _define_operator(name: str, generate_code: Any, dtype: Any = None) -> None:
+    def infer_type(*operands: Any) -> Any:
+        result_type = _promote(*operands, dtype=dtype)
+        return result_type if isinstance(result_type, _VectorType) else None
+
+    patterns = ((_VectorType, types.Any), (types.Number, _VectorType))
+    _register(getattr(operator, name), infer_type, generate_code, *patterns)
+
+
+def _generate_arithmetic(integer_name: str, float_name: str, call: _Call) -> Any:
+    name = float_name if call.result_type.dtype == _FLOAT else integer_name
+    return getattr(call.builder, name)(call.convert_argument(0), call.convert_argument(1))
+
+
+def _generate_comparison(symbol: str, call: _Call) -> Any:
+    compare = call.builder.fcmp_ordered if call.is_float else call.builder.icmp_signed
+    return compare(symbol, *call.convert_arguments())
+
+
+def _generate_extremum(symbol: str, call: _Call) -> Any:
+    return call.builder.select(_generate_comparison(symbol, call), *call.convert_arguments())
+
+
+def _generate_lane_wise(name: str, call: _Call) -> Any:
+    arguments = call.convert_arguments()
+    return call.call_intrinsic(name, arguments[0].type, arguments[0].type, *arguments)
+
+
+def _generate_reduction(integer_name: str, float_name: str, call: _Call) -> Any:
+    (vector,) = call.values
+    name = f"vector.reduce.{float_name if call.is_float else integer_name}"
+    initial = [ir.FloatType()(-0.0)] if name.endswith("fadd") else []
+    return call.call_intrinsic(name, vector.type.element, vector.type, *initial, vector)
+
+
+def _generate_bitcast(call: _Call) -> Any:
+    return call.builder.bitcast(call.values[0], call.context.get_value_type(call.result_type))
+
+
+def _generate_load(call: _Call) -> Any:
+    pointer, stored_type = call.get_pointer()
+    if len(call.values) == 2:
+        vector = call.builder.load(pointer, align=1)
+    else:
+        arguments = (pointer, cgutils.int32_t(1), call.create_mask(2), stored_type(None))
+        vector = call.call_intrinsic("masked.load", stored_type, stored_type, *arguments)
+    return call.builder.sext(vector, call.context.get_value_type(call.result_type))
+
+
+def _generate_store(call: _Call) -> Any:
+    pointer, stored_type = call.get_pointer()
+    vector = call.convert_argument(2, _VectorType(_promote(call.types[0])))
+    vector = call.builder.trunc(vector, stored_type)
+    if len(call.values) == 3:
+        call.builder.store(vector, pointer, align=1)
+    else:
+        arguments = (vector, pointer, cgutils.int32_t(1), call.create_mask(3))
+        call.call_intrinsic("masked.store", ir.VoidType(), stored_type, *arguments)
+    return call.context.get_dummy_value()
+
+
+for _name, _instructions in {
+    "add": ("add", "fadd"),
+    "iadd": ("add", "fadd"),
+    "sub": ("sub", "fsub"),
+    "mul": ("mul", "fmul"),
+    "and_": ("and_", ""),
+    "or_": ("or_", ""),
+    "lshift": ("shl", ""),
+    "rshift": ("lshr", ""),
+}.items():
+    _define_operator(_name, partial(_generate_arithmetic, *_instructions))
+_define_operator("truediv", partial(_generate_arithmetic, "", "fdiv"), _FLOAT)
+for _name, _symbol in {"eq": "==", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}.items():
+    _define_operator(_name, partial(_generate_comparison, _symbol), _BOOL)
+_register(
+    operator.getitem,
+    lambda vector, _: vector.dtype if isinstance(vector, _VectorType) else None,
+    lambda call: call.builder.extract_element(*call.values),
+    (_VectorType, types.Integer),
+)
+
+load = _define_function(lambda array, *_: _VectorType(_promote(array)), _generate_load)
+"""`load(array, index[, count])` reads from `array[index]` on. Lanes from `count` up are 0.
+
+The array has float32, 32-bit integer or int8 elements, and its last axis is contiguous.
+"""
+store = _define_function(lambda *_: types.none, _generate_store)
+"""`store(array, index, vector[, count])` writes all lanes, or the first `count`."""
+broadcast = _define_function(
+    lambda value: _VectorType(_promote(value)), lambda call: call.convert_argument(0)
+)
+get_lane_indices = _define_function(lambda: _VectorType(_INT), lambda _: _LANE_INDICES)
+to_float = _define_function(partial(_promote, dtype=_FLOAT), lambda call: call.convert_argument(0))
+to_integer = _define_function(partial(_promote, dtype=_INT), lambda call: call.convert_argument(0))
+view_as_float = _define_function(partial(_promote, dtype=_FLOAT), _generate_bitcast)
+view_as_integer = _define_function(partial(_promote, dtype=_INT), _generate_bitcast)
+where = _define_function(
+    lambda mask, *options: _promote(mask, *options),
+    lambda call: call.builder.select(call.values[0], *map(call.convert_argument, (1, 2))),
+)
+minimum = _define_function(_promote, partial(_generate_extremum, "<"))
+maximum = _define_function(_promote, partial(_generate_extremum, ">"))
+"""Like `minimum`, it returns its second argument where either is NaN."""
+absolute = _define_function(_promote, partial(_generate_lane_wise, "fabs"))
+floor = _define_function(_promote, partial(_generate_lane_wise, "floor"))
+multiply_add = _define_function(_promote, partial(_generate_lane_wise, "fmuladd"))
+count_bits = _define_function(_promote, partial(_generate_lane_wise, "ctpop"))
+pack_mask = _define_function(lambda _: types.uint32, _generate_bitcast)
+"""`pack_mask(mask)` returns an integer whose bit i is lane i."""
+reduce_sum = _define_function(lambda v: v.dtype, partial(_generate_reduction, "add", "fadd"))
+reduce_min = _define_function(lambda v: v.dtype, partial(_generate_reduction, "smin", "fmin"))
+reduce_max = _define_function(lambda v: v.dtype, partial(_generate_reduction, "smax", "fmax"))
+shift_lanes = _define_function(
+    _promote,
+    lambda call: call.builder.shuffle_vector(
+        *call.convert_arguments(), _LANE_INDICES.type([LANE_COUNT, *range(LANE_COUNT - 1)])
+    ),
+)
+"""`shift_lanes(vector, first)` moves each lane up by one, and puts `first` in lane 0."""

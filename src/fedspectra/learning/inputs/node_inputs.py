@@ -1,0 +1,183 @@
+"""A node's inputs: its features, its partners' mean features, and its transfer statistics."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph import simd
+from fedspectra.graph.compute import PREFETCH_BURST, compile_kernel, prefetch_burst
+from fedspectra.learning.inputs.approximations import encode_count
+from fedspectra.learning.inputs.features import (
+    FeatureEncoder,
+    compute_sketch,
+    encode_accounts,
+    prefetch_features,
+)
+from fedspectra.learning.inputs.label_evidence import OWN_SET, SET_COUNT, LabelSets, get_account_bit
+from fedspectra.learning.inputs.sampling import Nodes, TransferSample, merge_partners, slice_sample
+from fedspectra.learning.inputs.transfer_statistics import (
+    DEGREE_COLUMN,
+    NODE_STATISTIC_COUNT,
+    PARTNER_COLUMN,
+    get_segment_column,
+    summarize_nodes,
+)
+from fedspectra.learning.states import compute_scale, quantize_values
+
+CONTEXT_SIZE = 2
+LINK_STATISTIC_COUNT = 3
+BLOCK_SIZE = 128
+"""Nodes whose inputs and edges fit the L2 cache."""
+PARTNER_WORD_COUNT = 16
+# A partner record is one cache line: the int8 sketch, then these words. The first four are float32.
+_SCALE, _IS_ACCOUNT, _DEGREES, _FIRST_SET, _LABEL_BIT = 8, 9, 10, 12, 13
+
+Floats = NDArray[np.float32]
+Words = NDArray[np.uint32]
+
+
+class NodeTables(NamedTuple):
+    """What the kernels read about any node of one graph version."""
+
+    encoder: FeatureEncoder
+    account_rows: NDArray[np.int32]
+    labels: NDArray[np.int16]
+    degrees: tuple[Words, Words]
+    degree_factor: float
+    """Above 1 in training with phantoms."""
+    amount_level: float
+    """Amounts are relative to the bank's median; this input makes absolute thresholds learnable."""
+    partner_records: Words
+    """The result of `describe_partners` for all nodes, or no rows."""
+
+
+@simd.inline_kernel
+def _encode_degree(tables: NodeTables, node: np.uint32, direction: int) -> np.float32:
+    degree = np.int64(tables.degrees[direction][node] * tables.degree_factor + 0.5)
+    return np.float32(encode_count(degree))
+
+
+@compile_kernel
+def _find_account_rows(tables: NodeTables, nodes: Nodes) -> NDArray[np.int32]:
+    """Return the account rows of a few `nodes`, and start loading their other values."""
+    rows = np.empty(len(nodes), np.int32)
+    for index, node in enumerate(nodes):
+        rows[index] = tables.account_rows[node]
+    for start in range(0, len(nodes), PREFETCH_BURST):
+        prefetch_burst(tables.degrees[0], nodes, start)
+        prefetch_burst(tables.degrees[1], nodes, start)
+        prefetch_burst(tables.labels, rows, start)
+    prefetch_features(tables.encoder, rows)
+    return rows
+
+
+@compile_kernel
+def describe_partners(tables: NodeTables, nodes: Nodes, records: Words) -> None:
+    """Write a record of what each of `nodes` contributes to the inputs of its partners."""
+    values, codes = records.view(np.float32), records.view(np.int8)
+    for start in range(0, len(nodes), PREFETCH_BURST):
+        rows = _find_account_rows(tables, nodes[start : start + PREFETCH_BURST])
+        for index, row in enumerate(rows, start):
+            sketch = compute_sketch(tables.encoder, row)
+            values[index, _SCALE] = scale = compute_scale(simd.absolute(sketch))
+            simd.store(codes, (index, 0), quantize_values(sketch, scale))
+            values[index, _IS_ACCOUNT] = row >= 0
+            values[index, _DEGREES] = _encode_degree(tables, nodes[index], 0)
+            values[index, _DEGREES + 1] = _encode_degree(tables, nodes[index], 1)
+            label = tables.labels[row] if row >= 0 else -1
+            records[index, _FIRST_SET] = max(label, 0) * SET_COUNT
+            records[index, _LABEL_BIT] = get_account_bit(row) * (label >= 0)
+
+
+@compile_kernel
+def _summarize_partners(
+    offsets: NDArray[np.int64],
+    records: Words,
+    indices: Words,
+    sketch_size: int,
+    inputs: Floats,
+    label_sets: LabelSets,
+) -> None:
+    """Write the inputs that depend on `records[indices]`, which has a partner per edge."""
+    values, codes = records.view(np.float32), records.view(np.int8)
+    first_sketch = inputs.shape[1] - NODE_STATISTIC_COUNT - CONTEXT_SIZE - 2 * sketch_size
+    prefetched_count = 0
+    for segment in range(len(offsets) - 1):
+        start, stop = offsets[segment], offsets[segment + 1]
+        if start == stop:
+            continue
+        if stop > prefetched_count:
+            prefetch_burst(records, indices, prefetched_count)
+            prefetched_count += PREFETCH_BURST
+        node, direction = np.uint64(segment >> 1), np.uint32(segment & 1)
+        sketch = simd.broadcast(0.0)
+        account_count = out_degree_sum = in_degree_sum = max_degree = np.float32(0)
+        for edge in range(np.uint64(start), np.uint64(stop)):
+            index = indices[edge]
+            sketch = simd.multiply_add(simd.load(codes, (index, 0)), values[index, _SCALE], sketch)
+            account_count += values[index, _IS_ACCOUNT]
+            out_degree_sum += values[index, _DEGREES]
+            in_degree_sum += values[index, _DEGREES + 1]
+            max_degree = simd.maximum(max_degree, values[index, _DEGREES + 1 - direction])
+            label_sets[node, records[index, _FIRST_SET] + direction] |= records[index, _LABEL_BIT]
+        sketch = sketch * (1 / max(account_count, 1))
+        simd.store(inputs, (node, first_sketch + direction * sketch_size), sketch, sketch_size)
+        column, per_edge = get_segment_column(inputs, segment) + PARTNER_COLUMN, 1 / (stop - start)
+        inputs[node, column] = (stop - start - account_count) * per_edge
+        inputs[node, column + 1] = out_degree_sum * per_edge - 1
+        inputs[node, column + 2] = in_degree_sum * per_edge - 1
+        inputs[node, column + 3] = max_degree - 1
+
+
+@compile_kernel
+def write_link_inputs(tables: NodeTables, nodes: Nodes, inputs: Floats) -> None:
+    """Write the sketch of each of `nodes`, its two degrees and whether it is external."""
+    size = inputs.shape[1] - LINK_STATISTIC_COUNT
+    for start in range(0, len(nodes), PREFETCH_BURST):
+        rows = _find_account_rows(tables, nodes[start : start + PREFETCH_BURST])
+        for index, row in enumerate(rows, start):
+            simd.store(inputs, (index, 0), compute_sketch(tables.encoder, row), size)
+            for direction, degrees in enumerate(tables.degrees):
+                inputs[index, size + direction] = np.log(np.float32(1 + degrees[nodes[index]])) / 2 - 1
+            inputs[index, size + 2] = row < 0
+
+
+@compile_kernel
+def write_node_inputs(
+    start: int, stop: int, tables: NodeTables, nodes: Nodes, sample: TransferSample, inputs: Floats, label_sets: LabelSets
+) -> None:
+    """Write the rows `start:stop` of `inputs` and `label_sets`. `sample` was drawn for `nodes`."""
+    for first in range(start, stop, BLOCK_SIZE):
+        last = min(first + BLOCK_SIZE, stop)
+        block = slice_sample(sample, first, last)
+        _write_block(tables, nodes[first:last], block, inputs[first:last], label_sets[first:last])
+
+
+@simd.inline_kernel
+def _write_block(
+    tables: NodeTables, nodes: Nodes, sample: TransferSample, inputs: Floats, label_sets: LabelSets
+) -> None:
+    inputs.fill(0)
+    label_sets.fill(0)
+    rows = _find_account_rows(tables, nodes)
+    encode_accounts(tables.encoder, rows, inputs)
+    edges = merge_partners(sample)
+    summarize_nodes(sample, edges, inputs)
+    records, indices = tables.partner_records, edges.partners
+    if len(records) == 0:
+        records = np.empty((len(indices), PARTNER_WORD_COUNT), np.uint32)
+        describe_partners(tables, indices, records)
+        for edge in range(len(indices)):
+            indices[edge] = edge
+    sketch_size = min(len(tables.encoder.columns), simd.LANE_COUNT)
+    _summarize_partners(edges.offsets, records, indices, sketch_size, inputs, label_sets)
+    context_column = inputs.shape[1] - NODE_STATISTIC_COUNT - CONTEXT_SIZE
+    for index, row in enumerate(rows):
+        inputs[index, context_column] = row < 0
+        inputs[index, context_column + 1] = tables.amount_level
+        for direction in range(2):
+            column = get_segment_column(inputs, direction) + DEGREE_COLUMN
+            inputs[index, column] = _encode_degree(tables, nodes[index], direction)
+        if row >= 0 and tables.labels[row] >= 0:
+            label_sets[index, tables.labels[row] * SET_COUNT + OWN_SET] = 1

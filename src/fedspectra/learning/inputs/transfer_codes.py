@@ -1,0 +1,94 @@
+"""A transfer's time and amount in one 32-bit code, relative to the bank's window and median.
+
+With its endpoints, a transfer then fits 8 bytes, so sampling it costs one random access.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel, view_read_only
+from fedspectra.graph.simd import Vector, inline_kernel, to_float
+from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.learning.inputs.approximations import approximate_log2
+
+COLUMNS: tuple[Column, ...] = ("amount", "timestamp")
+AMOUNT_BIT_COUNT = 15
+"""The low bits of a code. A step is at most 0.1% of the amount."""
+_MAX_AMOUNT_CODE = (1 << AMOUNT_BIT_COUNT) - 1
+_MAX_TIME_CODE = (1 << 32 - AMOUNT_BIT_COUNT) - 1
+_MIN_AMOUNT, _AMOUNT_STEP = -12.0, 32 / (_MAX_AMOUNT_CODE + 1)
+_MIN_TIME, _TIME_STEP = -0.25, 1.5 / (_MAX_TIME_CODE + 1)
+
+TransferRecords = NDArray[np.uint32]
+"""[transfer, 2]: the code, and `src ^ dst`, from which either endpoint gives the other."""
+
+
+class TransferScale(NamedTuple):
+    """The bank's units."""
+
+    median_amount: float
+    window_start: float
+    window_length: float
+
+
+def estimate_scale(samples: list[Transfers]) -> TransferScale:
+    """Return the scale of a bank, from `samples` of its transfers."""
+    amounts, timestamps = map(np.concatenate, zip(*map(_get_columns, samples), strict=True))
+    amounts = np.sort(np.abs(amounts[np.isfinite(amounts) & (amounts != 0)]))
+    timestamps = np.sort(timestamps[np.isfinite(timestamps)])
+    median_amount = float(amounts[len(amounts) // 2]) if len(amounts) else 1.0
+    # Quantiles, because one placeholder date such as 1970 would stretch the window.
+    tail = len(timestamps) // 100
+    start, end = timestamps[[tail, -1 - tail]] if len(timestamps) else (0.0, 0.0)
+    return TransferScale(median_amount, float(start), float(end - start) or 1.0)
+
+
+def encode_transfers(transfers: Transfers, scale: TransferScale) -> TransferRecords:
+    """Return a record for each of `transfers`."""
+    columns = (transfers.src, transfers.dst, *_get_columns(transfers))
+    payers, payees, amounts, timestamps = map(view_read_only, columns)
+    return _encode_columns(payers, payees, amounts, timestamps, scale)
+
+
+def _get_columns(transfers: Transfers) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
+    count, amounts, timestamps = len(transfers), transfers.amount, transfers.timestamp
+    return (
+        np.full(count, np.nan, np.float32) if amounts is None else amounts,
+        np.full(count, np.nan) if timestamps is None else timestamps,
+    )
+
+
+@compile_kernel
+def _encode_columns(
+    payers: NDArray[np.uint32],
+    payees: NDArray[np.uint32],
+    amounts: NDArray[np.float32],
+    timestamps: NDArray[np.float64],
+    scale: TransferScale,
+) -> TransferRecords:
+    words = np.empty(2 * len(payers), np.uint32)
+    per_window, per_median = 1 / scale.window_length, 1 / scale.median_amount
+    for index in range(len(payers)):
+        time = (timestamps[index] - scale.window_start) * per_window
+        time = ((time if np.isfinite(time) else 0.5) - _MIN_TIME) * (1 / _TIME_STEP)
+        ratio = abs(amounts[index]) * per_median
+        amount = (approximate_log2(ratio if np.isfinite(ratio) else 1.0) - _MIN_AMOUNT) * (1 / _AMOUNT_STEP)
+        time_code = np.int32(min(max(time + 0.5, 0.0), _MAX_TIME_CODE))
+        amount_code = np.int32(min(max(amount + 0.5, 0.0), _MAX_AMOUNT_CODE))
+        words[2 * index] = time_code << AMOUNT_BIT_COUNT | amount_code
+        words[2 * index + 1] = payers[index] ^ payees[index]
+    return words.reshape(len(payers), 2)
+
+
+@inline_kernel
+def decode_times(codes: Vector) -> Vector:
+    """Return the positions in the bank's time window, from 0 to 1; 0.5 if missing."""
+    return to_float(codes >> AMOUNT_BIT_COUNT) * np.float32(_TIME_STEP) + np.float32(_MIN_TIME)
+
+
+@inline_kernel
+def decode_amounts(codes: Vector) -> Vector:
+    """Return log2 of the amounts over the bank's median amount; 0 if missing."""
+    return to_float(codes & _MAX_AMOUNT_CODE) * np.float32(_AMOUNT_STEP) + np.float32(_MIN_AMOUNT)

@@ -1,0 +1,76 @@
+"""Temporary tables of inference that are too large for anonymous memory."""
+
+import mmap
+import os
+import sys
+from typing import BinaryIO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import allocate_records
+from fedspectra.graph.storage.writer import request_huge_pages
+
+_WORD_SIZE = 4
+_MIN_RELEASED_BYTES = 1 << 30
+_RELEASE_INTERVAL_BYTES = 1 << 27
+"""A release visits every cached page of its range."""
+
+Words = NDArray[np.uint32]
+
+
+class RecordFile:
+    """`record_count` equally long rows of words in an empty `file`, for use from several threads.
+
+    Unless `is_cached`, a large file's pages are dropped from the page cache once they are on disk
+    or read, so that they do not displace the graph store.
+    """
+
+    def __init__(self, file: BinaryIO, record_count: int, *, is_cached: bool = False) -> None:
+        self._descriptor, self._record_count, self._is_cached = file.fileno(), record_count, is_cached
+        self._word_count = 0
+
+    def write_records(self, start: int, records: Words) -> None:
+        """Store contiguous `records` from index `start`."""
+        self._word_count = records.shape[1]
+        offset, content = self._get_offset(start), records.data.cast("B")
+        while content:
+            content = content[os.pwrite(self._descriptor, content, offset + records.nbytes - len(content)) :]
+        if offset % _RELEASE_INTERVAL_BYTES < records.nbytes:
+            self._release_pages(0, start)
+
+    def read_records(self, start: int, stop: int) -> Words:
+        """Return the records from index `start` to `stop`."""
+        records = np.empty((stop - start, self._word_count), np.uint32)
+        self._read_into(start, stop, records)
+        return records
+
+    def load_records(self) -> Words:
+        """Return all records in anonymous memory. They must be whole cache lines."""
+        records = allocate_records(self._record_count, self._word_count)
+        run_in_parallel(
+            lambda start, stop: self._read_into(start, stop, records[start:stop]), len(records)
+        )
+        return records
+
+    def map_records(self) -> Words:
+        """Return all records as a view of the page cache."""
+        mapping = mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ)
+        request_huge_pages(mapping)
+        return np.frombuffer(mapping, np.uint32).reshape(self._record_count, self._word_count)
+
+    def _get_offset(self, index: int) -> int:
+        return index * self._word_count * _WORD_SIZE
+
+    def _read_into(self, start: int, stop: int, records: Words) -> None:
+        if os.preadv(self._descriptor, [records.data], self._get_offset(start)) < records.nbytes:
+            raise OSError(f"a temporary file of inference lacks records {start} to {stop}")
+        self._release_pages(start, stop)
+
+    def _release_pages(self, start: int, stop: int) -> None:
+        """Start writing the dirty pages of these records, and drop the clean ones."""
+        is_large = self._get_offset(self._record_count) >= _MIN_RELEASED_BYTES
+        if sys.platform == "linux" and is_large and not self._is_cached:
+            offset, length = self._get_offset(start), self._get_offset(stop - start)
+            os.posix_fadvise(self._descriptor, offset, length, os.POSIX_FADV_DONTNEED)
