@@ -5,7 +5,12 @@ from msgspec.structs import replace
 from sklearn.metrics import roc_auc_score
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning import create_initial_parameters, predict_accounts, predict_scores, register_architecture
+from fedspectra.learning import (
+    create_initial_parameters,
+    predict_accounts,
+    predict_scores,
+    register_architecture,
+)
 from fedspectra.learning.network import DefaultNetwork
 from fedspectra.protocol.model import ModelSpec
 from tests.learning.small_banks import (
@@ -47,14 +52,18 @@ class UnfusedNetwork(DefaultNetwork):
         (130, 200, 40, ("amount", "timestamp")),
     ],
 )
-def test_fused_kernels_compute_the_default_network(feature_count, hidden_size, class_count, columns):
+def test_fused_kernels_compute_the_default_network(
+    feature_count, hidden_size, class_count, columns
+):
     generator = np.random.default_rng(feature_count)
     features = {f"feature_{index}": generator.normal(size=600) for index in range(feature_count)}
     labels = generator.integers(class_count, size=600)
     accounts = pl.DataFrame({"account_id": np.arange(600), "label": labels, **features})
     transfers = create_frames(0)[1].select("src", "dst", *columns)
     graph = build_graph(accounts, pl.concat([transfers, transfers.with_columns(pl.col("src") % 3)]))
-    model = ModelSpec(feature_names=tuple(features), hidden_size=hidden_size, class_count=class_count)
+    model = ModelSpec(
+        feature_names=tuple(features), hidden_size=hidden_size, class_count=class_count
+    )
     parameters = create_initial_parameters(model, seed=0)
     register_architecture("unfused", UnfusedNetwork)
     fused = predict_scores(graph, parameters, model)

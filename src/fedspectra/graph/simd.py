@@ -8,6 +8,8 @@ and mixed operands are promoted from boolean to int32 to float32. `>>` is a logi
 functions exist only inside kernels, check no bounds, and if lane-wise, accept scalars too.
 """
 
+# mypy: allow-untyped-calls
+
 import operator
 from collections.abc import Callable
 from functools import partial
@@ -32,7 +34,7 @@ _LANE_INDICES = ir.Constant(ir.VectorType(ir.IntType(32), LANE_COUNT), list(rang
 
 def inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
     """Compile `function` into each kernel that calls it. It may take and return vectors."""
-    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "forceinline": True}
+    options: Any = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "forceinline": True}
     return cast(Callable[P, T], numba.njit(error_model="numpy", **options)(function))
 
 
@@ -66,7 +68,9 @@ class _Call:
     def __init__(self, context: Any, builder: Any, call_signature: Any, values: Any) -> None:
         self.context, self.builder, self.values = context, builder, values
         self.types, self.result_type = call_signature.args, call_signature.return_type
-        self.is_float = any(getattr(each, "dtype", each) in types.real_domain for each in self.types)
+        self.is_float = any(
+            getattr(each, "dtype", each) in types.real_domain for each in self.types
+        )
 
     def convert_argument(self, index: int, target: Any = None) -> Any:
         """Return an argument as type `target`, by default as the type of the result."""
@@ -108,8 +112,10 @@ class _Call:
         array_type, index_type = self.types[:2]
         array = self.context.make_array(array_type)(self.context, self.builder, self.values[0])
         pairs = [(self.values[1], index_type)]
-        if isinstance(index_type, types.BaseTuple):
-            pairs = [*zip(cgutils.unpack_tuple(self.builder, self.values[1]), index_type, strict=True)]
+        if isinstance(self.types[1], types.BaseTuple):
+            pairs = [
+                *zip(cgutils.unpack_tuple(self.builder, self.values[1]), index_type, strict=True)
+            ]
         indices = [self.context.cast(self.builder, *pair, types.intp) for pair in pairs]
         pointer = cgutils.get_item_pointer(self.context, self.builder, array_type, array, indices)
         stored_type = ir.VectorType(self.context.get_data_type(array_type.dtype), LANE_COUNT)
@@ -121,16 +127,19 @@ class _Call:
         return self.builder.icmp_signed("<", _LANE_INDICES, count)
 
 
-def _register(key: Any, infer_type: Any, generate_code: Any, *patterns: tuple[Any, ...]) -> None:
+def _register(
+    function: Any, infer_type: Any, generate_code: Any, *patterns: tuple[Any, ...]
+) -> None:
     class Template(AbstractTemplate):
+        key = function
+
         def generic(self, arguments: Any, _: Any) -> Any:
             result_type = infer_type(*arguments)
             return None if result_type is None else signature(result_type, *arguments)
 
-    Template.key = key
-    infer_global(key, types.Function(Template))
+    infer_global(function, types.Function(Template))
     for pattern in patterns:
-        lower_builtin(key, *pattern)(lambda *arguments: generate_code(_Call(*arguments)))
+        lower_builtin(function, *pattern)(lambda *arguments: generate_code(_Call(*arguments)))
 
 
 def _define_function(infer_type: Any, generate_code: Callable[[_Call], Any]) -> Callable[..., Any]:

@@ -30,14 +30,19 @@ def allocate_outputs(layer: Floats, row_count: int) -> Floats:
 
 
 @compile_kernel
-def apply_layer(layer: Floats, inputs: Floats, row_count: int, lower_bound: float, outputs: Floats) -> None:
+def apply_layer(
+    layer: Floats, inputs: Floats, row_count: int, lower_bound: float, outputs: Floats
+) -> None:
     """Write `max(layer(inputs), lower_bound)` for the first `row_count` rows."""
     input_size = layer.shape[1] - 1
     for block in range(len(layer)):
         # Four rows share each load of the weights, and their sums hide the latency of an FMA.
         for start in range(0, row_count, 4):
             row_0, row_1 = np.uint64(start), np.uint64(min(start + 1, row_count - 1))
-            row_2, row_3 = np.uint64(min(start + 2, row_count - 1)), np.uint64(min(start + 3, row_count - 1))
+            row_2, row_3 = (
+                np.uint64(min(start + 2, row_count - 1)),
+                np.uint64(min(start + 3, row_count - 1)),
+            )
             sum_0 = sum_1 = sum_2 = sum_3 = load(layer, (block, input_size, 0))
             for column in range(np.uint64(input_size)):
                 weights = load(layer, (block, column, 0))

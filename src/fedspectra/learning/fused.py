@@ -3,7 +3,7 @@
 Through PyTorch, each operation reads and writes a whole chunk, about 700 bytes per edge in all.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,13 +14,21 @@ from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_laye
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.label_evidence import get_evidence_size, write_edge_inputs
 from fedspectra.learning.inputs.node_inputs import BLOCK_SIZE, NodeTables, write_node_inputs
-from fedspectra.learning.inputs.sampling import FANOUT, Nodes, TransferSample, merge_partners, slice_sample
+from fedspectra.learning.inputs.sampling import (
+    FANOUT,
+    Nodes,
+    TransferSample,
+    merge_partners,
+    slice_sample,
+)
 from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT
 from fedspectra.learning.network import EDGE_INPUT_GAIN, DefaultNetwork
 from fedspectra.learning.pooling import write_pooled_messages
 from fedspectra.learning.states import allocate_state_records, decode_states, encode_states
 
 _TARGET_BLOCK_SIZE = 48
+_ZERO: Any = np.int64(0)
+"""A literal argument would make Numba compile the callee again."""
 
 Floats = NDArray[np.float32]
 Words = NDArray[np.uint32]
@@ -86,7 +94,7 @@ def _encode_nodes(
     for start in range(0, len(nodes), BLOCK_SIZE):
         stop = min(start + BLOCK_SIZE, len(nodes))
         count, block = stop - start, slice_sample(sample, start, stop)
-        write_node_inputs(np.int64(0), count, tables, nodes[start:stop], block, inputs, label_sets)
+        write_node_inputs(_ZERO, count, tables, nodes[start:stop], block, inputs, label_sets)
         apply_layer(layers.encoder, inputs, count, RELU, hidden)
         apply_layer(layers.projection, hidden, count, LINEAR, messages)
         encode_states(messages, layers.message_size, label_sets, sources[start:stop])
@@ -107,17 +115,24 @@ def _classify_accounts(
     hidden_size, size = layers.hidden_size, layers.message_size
     capacity, edge_input_size = 2 * FANOUT * _TARGET_BLOCK_SIZE, layers.edge_encoder.shape[1] - 1
     edge_inputs = np.empty((edge_input_size, capacity + 3 * simd.LANE_COUNT // 2), np.float32)
-    messages, edge_terms = np.empty((capacity, size), np.float32), allocate_outputs(layers.edge_encoder, capacity)
+    messages, edge_terms = (
+        np.empty((capacity, size), np.float32),
+        allocate_outputs(layers.edge_encoder, capacity),
+    )
     combined = np.empty((_TARGET_BLOCK_SIZE, hidden_size + 4 * size), np.float32)
     states, edge_indices = allocate_outputs(layers.update, _TARGET_BLOCK_SIZE), np.arange(capacity)
     for start in range(0, len(nodes), _TARGET_BLOCK_SIZE):
         stop = min(start + _TARGET_BLOCK_SIZE, len(nodes))
         count, block = stop - start, slice_sample(sample, start, stop)
         edges = merge_partners(block)
-        decode_states(sources, edges.partners, size, edge_input_size - EDGE_STATISTIC_COUNT, messages)
-        write_edge_inputs(nodes[start:stop], account_rows, block, edges, sources, edges.partners, edge_inputs)
+        decode_states(
+            sources, edges.partners, size, edge_input_size - EDGE_STATISTIC_COUNT, messages
+        )
+        write_edge_inputs(
+            nodes[start:stop], account_rows, block, edges, sources, edges.partners, edge_inputs
+        )
         apply_layer(layers.edge_encoder, edge_inputs.T, len(edges.partners), LINEAR, edge_terms)
-        decode_states(targets, target_indices[start:stop], hidden_size, np.int64(0), combined)
+        decode_states(targets, target_indices[start:stop], hidden_size, _ZERO, combined)
         write_pooled_messages(messages, edge_indices, edge_terms, edges.offsets, size, combined)
         for index in range(count):
             for offset in range(0, 2 * size, simd.LANE_COUNT):

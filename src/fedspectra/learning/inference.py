@@ -103,11 +103,15 @@ def _compute_all_logits(
         builder = builder.with_transfer_table(create_file(graph.row_count, is_cached=True))
         files = compute_states(partial(stages.encode_nodes, builder.with_partner_table()))
         for hop in range(network.hop_count - 1):
-            files = compute_states(_bind_states(partial(general.propagate_states, hop, builder), *files))
+            files = compute_states(
+                _bind_states(partial(general.propagate_states, hop, builder), *files)
+            )
         classify_accounts = _bind_states(partial(stages.classify_accounts, builder), *files)
         logits = np.empty((graph.account_count, class_count), np.float32)
         with torch.inference_mode():
-            offsets = module.compute_offsets(builder.count_other_labels(np.arange(-1, class_count))).numpy()
+            offsets = module.compute_offsets(
+                builder.count_other_labels(np.arange(-1, class_count))
+            ).numpy()
 
         def write_logits(nodes: Nodes) -> None:
             rows = graph.account_rows[nodes]
@@ -148,7 +152,11 @@ def _visit_nodes(
 
 @compile_kernel
 def _scatter_logits(
-    values: Floats, rows: NDArray[np.int32], labels: NDArray[np.int16], offsets: Floats, logits: Floats
+    values: Floats,
+    rows: NDArray[np.int32],
+    labels: NDArray[np.int16],
+    offsets: Floats,
+    logits: Floats,
 ) -> None:
     """Write `values` to `logits[rows]`, plus the row of `offsets` for each label from -1."""
     for index, row in enumerate(rows):

@@ -78,6 +78,8 @@ class LinkScorer:
         hidden = allocate_outputs(self._hidden, min(len(nodes), _CHUNK_SIZE))
         for start in range(0, len(nodes), _CHUNK_SIZE):
             chunk = np.array(nodes[start : start + _CHUNK_SIZE], np.uint32)
-            apply_layer(self._hidden, self._builder.build_link_inputs(chunk), len(chunk), RELU, hidden)
+            apply_layer(
+                self._hidden, self._builder.build_link_inputs(chunk), len(chunk), RELU, hidden
+            )
             apply_layer(self._output, hidden, len(chunk), LINEAR, embeddings[start:])
         return embeddings[:, : 2 * LINK_EMBEDDING_SIZE].reshape(len(nodes), 2, LINK_EMBEDDING_SIZE)

@@ -51,7 +51,12 @@ def _convert_tensors(tensors: tuple[Tensor, ...]) -> list[NDArray[Any]]:
 
 @compile_kernel
 def write_pooled_messages(
-    sources: Floats, source_indices: Indices, edge_terms: Floats, offsets: Indices, size: int, pooled: Floats
+    sources: Floats,
+    source_indices: Indices,
+    edge_terms: Floats,
+    offsets: Indices,
+    size: int,
+    pooled: Floats,
 ) -> None:
     """Write each target's two sums and two maxima to the last `4 * size` columns of `pooled`."""
     for segment in range(len(offsets) - 1):
@@ -87,7 +92,9 @@ def _distribute_gradients(
             remaining = simd.load(pooled_gradient, max_position, count)
             for edge in range(offsets[segment], offsets[segment + 1]):
                 position = (source_indices[edge], column)
-                messages = simd.load(sources, position, count) + simd.load(edge_terms, (edge, column), count)
+                messages = simd.load(sources, position, count) + simd.load(
+                    edge_terms, (edge, column), count
+                )
                 share = simd.where(messages == maxima, remaining, 0)
                 remaining = remaining - share
                 gradient = simd.where(messages > 0, sum_gradient + share, 0)

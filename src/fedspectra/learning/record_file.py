@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import allocate_records
-from fedspectra.graph.storage.writer import request_huge_pages
+from fedspectra.graph.storage.mappings import map_file
 
 _WORD_SIZE = 4
 _MIN_RELEASED_BYTES = 1 << 30
@@ -28,7 +28,11 @@ class RecordFile:
     """
 
     def __init__(self, file: BinaryIO, record_count: int, *, is_cached: bool = False) -> None:
-        self._descriptor, self._record_count, self._is_cached = file.fileno(), record_count, is_cached
+        self._descriptor, self._record_count, self._is_cached = (
+            file.fileno(),
+            record_count,
+            is_cached,
+        )
         self._word_count = 0
 
     def write_records(self, start: int, records: Words) -> None:
@@ -36,7 +40,9 @@ class RecordFile:
         self._word_count = records.shape[1]
         offset, content = self._get_offset(start), records.data.cast("B")
         while content:
-            content = content[os.pwrite(self._descriptor, content, offset + records.nbytes - len(content)) :]
+            content = content[
+                os.pwrite(self._descriptor, content, offset + records.nbytes - len(content)) :
+            ]
         if offset % _RELEASE_INTERVAL_BYTES < records.nbytes:
             self._release_pages(0, start)
 
@@ -56,9 +62,10 @@ class RecordFile:
 
     def map_records(self) -> Words:
         """Return all records as a view of the page cache."""
-        mapping = mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ)
-        request_huge_pages(mapping)
-        return np.frombuffer(mapping, np.uint32).reshape(self._record_count, self._word_count)
+        mapping = map_file(
+            self._descriptor, 0, self._get_offset(self._record_count), mmap.MAP_PRIVATE
+        )
+        return mapping.view(np.uint32).reshape(self._record_count, self._word_count)
 
     def _get_offset(self, index: int) -> int:
         return index * self._word_count * _WORD_SIZE

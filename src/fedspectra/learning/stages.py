@@ -32,7 +32,13 @@ class NetworkStages:
         return self._encode_records(0, self._network.encode(torch.from_numpy(inputs)), label_sets)
 
     def propagate_states(
-        self, hop: int, builder: InputBuilder, nodes: Nodes, sources: Words, targets: Words, indices: Words
+        self,
+        hop: int,
+        builder: InputBuilder,
+        nodes: Nodes,
+        sources: Words,
+        targets: Words,
+        indices: Words,
     ) -> tuple[Words, Words]:
         """Return the records that the hop after `hop` reads."""
         states = self._call_network(hop, builder, nodes, sources, targets, indices)
@@ -48,16 +54,28 @@ class NetworkStages:
         return self._network.classify(states).numpy()
 
     def _call_network(
-        self, hop: int, builder: InputBuilder, nodes: Nodes, sources: Words, targets: Words, indices: Words
+        self,
+        hop: int,
+        builder: InputBuilder,
+        nodes: Nodes,
+        sources: Words,
+        targets: Words,
+        indices: Words,
     ) -> Tensor:
         sample, width = builder.sample_transfers(nodes), self._widths[hop]
         edges, tag_count = merge_partners(sample), get_evidence_size(builder.shape.class_count)
-        source_states = _decode_records(sources, edges.partners, self._get_source_size(width), tag_count)
+        source_states = _decode_records(
+            sources, edges.partners, self._get_source_size(width), tag_count
+        )
         labels = (sources, edges.partners) if hop == self._network.hop_count - 1 else None
         block = builder.build_block(nodes, sample, edges, np.arange(len(source_states)), labels)
-        return self._network.propagate(hop, source_states, _decode_records(targets, indices, width, 0), block)
+        return self._network.propagate(
+            hop, source_states, _decode_records(targets, indices, width, 0), block
+        )
 
-    def _encode_records(self, hop: int, states: Tensor, label_sets: LabelSets) -> tuple[Words, Words]:
+    def _encode_records(
+        self, hop: int, states: Tensor, label_sets: LabelSets
+    ) -> tuple[Words, Words]:
         values = states.contiguous().numpy()
         self._widths[hop] = width = values.shape[1]
         return (

@@ -19,7 +19,7 @@ Words = NDArray[np.uint32]
 
 
 def allocate_state_records(count: int, width: int, tag_count: int) -> Words:
-    """Return storage for `encode_states`. Records with tags, which are read at random, fill lines."""
+    """Return storage for `encode_states`. Tagged records fill whole cache lines."""
     word_count = tag_count + 1 + -(-width // _WORD_SIZE)
     if tag_count:
         word_count += -word_count % _LINE_WORD_COUNT
@@ -59,7 +59,9 @@ def encode_states(states: Floats, width: int, tags: Words, records: Words) -> No
 
 
 @compile_kernel
-def decode_states(records: Words, indices: Words, width: int, tag_count: int, states: Floats) -> None:
+def decode_states(
+    records: Words, indices: Words, width: int, tag_count: int, states: Floats
+) -> None:
     """Write the vectors of `records[indices]` to the leading `width` columns of `states`."""
     scales, codes = records.view(np.float32), records.view(np.int8)
     first_code = _WORD_SIZE * (tag_count + 1)
@@ -69,4 +71,6 @@ def decode_states(records: Words, indices: Words, width: int, tag_count: int, st
             for position in range(start, min(start + PREFETCH_BURST, len(indices))):
                 index = indices[np.uint64(position)]
                 values = simd.load(codes, (index, first_code + column), width - column)
-                simd.store(states, (position, column), values * scales[index, tag_count], width - column)
+                simd.store(
+                    states, (position, column), values * scales[index, tag_count], width - column
+                )

@@ -2,7 +2,11 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning.inputs.features import create_feature_encoder, encode_accounts, get_encoded_size
+from fedspectra.learning.inputs.features import (
+    create_feature_encoder,
+    encode_accounts,
+    get_encoded_size,
+)
 
 VALUES = np.random.default_rng(0).lognormal(0, 1, 1000)
 

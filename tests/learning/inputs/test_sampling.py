@@ -32,7 +32,9 @@ def test_edges_are_the_distinct_partners_of_transfers_in_time_order(rows):
     edges = merge_partners(sample)
     for segment in range(16):
         account, direction = divmod(segment, 2)
-        own_rows = sorted((row for row in rows if row[direction] == account), key=lambda row: row[2])
+        own_rows = sorted(
+            (row for row in rows if row[direction] == account), key=lambda row: row[2]
+        )
         expected = [row[1 - direction] for row in own_rows]
         transfers = slice(*sample.offsets[account : account + 2, direction])
         assert graph.account_rows[sample.partners[transfers]].tolist() == expected

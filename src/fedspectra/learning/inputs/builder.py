@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel, view_read_only
+from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.simd import LANE_COUNT
 from fedspectra.graph.version import Graph
@@ -15,7 +15,11 @@ from fedspectra.learning.inputs.features import (
     get_encoded_size,
     get_sketch_size,
 )
-from fedspectra.learning.inputs.label_evidence import LabelSets, get_evidence_size, write_edge_inputs
+from fedspectra.learning.inputs.label_evidence import (
+    LabelSets,
+    get_evidence_size,
+    write_edge_inputs,
+)
 from fedspectra.learning.inputs.node_inputs import (
     CONTEXT_SIZE,
     LINK_STATISTIC_COUNT,
@@ -26,7 +30,10 @@ from fedspectra.learning.inputs.node_inputs import (
     write_node_inputs,
 )
 from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample, TransferSampler
-from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT, NODE_STATISTIC_COUNT
+from fedspectra.learning.inputs.transfer_statistics import (
+    EDGE_STATISTIC_COUNT,
+    NODE_STATISTIC_COUNT,
+)
 from fedspectra.learning.labels import count_labels, resolve_labels
 from fedspectra.learning.network import Block, NetworkShape
 from fedspectra.learning.record_file import RecordFile
@@ -63,9 +70,9 @@ class InputBuilder:
         self._sampler, self._seed, self._phantom_rate = TransferSampler(graph), seed, 0.0
         self.tables = NodeTables(
             create_feature_encoder(graph, model.feature_names),
-            view_read_only(graph.account_rows),
-            view_read_only(self.labels),
-            (view_read_only(graph.out_degree), view_read_only(graph.in_degree)),
+            graph.account_rows,
+            self.labels,
+            (graph.out_degree, graph.in_degree),
             degree_factor=1.0,
             amount_level=float(np.log2(self._sampler.scale.median_amount) - 6) / 4,
             partner_records=np.empty((0, PARTNER_WORD_COUNT), np.uint32),
@@ -85,7 +92,7 @@ class InputBuilder:
         return builder
 
     def with_transfer_table(self, file: RecordFile) -> "InputBuilder":
-        """Return a builder for passes over all nodes. `file` takes a record per row of the graph."""
+        """Return a builder for passes over all nodes. `file` takes a record per row."""
         builder = copy.copy(self)
         builder._sampler = self._sampler.with_table(file)
         return builder
@@ -107,7 +114,7 @@ class InputBuilder:
         return builder
 
     def sample_transfers(self, nodes: Nodes) -> TransferSample:
-        """Return the sampled transfers of `nodes`. One large call reads each page of the store once."""
+        """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
         return self._sampler.sample_transfers(nodes, self._seed, self._phantom_rate)
 
     def build_node_inputs(
@@ -139,7 +146,9 @@ class InputBuilder:
             np.zeros(edge_count, np.uint32),
         )
         columns = np.empty((size, edge_count + LANE_COUNT), np.float32)
-        write_edge_inputs(targets, self.tables.account_rows, sample, edges, label_sets, indices, columns)
+        write_edge_inputs(
+            targets, self.tables.account_rows, sample, edges, label_sets, indices, columns
+        )
         edge_inputs = np.ascontiguousarray(columns[:, :edge_count].T)
         return Block(*map(torch.from_numpy, (source_indices, edge_inputs, edges.offsets)))
 

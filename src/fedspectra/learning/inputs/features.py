@@ -1,12 +1,23 @@
 """Normalization of account features. Its statistics never leave the bank."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch, view_read_only
-from fedspectra.graph.simd import (LANE_COUNT, Vector, absolute, broadcast, get_lane_indices, inline_kernel, load, store, where)
+from fedspectra.graph.compute import compile_kernel, prefetch
+from fedspectra.graph.simd import (
+    LANE_COUNT,
+    Vector,
+    absolute,
+    broadcast,
+    get_lane_indices,
+    inline_kernel,
+    load,
+    store,
+    where,
+)
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_sine, compress_tails
 from fedspectra.protocol.errors import InputError
@@ -51,7 +62,7 @@ class FeatureEncoder(NamedTuple):
 
 def create_feature_encoder(graph: Graph, feature_names: tuple[str, ...]) -> FeatureEncoder:
     """Return the encoder of `feature_names`, with the statistics of `graph`."""
-    features, count = view_read_only(graph.features), len(feature_names)
+    features, count = graph.features, len(feature_names)
     columns = _find_columns(graph.feature_names, feature_names)
     center, inverse_scale = _estimate_location_and_scale(features)
     coefficients = np.zeros((3, count + LANE_COUNT), np.float32)
@@ -113,7 +124,7 @@ def _get_sketch_weights(feature_count: int) -> NDArray[np.float64]:
     """Return each feature's signed weight in its sketch column, the same at every bank."""
     indices = np.arange(feature_count, dtype=np.uint32)
     signs = np.where((indices * np.uint32(0x9E3779B1)) >> 31, -1.0, 1.0)
-    return signs / max(feature_count / MAX_SKETCH_SIZE, 1.0) ** 0.5
+    return signs / math.sqrt(max(feature_count / MAX_SKETCH_SIZE, 1.0))
 
 
 @inline_kernel
@@ -139,7 +150,10 @@ def _load_features(encoder: FeatureEncoder, row: int, start: int) -> tuple[Vecto
         for lane in range(count):
             value = encoder.features[row, encoder.columns[start + lane]]
             values = where(get_lane_indices() == lane, value, values)
-    center, inverse_scale = load(encoder.coefficients, (0, start)), load(encoder.coefficients, (1, start))
+    center, inverse_scale = (
+        load(encoder.coefficients, (0, start)),
+        load(encoder.coefficients, (1, start)),
+    )
     scores = 2 * compress_tails((values - center) * inverse_scale * 0.5)
     return values, where(absolute(values) < np.inf, scores, 0)
 

@@ -50,7 +50,9 @@ def write_edge_inputs(
     bits = output.view(np.uint32)
     for index, target in enumerate(targets):
         other_bits = ~get_account_bit(account_rows[target])
-        for edge in range(np.uint64(edges.offsets[2 * index]), np.uint64(edges.offsets[2 * index + 2])):
+        for edge in range(
+            np.uint64(edges.offsets[2 * index]), np.uint64(edges.offsets[2 * index + 2])
+        ):
             source = indices[edge]
             for row in range(np.uint64(0), np.uint64(len(output)), np.uint64(SET_COUNT)):
                 bits[row, edge] = label_sets[source, row] & other_bits

@@ -121,7 +121,7 @@ def _summarize_partners(
             in_degree_sum += values[index, _DEGREES + 1]
             max_degree = simd.maximum(max_degree, values[index, _DEGREES + 1 - direction])
             label_sets[node, records[index, _FIRST_SET] + direction] |= records[index, _LABEL_BIT]
-        sketch = sketch * (1 / max(account_count, 1))
+        sketch = sketch * (1 / simd.maximum(account_count, 1))
         simd.store(inputs, (node, first_sketch + direction * sketch_size), sketch, sketch_size)
         column, per_edge = get_segment_column(inputs, segment) + PARTNER_COLUMN, 1 / (stop - start)
         inputs[node, column] = (stop - start - account_count) * per_edge
@@ -139,13 +139,21 @@ def write_link_inputs(tables: NodeTables, nodes: Nodes, inputs: Floats) -> None:
         for index, row in enumerate(rows, start):
             simd.store(inputs, (index, 0), compute_sketch(tables.encoder, row), size)
             for direction, degrees in enumerate(tables.degrees):
-                inputs[index, size + direction] = np.log(np.float32(1 + degrees[nodes[index]])) / 2 - 1
+                inputs[index, size + direction] = (
+                    np.log(np.float32(1 + degrees[nodes[index]])) / 2 - 1
+                )
             inputs[index, size + 2] = row < 0
 
 
 @compile_kernel
 def write_node_inputs(
-    start: int, stop: int, tables: NodeTables, nodes: Nodes, sample: TransferSample, inputs: Floats, label_sets: LabelSets
+    start: int,
+    stop: int,
+    tables: NodeTables,
+    nodes: Nodes,
+    sample: TransferSample,
+    inputs: Floats,
+    label_sets: LabelSets,
 ) -> None:
     """Write the rows `start:stop` of `inputs` and `label_sets`. `sample` was drawn for `nodes`."""
     for first in range(start, stop, BLOCK_SIZE):

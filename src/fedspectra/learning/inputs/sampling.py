@@ -6,8 +6,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel, view_read_only
-from fedspectra.graph.simd import LANE_COUNT, count_bits, get_lane_indices, inline_kernel, load, pack_mask
+from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel
+from fedspectra.graph.simd import (
+    LANE_COUNT,
+    count_bits,
+    get_lane_indices,
+    inline_kernel,
+    load,
+    pack_mask,
+)
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.transfer_codes import (
@@ -54,7 +61,10 @@ class TransferSampler:
         self._table: TransferRecords | None = None
         nodes = graph.account_nodes[:: max(graph.account_count // _CALIBRATION_ACCOUNT_COUNT, 1)]
         self.scale = estimate_scale(
-            [graph.sample_transfers(nodes, each, FANOUT, 0, COLUMNS).transfers for each in DIRECTIONS]
+            [
+                graph.sample_transfers(nodes, each, FANOUT, 0, COLUMNS).transfers
+                for each in DIRECTIONS
+            ]
         )
 
     def with_table(self, file: RecordFile) -> "TransferSampler":
@@ -85,7 +95,7 @@ class TransferSampler:
         if self._table is not None:
             return _Selection(*self._graph.sample_rows(nodes, direction, FANOUT, seed), self._table)
         found = self._graph.sample_transfers(nodes, direction, FANOUT, seed, COLUMNS)
-        records = view_read_only(encode_transfers(found.transfers, self.scale))
+        records = encode_transfers(found.transfers, self.scale)
         owners = found.transfers.src if direction == "outgoing" else found.transfers.dst
         return _Selection(found.offsets, np.arange(len(records), dtype=np.uint32), owners, records)
 
@@ -110,7 +120,10 @@ def _collect_sample(outgoing: _Selection, incoming: _Selection) -> TransferSampl
             offsets[index, direction] = start + offset
         records = selection.records.reshape(-1).view(np.uint64)
         for first in range(0, len(selection.indices), len(gathered)):
-            indices, owners = selection.indices[first : first + len(gathered)], selection.owners[first:]
+            indices, owners = (
+                selection.indices[first : first + len(gathered)],
+                selection.owners[first:],
+            )
             # The shorter this loop, the more of its cache misses are in flight.
             for index in range(len(indices)):
                 gathered[index] = records[indices[index]]
@@ -126,7 +139,10 @@ def _collect_sample(outgoing: _Selection, incoming: _Selection) -> TransferSampl
 def _add_phantoms(sample: TransferSample, rate: float, seed: int) -> TransferSample:
     """Give each node copies of random transfers of the batch, which preserves their marginals."""
     offsets = np.empty_like(sample.offsets)
-    codes, partners = np.empty(2 * len(sample.codes), np.uint32), np.empty(2 * len(sample.codes), np.uint32)
+    codes, partners = (
+        np.empty(2 * len(sample.codes), np.uint32),
+        np.empty(2 * len(sample.codes), np.uint32),
+    )
     state, end = mix_bits(np.uint64(seed)), 0
     for direction in range(2):
         real = sample.offsets[:, direction]
@@ -135,11 +151,17 @@ def _add_phantoms(sample: TransferSample, rate: float, seed: int) -> TransferSam
             count = 0
             for index in range(real[node], real[node + 1]):
                 bits = mix_bits(state + np.uint64(index))
-                copied = real[0] + (np.int64(bits & np.uint64(0xFFFFFFFF)) * (real[-1] - real[0]) >> 32)
+                copied = real[0] + (
+                    np.int64(bits & np.uint64(0xFFFFFFFF)) * (real[-1] - real[0]) >> 32
+                )
                 for is_phantom in range(1 + (bits < rate * 2.0**64)):
                     # Reservoir sampling keeps a uniform sample of at most `FANOUT` transfers.
                     bits = mix_bits(bits)
-                    slot = count if count < FANOUT else np.int64(bits >> np.uint64(32)) * (count + 1) >> 32
+                    slot = (
+                        count
+                        if count < FANOUT
+                        else np.int64(bits >> np.uint64(32)) * (count + 1) >> 32
+                    )
                     if slot < FANOUT:
                         codes[end + slot] = sample.codes[copied if is_phantom else index]
                         partners[end + slot] = sample.partners[copied if is_phantom else index]

@@ -10,10 +10,15 @@ from torch import Tensor
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample, merge_partners, slice_sample
+from fedspectra.learning.inputs.sampling import (
+    Edges,
+    Nodes,
+    TransferSample,
+    merge_partners,
+    slice_sample,
+)
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.network import Block
-
 
 
 @dataclass(frozen=True)
@@ -59,7 +64,10 @@ def sample_subgraphs(
             target_indices, source_indices = np.split(hop.indices, [len(hop.targets)])
             labels = None
             if hop is hops[-1]:
-                labels = label_sets, np.searchsorted(nodes, hop.sources).astype(np.uint32)[source_indices]
+                labels = (
+                    label_sets,
+                    np.searchsorted(nodes, hop.sources).astype(np.uint32)[source_indices],
+                )
             block = builder.build_block(hop.targets, hop.sample, hop.edges, source_indices, labels)
             blocks.append((torch.from_numpy(target_indices), block))
         input_indices = np.searchsorted(nodes, hops[0].sources)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, view_read_only
+from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.simd import Vector, inline_kernel, to_float
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
@@ -47,9 +47,7 @@ def estimate_scale(samples: list[Transfers]) -> TransferScale:
 
 def encode_transfers(transfers: Transfers, scale: TransferScale) -> TransferRecords:
     """Return a record for each of `transfers`."""
-    columns = (transfers.src, transfers.dst, *_get_columns(transfers))
-    payers, payees, amounts, timestamps = map(view_read_only, columns)
-    return _encode_columns(payers, payees, amounts, timestamps, scale)
+    return _encode_columns(transfers.src, transfers.dst, *_get_columns(transfers), scale)
 
 
 def _get_columns(transfers: Transfers) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
@@ -74,7 +72,9 @@ def _encode_columns(
         time = (timestamps[index] - scale.window_start) * per_window
         time = ((time if np.isfinite(time) else 0.5) - _MIN_TIME) * (1 / _TIME_STEP)
         ratio = abs(amounts[index]) * per_median
-        amount = (approximate_log2(ratio if np.isfinite(ratio) else 1.0) - _MIN_AMOUNT) * (1 / _AMOUNT_STEP)
+        amount = (approximate_log2(ratio if np.isfinite(ratio) else 1.0) - _MIN_AMOUNT) * (
+            1 / _AMOUNT_STEP
+        )
         time_code = np.int32(min(max(time + 0.5, 0.0), _MAX_TIME_CODE))
         amount_code = np.int32(min(max(amount + 0.5, 0.0), _MAX_AMOUNT_CODE))
         words[2 * index] = time_code << AMOUNT_BIT_COUNT | amount_code

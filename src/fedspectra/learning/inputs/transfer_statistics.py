@@ -67,7 +67,11 @@ def _compare_transfers(
     step = 1 - 2 * (segment & 1)
     index = other_start + (other_count - 1) * (segment & 1)
     ticks = (codes >> AMOUNT_BIT_COUNT) * step
-    has_counterpart = (ticks >= (sample.codes[index] >> AMOUNT_BIT_COUNT) * step) & (lanes < count) if other_count else lanes < 0
+    has_counterpart = (
+        (ticks >= (sample.codes[index] >> AMOUNT_BIT_COUNT) * step) & (lanes < count)
+        if other_count
+        else lanes < 0
+    )
     counterparts, is_reciprocal = broadcast(0), broadcast(0)
     for _ in range(other_count):
         code = sample.codes[np.uint64(index)]
@@ -79,7 +83,9 @@ def _compare_transfers(
         times,
         where(lanes < count, _encode_proximity(gaps), 0),
         where(has_counterpart, _encode_proximity(times - decode_times(counterparts)), 0),
-        where(has_counterpart, _encode_proximity((amounts - decode_amounts(counterparts)) * 0.25), 0),
+        where(
+            has_counterpart, _encode_proximity((amounts - decode_amounts(counterparts)) * 0.25), 0
+        ),
     )
     return transfers, is_reciprocal
 
@@ -111,8 +117,12 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Floats) -> Non
         repeat_counts, burst_sizes = broadcast(0), broadcast(0)
         for lane in range(count):
             index = np.uint64(start + lane)
-            repeat_counts = where(partners == sample.partners[index], repeat_counts + 1, repeat_counts)
-            is_in_burst = (lanes > lane) & (times <= decode_times(sample.codes[index]) + _BURST_DURATION)
+            repeat_counts = where(
+                partners == sample.partners[index], repeat_counts + 1, repeat_counts
+            )
+            is_in_burst = (lanes > lane) & (
+                times <= decode_times(sample.codes[index]) + _BURST_DURATION
+            )
             burst_sizes = where(is_in_burst, burst_sizes + 1, burst_sizes)
 
         is_transfer, is_edge = lanes < count, lanes < edge_count
