@@ -14,13 +14,12 @@ from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-import pyarrow as pa
 from msgspec.structs import replace
 
 from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.changes import IngestedSource, SourceChange, compare_source
-from fedspectra.graph.ingest.reading import apply_change
+from fedspectra.graph.ingest.reading import apply_change, recycle_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
 from fedspectra.graph.storage.layout import iter_references
@@ -170,9 +169,9 @@ class GraphStore:
         # A killed process may have left arrays that use the space that this write needs.
         with self._lock_file("delete.lock", fcntl.LOCK_EX):
             self._delete_arrays_unless_compacting()
-        with self._write_arrays() as storage:
+        change = change if base else change.reread_parts()
+        with recycle_memory(change), self._write_arrays() as storage:
             builder = SnapshotBuilder(storage, base)
-            change = change if base else change.reread_parts()
             ingested = apply_change(builder, source, change, storage)
             storage.start_sync()
             number = record.layout.snapshot + 1 if record else 1
@@ -237,7 +236,6 @@ class GraphStore:
             storage.close_files(discard=True)
             raise
         storage.close_files(discard=False)
-        pa.default_memory_pool().release_unused()
 
     @contextmanager
     def _write_exclusively(self) -> Iterator[None]:

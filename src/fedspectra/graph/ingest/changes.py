@@ -5,10 +5,12 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.graph.tables import BankSource, Part, TableOptions, list_parts
+from fedspectra.graph.tables import BankSource, Part, TableOptions
+from fedspectra.graph.tables.parts import list_paths, read_size_and_time, stat_part
+from fedspectra.graph.tables.source import Location
 
 
-class IngestedPart(msgspec.Struct, frozen=True):
+class IngestedPart(msgspec.Struct, frozen=True, gc=False):
     path: str
     size: int
     modified_ns: int
@@ -53,6 +55,11 @@ class SourceChange:
     def is_empty(self) -> bool:
         return self.accounts.is_empty and self.labels.is_empty and self.transfers.is_empty
 
+    @property
+    def added_bytes(self) -> int:
+        tables = (self.accounts, self.labels, self.transfers)
+        return sum(part.size for table in tables for part in table.added)
+
     def reread_parts(self) -> "SourceChange":
         tables = (self.accounts, self.labels, self.transfers)
         return SourceChange(self.options, *(table.reread_parts() for table in tables))
@@ -70,12 +77,11 @@ def compare_source(source: BankSource, ingested: IngestedSource) -> SourceChange
     options = msgspec.json.encode(TableOptions(**values), order="deterministic").decode()
     if options != ingested.options:
         ingested = IngestedSource()
-    label_parts = [] if source.labels is None else list_parts(source.labels)
     return SourceChange(
         options,
-        _compare_table(list_parts(source.accounts), ingested.accounts, can_expire=False),
-        _compare_table(label_parts, ingested.labels, can_expire=False),
-        _compare_table(list_parts(source.transfers), ingested.transfers, can_expire=True),
+        _compare_table(source.accounts, ingested.accounts, can_expire=False),
+        _compare_table(source.labels or (), ingested.labels, can_expire=False),
+        _compare_table(source.transfers, ingested.transfers, can_expire=True),
     )
 
 
@@ -84,19 +90,20 @@ def record_part(part: Part, row_count: int) -> IngestedPart:
 
 
 def _compare_table(
-    parts: list[Part], ingested: tuple[IngestedPart, ...], can_expire: bool
+    location: Location, ingested: tuple[IngestedPart, ...], can_expire: bool
 ) -> TableChange:
     """Keep the ingested parts if only the oldest are gone and none was rewritten."""
-    current = {str(part.path.absolute()): part for part in parts}
+    paths = list_paths(location)
+    current = {path if path.startswith("/") else str(Path(path).absolute()): path for path in paths}
     kept = tuple(part for part in ingested if part.path in current)
     expired = ingested[: len(ingested) - len(kept)]
     is_incremental = (
         kept == ingested[len(expired) :]
         and (can_expire or not expired)
-        and all(record_part(current[part.path], part.row_count) == part for part in kept)
+        and all(read_size_and_time(part.path) == (part.size, part.modified_ns) for part in kept)
     )
     if not is_incremental:
-        return TableChange(ingested, (), tuple(parts))
-    kept_paths = {part.path for part in kept}
-    added = tuple(part for part in parts if str(part.path.absolute()) not in kept_paths)
+        expired, kept = ingested, ()
+    kept_paths = {current[part.path] for part in kept}
+    added = tuple(stat_part(Path(path)) for path in paths if path not in kept_paths)
     return TableChange(expired, kept, added)

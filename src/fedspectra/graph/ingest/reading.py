@@ -2,10 +2,12 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from fedspectra.graph.ingest.batches import (
@@ -39,6 +41,7 @@ from fedspectra.graph.tables.read_ahead import ReadAhead
 from fedspectra.graph.tables.reader import create_label_options
 from fedspectra.graph.tables.rows import Rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
+from fedspectra.protocol.allocator import retain_freed_memory
 
 BatchConverter = Callable[[Rows, str], Batch]
 
@@ -50,6 +53,10 @@ _MIN_RELEASED_INPUT_BYTES = 1 << 32
 """Smaller files displace little, and releasing one takes up to 10 ms."""
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
+_LARGE_INPUT_BYTES = 1 << 23
+"""A smaller input is read by lasting threads, because setting up their memory would dominate."""
+
+_append_pool = ThreadPoolExecutor(3, "append")
 
 
 def apply_change(
@@ -76,8 +83,9 @@ def apply_change(
         for table, roles, options, convert in tables
         for part in table.added
     ]
-    input_bytes = sum(part.size for table, *_ in tables for part in table.added)
-    with ReadAhead(streams, storage.pool) as batches, ThreadPoolExecutor(1, "release") as releaser:
+    input_bytes = change.added_bytes
+    pool = storage.pool if input_bytes >= _LARGE_INPUT_BYTES else _append_pool
+    with ReadAhead(streams, pool) as batches, ThreadPoolExecutor(1, "release") as releaser:
 
         def release_part(part: Part) -> None:
             if input_bytes >= _MIN_RELEASED_INPUT_BYTES:
@@ -97,6 +105,15 @@ def apply_change(
             add_parts(change.labels, builder.add_labels, "labels", label_count),
             add_parts(change.transfers, builder.add_transfers, "transfers", transfer_count),
         )
+
+
+@contextmanager
+def recycle_memory(change: SourceChange) -> Iterator[None]:
+    """Reuse the memory of batches. The block must end the storage's threads, which also hold it."""
+    with nullcontext() if change.transfers.kept else retain_freed_memory():
+        yield
+    if change.added_bytes >= _LARGE_INPUT_BYTES:
+        pa.default_memory_pool().release_unused()
 
 
 def _fix_features(

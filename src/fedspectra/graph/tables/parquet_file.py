@@ -119,7 +119,7 @@ class ParquetFile:
                 indices = [self._indices[name] for name in names]
                 return reader.read_row_groups(groups, indices, use_threads=False)
 
-        if len(columns) <= COLUMN_GROUP_SIZE:
+        if len(columns) <= COLUMN_GROUP_SIZE or row_count * len(columns) < _BATCH_CELL_COUNT:
             return self._wrap_columns(row_count, columns, read_columns(columns).select)
         return self._wrap_columns(row_count, columns, read_columns)
 

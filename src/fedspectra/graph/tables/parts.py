@@ -6,6 +6,8 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import lru_cache
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,22 +33,31 @@ class Part(NamedTuple):
 
 def list_parts(location: Location) -> list[Part]:
     """Return the files at `location`; those of a directory in natural order (2 before 10)."""
-    parts = []
+    return [stat_part(Path(path)) for path in list_paths(location)]
+
+
+def list_paths(location: Location) -> list[str]:
+    """Return the paths of `list_parts` as strings, which is much faster for thousands of files."""
+    paths = []
     for path in location if isinstance(location, tuple) else (location,):
-        paths = list(_walk_directory(path)) if path.is_dir() else [path]
-        if not paths:
+        found = list(_walk_directory(str(path))) if path.is_dir() else [str(path)]
+        if not found:
             raise InputError(f"{path}: the directory has no part files. Add a Parquet or CSV file.")
-        parts += [stat_part(part_path) for part_path in paths]
-    return parts
+        paths += found
+    return paths
 
 
 def stat_part(path: Path) -> Part:
     """Return the current metadata of `path`."""
+    return Part(path, *read_size_and_time(path))
+
+
+def read_size_and_time(path: Path | str) -> tuple[int, int]:
     try:
-        status = path.stat()
+        status = os.stat(path)  # noqa: PTH116
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}. Check the path.") from error
-    return Part(path, status.st_size, status.st_mtime_ns)
+    return status.st_size, status.st_mtime_ns
 
 
 def open_part(part: Part) -> pa.NativeFile:
@@ -77,15 +88,33 @@ def wait_until_settled(part: Part, settle_seconds: float) -> None:
     check_unchanged(part)
 
 
-def _walk_directory(directory: Path) -> Iterator[Path]:
-    for path in sorted(directory.iterdir(), key=_compute_natural_key):
-        if path.name.startswith(_TEMPORARY_PREFIXES) or path.suffix.lower() in _TEMPORARY_SUFFIXES:
+def _walk_directory(directory: str) -> Iterator[str]:
+    with os.scandir(directory) as entries:
+        items = [(_classify_name(entry.name), entry) for entry in entries]
+    for name, entry in sorted(items, key=itemgetter(0)):
+        if name.is_temporary:
             continue
-        if path.is_dir():
-            yield from _walk_directory(path)
-        elif not _DOCUMENT_NAME.fullmatch(path.name):
-            yield path
+        if entry.is_dir():
+            yield from _walk_directory(entry.path)
+        elif not name.is_document:
+            yield entry.path
 
 
-def _compute_natural_key(path: Path) -> tuple[str, str]:
-    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), path.name), path.name
+class _Name(NamedTuple):
+    """Sorts in natural order."""
+
+    padded_text: str
+    text: str
+    is_temporary: bool
+    is_document: bool
+
+
+@lru_cache(maxsize=1 << 17)
+def _classify_name(name: str) -> _Name:
+    """Every round lists the same names again."""
+    return _Name(
+        re.sub(r"\d+", lambda digits: digits[0].zfill(24), name),
+        name,
+        name.startswith(_TEMPORARY_PREFIXES) or name.lower().endswith(_TEMPORARY_SUFFIXES),
+        bool(_DOCUMENT_NAME.fullmatch(name)),
+    )
