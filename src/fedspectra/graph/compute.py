@@ -45,7 +45,19 @@ _thread_state = threading.local()
 
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
     """Compile `function` on its first call, cache it on disk and run it without the GIL."""
-    kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
+    return _create_kernel(function)
+
+
+def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
+    """Compile a helper that allocates nothing into its callers, without reference counting.
+
+    Numba otherwise counts the references to each array argument atomically, on every call.
+    """
+    return _create_kernel(function, forceinline=True, _nrt=False)
+
+
+def _create_kernel(function: Callable[P, T], **options: Any) -> Callable[P, T]:
+    kernel: Any = numba.njit(nogil=True, error_model="numpy", **options)(function)
     try:
         kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
     except RuntimeError:

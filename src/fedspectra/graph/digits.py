@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_inline_kernel
 from fedspectra.graph.vectors import load_word
 
 Text = NDArray[np.uint8]
@@ -14,7 +14,7 @@ MAX_DIGIT_COUNT = 19
 _EACH_BYTE = 0x0101010101010101
 
 
-@compile_kernel
+@compile_inline_kernel
 def read_digits(text: Text, position: int, end: int, value: np.uint64) -> tuple[int, np.uint64]:
     """Return where the digits from `position` end, and `value` followed by them, modulo 2**64."""
     while position + 8 <= end:
@@ -36,7 +36,7 @@ def read_digits(text: Text, position: int, end: int, value: np.uint64) -> tuple[
     return position, value
 
 
-@compile_kernel
+@compile_inline_kernel
 def parse_integer(text: Text, first: int, end: int) -> tuple[bool, np.uint64]:
     """Return whether `text[first:end]` is a signed 64-bit integer as printed, and its bits."""
     if first == end:

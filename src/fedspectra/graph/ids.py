@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import (
     MIX_INCREMENT,
     MIX_STEPS,
+    compile_inline_kernel,
     compile_kernel,
     mix_bits,
     run_in_parallel,
@@ -71,7 +72,7 @@ def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64], keys: NDArray[n
         keys[index] = mix_bits(codes[index])
 
 
-@compile_kernel
+@compile_inline_kernel
 def _read_word(characters: NDArray[np.uint8], start: int, size: int) -> np.uint64:
     """Return `size` bytes as a big-endian integer. With a constant 8, this is one load."""
     word = np.uint64(0)

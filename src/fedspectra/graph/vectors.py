@@ -3,9 +3,13 @@
 from collections.abc import Callable
 from typing import Any, cast
 
+import numpy as np
 from llvmlite import ir
 from numba.core import types
 from numba.extending import intrinsic
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_inline_kernel
 
 LINE_BYTES = 64
 
@@ -55,11 +59,21 @@ def _define_bit_search(typing_context: Any, word: Any) -> Any:
     return types.uint64(types.uint64), generate_code
 
 
-compare_bytes = cast(Callable[[Any, Any, Any], Any], _define_comparison(types.uint8))
-"""`compare_bytes(array, index, value)` has bit i set if byte i from `array[index]` is `value`."""
+_compare_bytes = cast(Callable[[Any, Any, Any], Any], _define_comparison(types.uint8))
 compare_words = cast(Callable[[Any, Any, Any], Any], _define_comparison(types.uint64))
-"""The same for the eight 64-bit words from `array[index]`. Neither checks bounds."""
+"""`compare_words(array, index, value)` sets bit i if word i of 8 at `array[index]` is `value`."""
 load_word = cast(Callable[[Any, Any], Any], intrinsic(_define_word_load))
 """`load_word(array, index)` returns the 8 bytes from `array[index]`, the first as the lowest."""
 find_lowest_bit = cast(Callable[[Any], Any], intrinsic(_define_bit_search))
 """`find_lowest_bit(word)` returns the index of the lowest set bit, or 64 if there is none."""
+
+
+@compile_inline_kernel
+def mark_character(text: NDArray[np.uint8], first: int, character: int) -> np.uint64:
+    """Return a word whose bit i is set if `text[first + i]` exists and is `character`."""
+    if first + LINE_BYTES <= len(text):
+        return np.uint64(_compare_bytes(text, first, character))
+    mask = np.uint64(0)
+    for offset in range(len(text) - first):
+        mask |= np.uint64(text[first + offset] == character) << np.uint64(offset)
+    return mask

@@ -25,7 +25,7 @@ _SEPARATORS = ",;\t|"
 _PADDING = ' \t"\xa0\x1a\ufeff'
 _HEADER_LINE_LIMIT = 50
 _LINE_LENGTH_LIMIT = 1 << 20
-_BLOCK_SIZE = 1 << 24
+_BLOCK_SIZE = 1 << 23
 
 
 class CsvFile:

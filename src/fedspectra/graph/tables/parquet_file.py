@@ -23,7 +23,8 @@ from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
-_MAX_GROUP_CELL_COUNT = 1 << 23
+_MAX_GROUP_CELL_COUNT = 3 << 20
+_STREAM_BUFFER_BYTES = 1 << 18
 _MIN_BATCH_SIZE = 1 << 15
 _DECODING_ERRORS = (
     pl.exceptions.PolarsError,
@@ -71,7 +72,7 @@ class ParquetFile:
         with _translate_errors(self._path):
             if self._has_plain_types(indices):
                 if is_streamed:
-                    for batch in self._open_reader().iter_batches(
+                    for batch in self._open_reader(_STREAM_BUFFER_BYTES).iter_batches(
                         batch_size, range(len(sizes)), indices
                     ):
                         table = pa.Table.from_batches([batch])
@@ -103,10 +104,14 @@ class ParquetFile:
                 return False
         return True
 
-    def _open_reader(self) -> pyarrow.parquet.ParquetReader:
+    def _open_reader(self, buffer_size: int = 0) -> pyarrow.parquet.ParquetReader:
         reader = pyarrow.parquet.ParquetReader()
         reader.open(
-            self._file, metadata=self._metadata, pre_buffer=False, binary_type=pa.large_binary()
+            self._file,
+            metadata=self._metadata,
+            pre_buffer=False,
+            buffer_size=buffer_size,
+            binary_type=pa.large_binary(),
         )
         return reader
 

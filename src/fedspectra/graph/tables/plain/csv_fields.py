@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
 from fedspectra.graph.digits import MAX_DIGIT_COUNT, MINUS, ZERO, Text, parse_integer, read_digits
-from fedspectra.graph.vectors import LINE_BYTES, compare_bytes, find_lowest_bit
+from fedspectra.graph.vectors import LINE_BYTES, find_lowest_bit, mark_character
 
 Starts = NDArray[np.int32]
 """Where each field starts, row by row, and then where one more would."""
@@ -47,21 +47,17 @@ def find_fields(text: Text, separator: int, width: int) -> Starts:
 def _split_fields(text: Text, separator: int, field_count: int) -> Starts:
     starts = np.empty(field_count + 1, np.int32)
     starts[0], starts[-1] = 0, len(text) + 1
-    count, tail = np.uint64(1), len(text) - len(text) % LINE_BYTES
-    for first in range(0, tail, LINE_BYTES):
-        mask = compare_bytes(text, first, separator) | compare_bytes(text, first, _LINE_FEED)
+    count = np.uint64(1)
+    for first in range(0, len(text), LINE_BYTES):
+        mask = mark_character(text, first, separator) | mark_character(text, first, _LINE_FEED)
         while mask:
             starts[count] = first + np.int64(find_lowest_bit(mask)) + 1
             count += np.uint64(1)
             mask &= mask - np.uint64(1)
-    for index in range(tail, len(text)):
-        if text[index] in (separator, _LINE_FEED):
-            starts[count] = index + 1
-            count += np.uint64(1)
     return starts
 
 
-@compile_kernel
+@compile_inline_kernel
 def _get_field(text: Text, starts: Starts, field: int) -> tuple[int, int]:
     """Return the range of a field's value, without quotes or a carriage return."""
     first, end = int(starts[np.uint64(field)]), starts[np.uint64(field + 1)] - 1
@@ -132,7 +128,7 @@ def parse_numbers(
     return True, is_decided
 
 
-@compile_kernel
+@compile_inline_kernel
 def _parse_number(
     text: Text, first: int, end: int, decimal_separator: int
 ) -> tuple[float, bool, int]:
@@ -176,7 +172,7 @@ def _parse_number(
     return -value if is_negative else value, bool(is_exact), fraction_size
 
 
-@compile_kernel
+@compile_inline_kernel
 def _is_float32_certain(value: float) -> bool:
     """Return whether a few units in the last place of `value` cannot change its float32."""
     return bool(np.float32(value * (1 - 1e-15)) == np.float32(value * (1 + 1e-15)))
