@@ -67,17 +67,17 @@ class AppliedOverlay:
         node_count = len(self.node_keys)
         name = ENDPOINT_COLUMNS[direction]
         column = self._snapshot.columns[name]
-        if self.added_count:
-            index = build_row_index(self.added_columns[name], node_count)
-            adjacency = Adjacency([*adjacency.segments, Segment(len(column), index)])
         if len(self.removed_rows):
             adjacency = adjacency.hide_rows(self._is_hidden, self._find_nodes(column), node_count)
+        if self.added_count:
+            index = build_row_index(self.added_columns[name], node_count)
+            adjacency = adjacency.append_segment(Segment(len(column), index))
         return adjacency
 
     @cached_property
     def _is_hidden(self) -> NDArray[np.uint32]:
         """A bit for each row."""
-        row_count = self._snapshot.layout.transfers.row_count + self.added_count
+        row_count = self._snapshot.layout.transfers.row_count
         words = np.zeros(row_count // 32 + 1, np.uint32)
 
         def set_bits(start: int, stop: int) -> None:

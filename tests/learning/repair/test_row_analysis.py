@@ -42,7 +42,7 @@ def draw_rows(seed, count=3000):
             "src": endpoints[0],
             "dst": endpoints[1],
             "amount": generator.choice([5.0, 7.0, np.nan], count),
-            "timestamp": generator.choice([*range(0, 4000, 40), np.nan], count),
+            "timestamp": generator.choice([*range(-2000, 2000, 40), np.nan], count),
             "transfer_id": generator.integers(3, size=count),
         }
     ).fill_nan(None)

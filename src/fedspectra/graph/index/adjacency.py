@@ -60,6 +60,10 @@ class Adjacency:
         np.cumsum(offsets, out=offsets)
         return Adjacency(self.segments, RowIndex(None, offsets, concatenate_words(kept_counts)))
 
+    def append_segment(self, segment: Segment) -> "Adjacency":
+        """Return these rows followed by those of `segment`, none of which is hidden."""
+        return Adjacency([*self.segments, segment], self._removal)
+
     def copy_rows(self, nodes: Words) -> tuple[NDArray[np.int64], Words]:
         """Return offsets and all ascending rows of each node, including the hidden ones."""
         return copy_rows(nodes, self._table)

@@ -4,10 +4,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.graph.signature.grouping import Floats, Keys
+from fedspectra.graph.signature.grouping import Floats, Keys, Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.repair.keys import Indices, find_first_indices, hash_rows
-from fedspectra.learning.repair.rows import measure_time_range
+from fedspectra.learning.repair.rows import list_rows, measure_time_range
 
 DelayClasses = NDArray[np.uint8]
 
@@ -15,6 +15,7 @@ CLASS_COUNT = 32
 """Class 0 has no earlier row, class 1 a delay of 0, and each later class twice the delay of the
 one before, up to the whole window."""
 _EXPONENT_BIAS = 1022
+_SIGN_BIT = -(1 << 63)
 
 
 class DelayScale:
@@ -39,17 +40,19 @@ class DelayScale:
 
 @compile_kernel
 def classify_delays(keys: Keys, positions: Floats, span: float) -> DelayClasses:
-    """Return the class of each position's distance to the preceding one with the same key."""
-    groups, classes = find_first_indices(keys), np.empty(len(keys), np.uint8)
-    # Most groups are in order already, so the preceding position is that of the preceding index.
-    last_positions, delays = np.full(len(keys), -np.inf), np.empty(len(keys))
-    is_unsorted = np.zeros(len(keys), np.bool_)
-    for index in range(len(keys)):
-        group, position = groups[index], positions[index]
-        delays[index] = position - last_positions[group]
-        is_unsorted[group] |= not delays[index] >= 0
-        last_positions[group] = position
-    _measure_unsorted_delays(groups, is_unsorted, positions, delays)
+    """Return the class of each position's distance to the preceding one with the same key.
+
+    A position that is not finite has class 0, and precedes no other.
+    """
+    groups, delays = find_first_indices(keys), np.full(len(keys), np.inf)
+    # Most groups are in order already, so only the others are sorted and measured again.
+    order = list_rows(np.isfinite(positions), 0)
+    is_unsorted = _measure_delays(order, groups, positions, delays)
+    is_member = np.zeros(len(keys), np.bool_)
+    for index in order:
+        is_member[index] = is_unsorted[groups[index]]
+    _measure_delays(_sort_indices(list_rows(is_member, 0), positions), groups, positions, delays)
+    classes = np.empty(len(keys), np.uint8)
     for index in range(len(keys)):
         delay = delays[index]
         exponent = int(np.float64(delay / span).view(np.int64) >> 52) - _EXPONENT_BIAS
@@ -59,52 +62,34 @@ def classify_delays(keys: Keys, positions: Floats, span: float) -> DelayClasses:
 
 
 @compile_kernel
-def _measure_unsorted_delays(
-    groups: Indices, is_unsorted: NDArray[np.bool_], positions: Floats, delays: Floats
-) -> None:
-    """Overwrite `delays` for the unsorted groups. A position that is not finite has no delay."""
-    members, count = np.empty(len(groups) + 1, np.uint32), np.uint64(0)
-    for index in range(len(groups)):
-        members[count] = index
-        count += np.uint64(is_unsorted[groups[index]])
-    members, cursors = members[:count], np.zeros(len(groups), np.uint32)
-    for member in members:
-        delays[member] = np.inf
-        cursors[groups[member]] += np.isfinite(positions[member])
-    ends, group_count, total = np.zeros(len(members) + 1, np.uint32), 0, 0
-    for member in members:
-        if groups[member] == member:
-            cursors[member], total = total, total + int(cursors[member])
-            group_count += 1
-            ends[group_count] = total
-    order = np.empty(total, np.uint32)
-    for member in members:
-        if np.isfinite(positions[member]):
-            order[cursors[groups[member]]] = member
-            cursors[groups[member]] += 1
-    for group in range(group_count):
-        start, stop = np.int64(ends[group]), np.int64(ends[group + 1])
-        _sort_by_position(order, start, stop, positions)
-        for rank in range(start + 1, stop):
-            delays[order[rank]] = positions[order[rank]] - positions[order[rank - 1]]
+def _measure_delays(order: Indices, groups: Indices, positions: Floats, delays: Floats) -> Mask:
+    """Write the `delays` of the rows in `order`, and return whether a group has a negative one."""
+    last_positions, is_unsorted = np.full(len(groups), -np.inf), np.zeros(len(groups), np.bool_)
+    for index in order:
+        group, position = groups[index], positions[index]
+        delays[index], last_positions[group] = position - last_positions[group], position
+        is_unsorted[group] |= delays[index] < 0
+    return is_unsorted
 
 
 @compile_kernel
-def _sort_by_position(order: Indices, start: np.int64, stop: np.int64, positions: Floats) -> None:
-    """Sort `order[start:stop]` by position, then by index.
-
-    Shellsort is an insertion sort for the usual few rows, and stays fast for a million.
-    """
-    gap = 1
-    while 9 * gap < stop - start:
-        gap = 3 * gap + 1
-    while gap:
-        for rank in range(start + gap, stop):
-            index, target = order[rank], rank
-            while target - gap >= start:
-                other = order[target - gap]
-                if (positions[other], other) < (positions[index], index):
-                    break
-                order[target], target = other, target - gap
-            order[target] = index
-        gap //= 3
+def _sort_indices(indices: Indices, positions: Floats) -> Indices:
+    """Return `indices` in the order of their positions, by a stable radix sort."""
+    bits, keys = positions.view(np.int64), np.empty(len(indices), np.uint64)
+    for rank, index in enumerate(indices):
+        # Flipping the sign bit, and for a negative number all bits, gives unsigned order.
+        keys[rank] = bits[index] ^ (bits[index] >> 63 | _SIGN_BIT)
+    next_keys, next_indices = np.empty_like(keys), np.empty_like(indices)
+    for shift in range(0, 64, 8):
+        cursors = np.zeros(256, np.uint32)
+        for key in keys:
+            cursors[key >> np.uint64(shift) & np.uint64(255)] += 1
+        total = 0
+        for value in range(256):
+            cursors[value], total = total, total + cursors[value]
+        for rank in range(len(keys)):
+            digit = keys[rank] >> np.uint64(shift) & np.uint64(255)
+            next_keys[cursors[digit]], next_indices[cursors[digit]] = keys[rank], indices[rank]
+            cursors[digit] += 1
+        keys, next_keys, indices, next_indices = next_keys, keys, next_indices, indices
+    return indices

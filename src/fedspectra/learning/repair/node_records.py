@@ -25,7 +25,7 @@ FIRST_EMBEDDING_BYTE = 4 * TOTAL_COUNT
 """The embeddings as a payer and as a payee follow. They are zero for an external node."""
 _MAX_EMBEDDING_CODE = 127
 _CALIBRATION_COUNT = 4096
-_CHUNK_NODE_COUNT = 1 << 14
+_CHUNK_NODE_COUNT = 1 << 15
 _TASK_COUNT = 256
 _PREFETCH_DISTANCE = 96
 _LEVELS_PER_OCTAVE = 4

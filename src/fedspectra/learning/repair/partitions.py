@@ -33,7 +33,7 @@ Results = NDArray[np.uint8]
 _BLOCK_BITS = 18
 _BLOCK_ROW_COUNT = 1 << _BLOCK_BITS
 _INDEX_MASK = _BLOCK_ROW_COUNT - 1
-_BUCKET_ROW_COUNT = 40_000
+_BUCKET_ROW_COUNT = 60_000
 _BUFFER_WORD_COUNT = 360_000_000
 """About as much memory as the node records of the largest bank, which are never held with it."""
 _TASK_BUCKET_COUNT = 16
