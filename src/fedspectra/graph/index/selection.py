@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph import simd
 from fedspectra.graph.compute import (
     PREFETCH_DISTANCE,
     compile_kernel,
@@ -19,6 +20,7 @@ from fedspectra.graph.compute import (
 
 Words = NDArray[np.uint32]
 NO_FANOUT = 2**32
+_MIN_INT32, _MAX_INT32 = -(2**31), 2**31 - 1
 
 
 class SegmentTable(NamedTuple):
@@ -56,14 +58,20 @@ def select_rows(
     # An entry holds a position among the node's kept rows, then among all its rows, then the row.
     entries = np.empty(offsets[-1], np.uint32)
     owners = np.empty(offsets[-1], np.uint32)
+    chosen = np.empty(min(fanout, offsets[-1]) * (fanout != NO_FANOUT) + simd.LANE_COUNT, np.int32)
     for index in range(len(nodes)):
-        first, stop = offsets[index], offsets[index + 1]
-        for entry in range(first, stop):
-            entries[entry] = entry - first
-            owners[entry] = nodes[index]
-        if stop - first < degrees[index]:
-            state = node_keys[nodes[index]] ^ mix_bits(seed)
-            _sample_positions(degrees[index], state, entries[first:stop])
+        first, count = offsets[index], offsets[index + 1] - offsets[index]
+        is_sampled = count < degrees[index]
+        if is_sampled:
+            _sample_positions(
+                degrees[index], node_keys[nodes[index]] ^ mix_bits(seed), count, chosen
+            )
+        for block in range(0, count, simd.LANE_COUNT):
+            positions = simd.get_lane_indices() + block
+            if is_sampled:
+                positions = simd.load(chosen, block) - _MIN_INT32
+            simd.store(entries, first + block, positions, count - block)
+            simd.store(owners, first + block, nodes[index], count - block)
     if len(removed_ranges):
         _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, 2]), entries)
     _resolve_positions(offsets, ranges, segments, entries)
@@ -149,22 +157,28 @@ def _search_sorted(values: Words, low: np.int64, high: np.int64, limit: np.int64
     return low
 
 
-@compile_kernel
-def _sample_positions(degree: int, state: np.uint64, positions: Words) -> None:
-    """Fill `positions` with an ascending uniform sample of `range(degree)` (Floyd's algorithm)."""
-    for count in range(len(positions)):
-        limit = degree - len(positions) + count
+@simd.inline_kernel
+def _sample_positions(degree: int, state: np.uint64, size: int, chosen: NDArray[np.int32]) -> None:
+    """Write an ascending uniform sample of `range(degree)` to `chosen` (Floyd's algorithm).
+
+    `_MIN_INT32` is added to each position, because vectors compare as signed.
+    """
+    for block in range(0, size, simd.LANE_COUNT):
+        simd.store(chosen, block, _MAX_INT32)
+    for count in range(size):
+        limit = degree - size + count
         state = mix_bits(state)
-        candidate = np.uint32(((state >> np.uint64(32)) * np.uint64(limit + 1)) >> np.uint64(32))
-        match_count = 0
-        for index in range(count):
-            match_count += positions[index] == candidate
-        carried = np.uint32(limit) if match_count else candidate
+        candidate = np.int64(((state >> np.uint64(32)) * np.uint64(limit + 1)) >> np.uint64(32))
+        matches = 0
+        for block in range(0, count, simd.LANE_COUNT):
+            matches |= simd.pack_mask(simd.load(chosen, block) == candidate + _MIN_INT32)
+        inserted, previous = (limit if matches else candidate) + _MIN_INT32, _MIN_INT32
         # Insertion without a branch, which would be mispredicted once per sampled row.
-        for index in range(count):
-            position = positions[index]
-            positions[index], carried = min(position, carried), max(position, carried)
-        positions[count] = carried
+        for block in range(0, count + 1, simd.LANE_COUNT):
+            positions = simd.load(chosen, block)
+            shifted = simd.maximum(simd.shift_lanes(positions, previous), inserted)
+            simd.store(chosen, block, simd.minimum(positions, shifted))
+            previous = positions[simd.LANE_COUNT - 1]
 
 
 @compile_kernel
@@ -192,8 +206,19 @@ def _resolve_positions(
             prefetch(rows, ranges[segment, min(index + PREFETCH_DISTANCE, node_count - 1), 0])
             base = ranges[segment, index, 0] - skipped_counts[index]
             limit = ranges[segment, index, 1] - base
-            entry = cursors[index]
-            while entry < offsets[index + 1] and entries[entry] < limit:
-                entries[entry] = rows[base + entries[entry]] + first_row
+            start = entry = cursors[index]
+            stop = offsets[index + 1]
+            if start < stop and entries[stop - 1] < limit:
+                entry = stop
+            while entry < stop and entries[entry] < limit:
                 entry += 1
+            if entry - start == limit - skipped_counts[index]:  # All of the node's rows here.
+                for block in range(start, entry, simd.LANE_COUNT):
+                    values = simd.load(
+                        rows, ranges[segment, index, 0] + block - start, entry - block
+                    )
+                    simd.store(entries, block, values + first_row, entry - block)
+            else:
+                for position in range(start, entry):
+                    entries[position] = rows[base + entries[position]] + first_row
             cursors[index], skipped_counts[index] = entry, limit

@@ -39,7 +39,9 @@ from fedspectra.learning.network import Block, NetworkShape
 from fedspectra.learning.record_file import RecordFile
 from fedspectra.protocol.model import ModelSpec
 
-_CHUNK_SIZE = 2048
+_CHUNK_SIZE = 1024
+_MIN_READS_PER_NODE = 4
+"""From this many sampled transfers per node of the graph, a partner table is faster."""
 
 
 def get_network_shape(model: ModelSpec) -> NetworkShape:
@@ -123,7 +125,11 @@ class InputBuilder:
         """Return the inputs and the label sets of `nodes`, which `sample` was drawn for."""
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
-        arguments = (self.tables, nodes, sample, inputs, label_sets)
+        is_dense = len(sample.codes) > _MIN_READS_PER_NODE * self.graph.node_count
+        builder = (
+            self.with_partner_table() if is_dense and not len(self.tables.partner_records) else self
+        )
+        arguments = (builder.tables, nodes, sample, inputs, label_sets)
         run_in_parallel(write_node_inputs, len(nodes), *arguments, chunk_size=_CHUNK_SIZE)
         return inputs, label_sets
 
