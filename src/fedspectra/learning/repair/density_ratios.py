@@ -7,12 +7,12 @@ import numpy as np
 import torch
 
 from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.simd import LANE_COUNT, broadcast, load, maximum, minimum, multiply_add, store
 from fedspectra.learning.optimizer import Adam
 from fedspectra.learning.repair.node_records import Floats
 from fedspectra.learning.repair.row_inputs import INPUT_COUNT
 
 _HIDDEN_SIZE = 32
-_BLOCK_SIZE = 128
 _STEP_COUNT = 150
 _BATCH_SIZE = 1024
 _LEARNING_RATES = (0.01, 0.002)
@@ -71,32 +71,31 @@ def _evaluate_network(
     hidden_biases: Floats,
     output_biases: Floats,
 ) -> Floats:
-    """Return the capped logits. Constant sizes let the loops over a block of rows vectorize."""
+    """Return the capped logits. A lane is a row, because the layers are narrower than a vector."""
     row_count = inputs.shape[1]
     logits = np.empty((len(output_biases), row_count), np.float32)
-    block = np.zeros(INPUT_COUNT * _BLOCK_SIZE, np.float32)
-    hidden = np.empty(_HIDDEN_SIZE * _BLOCK_SIZE, np.float32)
-    totals = np.empty(_BLOCK_SIZE, np.float32)
-    for start in range(0, row_count, _BLOCK_SIZE):
-        size = min(_BLOCK_SIZE, row_count - start)
+    block = np.empty((INPUT_COUNT, LANE_COUNT), np.float32)
+    hidden = np.empty((_HIDDEN_SIZE, LANE_COUNT), np.float32)
+    for start in range(0, row_count, LANE_COUNT):
+        count = min(LANE_COUNT, row_count - start)
         for column in range(INPUT_COUNT):
-            for row in range(size):
-                block[column * _BLOCK_SIZE + row] = inputs[column, np.uint64(start + row)]
-        for unit in range(_HIDDEN_SIZE):
-            for row in range(_BLOCK_SIZE):
-                total = hidden_biases[unit]
-                for column in range(INPUT_COUNT):
-                    total += hidden_weights[unit, column] * block[column * _BLOCK_SIZE + row]
-                hidden[unit * _BLOCK_SIZE + row] = total if total > 0 else np.float32(0)
+            store(block, (column, 0), load(inputs, (column, start), count))
+        # Four independent sums hide the latency of a multiplication.
+        for unit in range(0, _HIDDEN_SIZE, 4):
+            sum_0 = sum_1 = sum_2 = sum_3 = broadcast(np.float32(0))
+            for column in range(INPUT_COUNT):
+                values = load(block, (column, 0))
+                sum_0 = multiply_add(values, hidden_weights[unit, column], sum_0)
+                sum_1 = multiply_add(values, hidden_weights[unit + 1, column], sum_1)
+                sum_2 = multiply_add(values, hidden_weights[unit + 2, column], sum_2)
+                sum_3 = multiply_add(values, hidden_weights[unit + 3, column], sum_3)
+            for offset, total in enumerate((sum_0, sum_1, sum_2, sum_3)):
+                store(hidden, (unit + offset, 0), maximum(total + hidden_biases[unit + offset], 0))
         for output in range(len(logits)):
-            totals[:] = output_biases[output]
+            total = broadcast(output_biases[output])
             for unit in range(_HIDDEN_SIZE):
-                weight = output_weights[output, unit]
-                for row in range(_BLOCK_SIZE):
-                    totals[row] += weight * hidden[unit * _BLOCK_SIZE + row]
-            target = logits[output, start:]
-            for row in range(size):
-                target[row] = min(totals[row], np.float32(_MAX_LOG_RATIO))
+                total = multiply_add(load(hidden, (unit, 0)), output_weights[output, unit], total)
+            store(logits, (output, start), minimum(total, _MAX_LOG_RATIO), count)
     return logits
 
 

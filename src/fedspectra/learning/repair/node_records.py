@@ -7,6 +7,7 @@ from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.signature.grouping import Mask
+from fedspectra.graph.simd import Vector, absolute, floor, inline_kernel, maximum, minimum, where
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
@@ -66,19 +67,20 @@ class NodeRecords:
         run_in_parallel(run_task, record_count, chunk_size=task_size)
 
 
-@compile_kernel
-def _quantize_amount(amount: np.float32, median_amount: np.float32) -> np.int32:
+@inline_kernel
+def _quantize_amount(amount: Vector, median_amount: np.float32) -> Vector:
     """Return the level of `amount`. An empty cell has that of the median."""
-    ratio = np.float32(1) if np.isnan(amount) else abs(amount) / median_amount
-    level = approximate_log2(ratio) * np.float32(_LEVELS_PER_OCTAVE) + np.float32(_MEDIAN_LEVEL)
-    return np.int32(np.rint(min(max(level, np.float32(0)), np.float32(_EXCLUDED_LEVEL - 1))))
+    ratio = where(absolute(amount) >= 0, absolute(amount) / median_amount, np.float32(1))
+    level = approximate_log2(ratio) * np.float32(_LEVELS_PER_OCTAVE) + np.float32(
+        _MEDIAN_LEVEL + 0.5
+    )
+    return floor(minimum(maximum(level, np.float32(0)), np.float32(_EXCLUDED_LEVEL - 1)))
 
 
-@compile_kernel
-def encode_amount(amount: np.float32, median_amount: np.float32) -> np.float32:
+@inline_kernel
+def encode_amount(amount: Vector, median_amount: np.float32) -> Vector:
     """Return about log2(`amount` / `median_amount`), exactly as the totals count it."""
-    level = _quantize_amount(amount, median_amount)
-    return np.float32(np.int32(level - _MEDIAN_LEVEL)) / np.float32(_LEVELS_PER_OCTAVE)
+    return (_quantize_amount(amount, median_amount) - _MEDIAN_LEVEL) / _LEVELS_PER_OCTAVE
 
 
 @compile_kernel
@@ -91,7 +93,7 @@ def add_amount_levels(
     them.
     """
     for index in range(len(codes)):
-        status, level = statuses[index], _quantize_amount(amounts[index], median_amount)
+        status, level = statuses[index], np.int32(_quantize_amount(amounts[index], median_amount))
         is_excluded = (status == RowStatus.CONFLICTING.value) | (
             status == RowStatus.REPEATED_ID.value
         )

@@ -3,14 +3,20 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import (
-    PREFETCH_BURST,
-    compile_kernel,
-    prefetch_burst,
-    run_in_parallel,
-)
+from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Mask
+from fedspectra.graph.simd import (
+    LANE_COUNT,
+    Vector,
+    absolute,
+    inline_kernel,
+    load,
+    reduce_sum,
+    store,
+    to_float,
+    view_as_integer,
+)
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
@@ -29,6 +35,7 @@ from fedspectra.learning.repair.row_analysis import RowAnalysis
 _ENDPOINT_INPUT_COUNT = 8
 INPUT_COUNT = 2 + 2 * _ENDPOINT_INPUT_COUNT
 _CHUNK_SIZE = 1 << 20
+_PREFETCH_DISTANCE = 64
 
 
 class RowInputBuilder:
@@ -96,53 +103,52 @@ def _write_inputs(
     similarity_unit: np.float32,
     inputs: Floats,
 ) -> None:
-    """Write [input, row]. Each block is gathered first, so that the arithmetic vectorizes."""
+    """Write [input, row]. The records of a vector of rows are transposed first."""
     payers, payees = endpoints
-    gathered = np.empty((2, TOTAL_COUNT, PREFETCH_BURST), np.float32)
-    for start in range(0, len(amounts), PREFETCH_BURST):
-        stop = min(start + PREFETCH_BURST, len(amounts))
-        for nodes in endpoints:
-            prefetch_burst(totals, nodes, start)
-        for index in range(start, stop):
-            for side in range(2):
-                node = payees[index] if side else payers[index]
-                for column in range(TOTAL_COUNT):
-                    gathered[side, column, index - start] = totals[node, column]
-            payer, payee, similarity = payers[index], payees[index], np.int32(0)
-            for column in range(FIRST_EMBEDDING_BYTE, FIRST_EMBEDDING_BYTE + LINK_EMBEDDING_SIZE):
-                product = codes[payer, column] * codes[payee, column + LINK_EMBEDDING_SIZE]
-                similarity = np.int32(similarity + product)
-            inputs[0, index] = np.float32(similarity) * similarity_unit
-            inputs[1, index] = encode_amount(amounts[index], median_amount)
+    gathered = np.ones((2, TOTAL_COUNT + 1, LANE_COUNT), np.float32)
+    for start in range(0, len(amounts), LANE_COUNT):
+        count = min(LANE_COUNT, len(amounts) - start)
+        for lane in range(count):
+            index = np.uint64(start + lane)
+            upcoming = np.uint64(min(start + lane + _PREFETCH_DISTANCE, len(amounts) - 1))
+            prefetch(totals, payers[upcoming])
+            prefetch(totals, payees[upcoming])
+            payer, payee = payers[index], payees[index]
+            for column in range(TOTAL_COUNT):
+                gathered[0, column, lane] = totals[payer, column]
+                gathered[1, column, lane] = totals[payee, column]
+            products = load(codes, (payer, FIRST_EMBEDDING_BYTE), LINK_EMBEDDING_SIZE) * load(
+                codes, (payee, FIRST_EMBEDDING_BYTE + LINK_EMBEDDING_SIZE), LINK_EMBEDDING_SIZE
+            )
+            gathered[0, TOTAL_COUNT, lane] = reduce_sum(products)
+        store(inputs, (0, start), load(gathered, (0, TOTAL_COUNT, 0)) * similarity_unit, count)
+        amount = encode_amount(load(amounts, start, count), median_amount)
+        store(inputs, (1, start), amount, count)
         for side in range(2):
-            _write_endpoint_inputs(start, stop, side, gathered[side], own_count, inputs)
+            values = _compute_endpoint_inputs(gathered, side, amount, own_count)
+            for offset in range(_ENDPOINT_INPUT_COUNT):
+                column = 2 + side * _ENDPOINT_INPUT_COUNT + offset
+                store(inputs, (column, start), values[offset], count)
 
 
-@compile_kernel
-def _write_endpoint_inputs(
-    start: int, stop: int, side: int, totals: Floats, own_count: np.float32, inputs: Floats
-) -> None:
-    """Write the inputs of rows `start:stop` that follow from one endpoint's `totals`."""
-    one, first = np.float32(1), 2 + side * _ENDPOINT_INPUT_COUNT
-    amounts, external_flags = inputs[1, start:stop], inputs[first, start:stop]
-    for index in range(len(amounts)):
-        external_flags[index] = np.signbit(totals[0, index])
-        totals[0, index] = abs(totals[0, index])
-    for kind in range(2):  # All rows, then the one-off rows.
-        counts, sums = totals[4 * side + kind], totals[4 * side + 2 + kind]
-        means = inputs[first + 1 + 2 * kind, start:stop]
-        for index in range(len(means)):
-            others = sums[index] - own_count * amounts[index]
-            means[index] = others / (counts[index] - own_count + one)
-    means, deviations = inputs[first + 1, start:stop], inputs[first + 2, start:stop]
-    for index in range(len(means)):
-        deviations[index] = abs(amounts[index] - means[index])
-    for is_opposite in range(2):
-        counts = totals[4 * (side ^ is_opposite)]
-        one_off_counts = totals[4 * (side ^ is_opposite) + 1]
-        offset = one if is_opposite else one - own_count
-        one_off_inputs = inputs[first + 4 + 2 * is_opposite, start:stop]
-        recurring_inputs = inputs[first + 5 + 2 * is_opposite, start:stop]
-        for index in range(len(one_off_inputs)):
-            one_off_inputs[index] = approximate_log2(offset + one_off_counts[index])
-            recurring_inputs[index] = approximate_log2(one + counts[index] - one_off_counts[index])
+@inline_kernel
+def _compute_endpoint_inputs(
+    totals: Floats, side: int, amount: Vector, own_count: np.float32
+) -> tuple[Vector, ...]:
+    """Return the inputs that follow from the `totals` of the payers (`side` 0) or the payees."""
+    own, opposite = 4 * side, 4 * (1 - side)
+    count, one_off_count = absolute(load(totals, (side, own, 0))), load(totals, (side, own + 1, 0))
+    opposite_count = absolute(load(totals, (side, opposite, 0)))
+    opposite_one_off_count = load(totals, (side, opposite + 1, 0))
+    own_amount, offset = own_count * amount, np.float32(1) - own_count
+    mean = (load(totals, (side, own + 2, 0)) - own_amount) / (count + offset)
+    return (
+        to_float(view_as_integer(load(totals, (side, 0, 0))) < 0),
+        mean,
+        absolute(amount - mean),
+        (load(totals, (side, own + 3, 0)) - own_amount) / (one_off_count + offset),
+        approximate_log2(one_off_count + offset),
+        approximate_log2(count - one_off_count + 1),
+        approximate_log2(opposite_one_off_count + 1),
+        approximate_log2(opposite_count - opposite_one_off_count + 1),
+    )
