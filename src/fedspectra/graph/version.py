@@ -24,6 +24,7 @@ from fedspectra.graph.transfers import (
 )
 
 _CHUNK_ROW_COUNT = 1 << 22
+_COMPARED_ROW_COUNT = 1 << 16
 
 
 class Graph:
@@ -137,9 +138,15 @@ class Graph:
         """
         own, other = self.storage.layout, earlier.storage.layout
         own_rows, other_rows = own.transfers.columns["src"], other.transfers.columns["src"]
-        if own_rows.name != other_rows.name or own.snapshot <= other.snapshot:
+        count = other_rows.length - own.transfers.expired_count
+        if own_rows.name != other_rows.name or not 0 < count <= self.snapshot_row_count:
             return 0
-        return max(other_rows.length - own.transfers.expired_count, 0)
+        # In memory, two appends to one snapshot give different rows under the same name.
+        start, columns = max(count - _COMPARED_ROW_COUNT, 0), earlier.storage.columns
+        for name, column in self.storage.columns.items():
+            if column[start:count].tobytes() != columns[name][start - count :].tobytes():
+                return 0
+        return count if own.snapshot > other.snapshot else 0
 
     def read_transfers(
         self, rows: NDArray[Any], columns: Sequence[Column] = ALL_COLUMNS

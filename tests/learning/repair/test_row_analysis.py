@@ -53,7 +53,7 @@ def partitioning(request, monkeypatch):
     if request.param:
         monkeypatch.setattr(partitions, "_BLOCK_ROW_COUNT", 700)
         monkeypatch.setattr(partitions, "_BUCKET_ROW_COUNT", 50)
-        monkeypatch.setattr(partitions, "_BUFFER_WORD_COUNT", 1000)
+        monkeypatch.setattr(partitions, "_MIN_BUFFER_WORD_COUNT", 1000)
 
 
 @pytest.mark.usefixtures("partitioning")
@@ -173,3 +173,13 @@ def test_rate_of_appended_rows_applies_to_every_append_of_a_sliding_window(tmp_p
         repair_appended_rows(snapshot, trusted, "phantom")
     injected_count = sum(map(len, parts)) - sum(map(len, clean))
     assert select.call_args.args[1] == pytest.approx(injected_count, rel=0.1)
+
+
+def test_two_branches_of_appends_share_no_rows():
+    base = create_graph(export_days(0, 10))
+    first, second = (
+        create_graph(export_days(day, day + 5), previous=base, append=True) for day in (10, 20)
+    )
+    later = create_graph(export_days(30, 40), previous=second, append=True)
+    assert later.count_shared_rows(second) == second.transfer_count
+    assert later.count_shared_rows(first) == base.count_shared_rows(later) == 0

@@ -208,7 +208,7 @@ def test_result_is_independent_of_thread_count_and_chunk_size(monkeypatch):
         for threads, chunk_size in ((1, 1 << 17), (4, 100)):
             set_thread_count(threads)
             monkeypatch.setattr(partitions, "_BUCKET_ROW_COUNT", chunk_size)
-            monkeypatch.setattr(partitions, "_BUFFER_WORD_COUNT", 30 * chunk_size)
+            monkeypatch.setattr(partitions, "_MIN_BUFFER_WORD_COUNT", 30 * chunk_size)
             overlay = repair_snapshot(snapshot, trusted, "phantom", 0.3).overlay
             versions.add(snapshot.with_overlay(overlay).version)
     finally:

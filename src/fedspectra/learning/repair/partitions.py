@@ -34,8 +34,9 @@ _BLOCK_BITS = 18
 _BLOCK_ROW_COUNT = 1 << _BLOCK_BITS
 _INDEX_MASK = _BLOCK_ROW_COUNT - 1
 _BUCKET_ROW_COUNT = 60_000
-_BUFFER_WORD_COUNT = 360_000_000
-"""About as much memory as the node records of the largest bank, which are never held with it."""
+_MIN_BUFFER_WORD_COUNT = 1 << 25
+_BUFFER_WORDS_PER_ROW = 0.6
+"""Of the largest graph: about the size of the node records, which are never held with it."""
 _TASK_BUCKET_COUNT = 16
 _RUN_LENGTH = 32
 _PREFETCH_DISTANCE = 192
@@ -79,7 +80,9 @@ def compare_rows(
     ]
     first_table_block_count = -(-len(results[0]) // _BLOCK_ROW_COUNT)
     row_count, has_values = sum(map(len, results)), comparison >= Comparison.REPEAT
-    pass_count = row_count * (1 + has_values) // _BUFFER_WORD_COUNT + 1
+    largest_count = max(table.rows.graph.transfer_count for table in tables)
+    buffer_size = max(int(_BUFFER_WORDS_PER_ROW * largest_count), _MIN_BUFFER_WORD_COUNT)
+    pass_count = row_count * (1 + has_values) // buffer_size + 1
     bucket_count = row_count // (pass_count * _BUCKET_ROW_COUNT) + 1
     # Only the pages that a pass fills take memory, and a single key may have all rows.
     entries = np.empty(row_count, np.uint64)

@@ -59,6 +59,11 @@ def repair_graph(
     """
     if snapshot.transfer_count == 0:
         return RepairResult(None, (), (), None, snapshot)
+    logger.info(
+        "Repair of snapshot %d: analyzing %s transfers",
+        snapshot.snapshot,
+        f"{snapshot.transfer_count:,}",
+    )
     history = _select_history(snapshot, trusted, previous, diagnosis)
     analysis = RowAnalysis(snapshot, history)
     repair = _Repair(analysis, diagnosis, Guard(snapshot, parameters, model))
