@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_kernel, prefetch
 from fedspectra.graph.signature.grouping import Keys, Mask
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.keys import hash_undirected_pairs
@@ -17,7 +17,8 @@ from fedspectra.learning.repair.rows import Rows, count_rows, select_rows
 
 MAX_ROW_SHARE = 0.03
 """With more rows of interest, the filter costs about as much as it saves."""
-_KEYS_PER_WORD = 4
+_KEYS_PER_WORD = 6
+_PREFETCH_DISTANCE = 64
 
 
 def find_related_rows(graph: Graph, create_mask: Callable[[slice], Mask]) -> Rows | range:
@@ -60,6 +61,8 @@ def _create_filter(keys: Keys) -> NDArray[np.uint64]:
 def _test_keys(words: NDArray[np.uint64], keys: Keys) -> Mask:
     is_member = np.empty(len(keys), np.bool_)
     for index in range(len(keys)):
+        upcoming_key = keys[np.uint64(min(index + _PREFETCH_DISTANCE, len(keys) - 1))]
+        prefetch(words, _locate_key(upcoming_key, len(words))[0])
         word, bits = _locate_key(keys[index], len(words))
         is_member[index] = words[word] & bits == bits
     return is_member

@@ -1,6 +1,7 @@
 """The bank's own record of the rows that a repair changed. It never leaves the bank."""
 
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -29,9 +30,11 @@ _SCHEMA = pl.Schema(
 def write_repair_report(path: Path, snapshot: Graph, result: RepairResult) -> None:
     """Replace `path` with a Parquet file that has one row per hidden or added transfer."""
     frames = [pl.LazyFrame(schema=_SCHEMA)]
+    read_account_ids = cache(Graph.read_account_ids)
     for change in result.changes:
         earlier = result.earlier_snapshot
-        frames += _describe_change(change, earlier if earlier and change.is_addition else snapshot)
+        graph = earlier if earlier and change.is_addition else snapshot
+        frames += _describe_change(change, graph, read_account_ids(graph))
     metadata = {"format_version": str(FORMAT_VERSION), "snapshot_id": snapshot.snapshot_id}
     temporary_path = path.with_name(f".{path.name}.tmp")
     pl.concat(frames, how="diagonal").sink_parquet(
@@ -40,7 +43,9 @@ def write_repair_report(path: Path, snapshot: Graph, result: RepairResult) -> No
     temporary_path.replace(path)
 
 
-def _describe_change(change: Change, graph: Graph) -> Iterator[pl.LazyFrame]:
+def _describe_change(
+    change: Change, graph: Graph, account_ids: pl.Series
+) -> Iterator[pl.LazyFrame]:
     constants = {
         "action": pl.lit("added" if change.is_addition else "hidden", pl.Categorical),
         "reason": pl.lit(change.reason, pl.Categorical),
@@ -48,7 +53,7 @@ def _describe_change(change: Change, graph: Graph) -> Iterator[pl.LazyFrame]:
     }
     transfers = graph.read_transfers(change.rows[:DETAILED_ROW_COUNT])
     # The store has no id for an external node, whose account row -1 selects the null.
-    ids = graph.read_account_ids().extend_constant(None, 1)
+    ids = account_ids.extend_constant(None, 1)
     columns = {
         "row": transfers.row,
         "src": ids[graph.account_rows[transfers.src].astype(np.int64)].cast(pl.String),
