@@ -100,8 +100,15 @@ def _compute_all_logits(
             _visit_nodes("Encoding nodes", write_states, builder, is_account_only=False)
             return files
 
-        builder = builder.with_transfer_table(create_file(graph.row_count, is_cached=True))
-        files = compute_states(partial(stages.encode_nodes, builder.with_partner_table()))
+        # The kernel serializes the writes of the transfer table, which leaves threads idle.
+        tables: list[Any] = run_concurrently(
+            builder.create_partner_table,
+            partial(builder.with_transfer_table, create_file(graph.row_count, is_cached=True)),
+        )
+        builder = tables.pop()
+        files = compute_states(
+            partial(stages.encode_nodes, builder.with_partner_table(tables.pop()))
+        )
         for hop in range(network.hop_count - 1):
             files = compute_states(
                 _bind_states(partial(general.propagate_states, hop, builder), *files)

@@ -3,6 +3,7 @@
 import mmap
 import os
 import sys
+import threading
 from typing import BinaryIO
 
 import numpy as np
@@ -33,16 +34,16 @@ class RecordFile:
             record_count,
             is_cached,
         )
-        self._word_count = 0
+        self._file, self._lock, self._word_count = file, threading.Lock(), 0
 
     def write_records(self, start: int, records: Words) -> None:
         """Store contiguous `records` from index `start`."""
         self._word_count = records.shape[1]
-        offset, content = self._get_offset(start), records.data.cast("B")
-        while content:
-            content = content[
-                os.pwrite(self._descriptor, content, offset + records.nbytes - len(content)) :
-            ]
+        offset = self._get_offset(start)
+        with self._lock:  # The kernel serializes the writes of a file too, but waits busily.
+            self._file.seek(offset)
+            self._file.write(records.data)
+            self._file.flush()
         if offset % _RELEASE_INTERVAL_BYTES < records.nbytes:
             self._release_pages(0, start)
 

@@ -99,11 +99,8 @@ class InputBuilder:
         builder._sampler = self._sampler.with_table(file)
         return builder
 
-    def with_partner_table(self) -> "InputBuilder":
-        """Return a builder for a pass that reads each node as a partner often.
-
-        It first copies what a partner contributes into a table of one cache line per node.
-        """
+    def create_partner_table(self) -> NDArray[np.uint32]:
+        """Return what each node contributes to the inputs of its partners, in one cache line."""
         records = allocate_records(self.graph.node_count, PARTNER_WORD_COUNT)
 
         def write_records(start: int, stop: int) -> None:
@@ -111,6 +108,10 @@ class InputBuilder:
             describe_partners(self.tables, nodes, records[start:stop])
 
         run_in_parallel(write_records, len(records), chunk_size=1 << 15)
+        return records
+
+    def with_partner_table(self, records: NDArray[np.uint32]) -> "InputBuilder":
+        """Return a builder that reads the result of `create_partner_table`, for the same inputs."""
         builder = copy.copy(self)
         builder.tables = self.tables._replace(partner_records=records)
         return builder
@@ -125,11 +126,11 @@ class InputBuilder:
         """Return the inputs and the label sets of `nodes`, which `sample` was drawn for."""
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
+        tables = self.tables
         is_dense = len(sample.codes) > _MIN_READS_PER_NODE * self.graph.node_count
-        builder = (
-            self.with_partner_table() if is_dense and not len(self.tables.partner_records) else self
-        )
-        arguments = (builder.tables, nodes, sample, inputs, label_sets)
+        if is_dense and len(tables.partner_records) == 0:
+            tables = tables._replace(partner_records=self.create_partner_table())
+        arguments = (tables, nodes, sample, inputs, label_sets)
         run_in_parallel(write_node_inputs, len(nodes), *arguments, chunk_size=_CHUNK_SIZE)
         return inputs, label_sets
 

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel
+from fedspectra.graph.compute import compile_kernel, mix_bits, prefetch, run_in_parallel
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.simd import (
     LANE_COUNT,
     count_bits,
@@ -30,6 +31,7 @@ FANOUT = LANE_COUNT
 """A node's transfers of one direction fill at most one vector."""
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 _CALIBRATION_ACCOUNT_COUNT = 1024
+_PREFETCH_DISTANCE = 96
 _TABLE_CHUNK_SIZE = 1 << 19
 """In rows. A chunk is a multiple of the huge page size, so the file is cached in huge pages."""
 
@@ -76,8 +78,12 @@ class TransferSampler:
             else:
                 transfers = self._graph.read_transfers(np.arange(start, stop), COLUMNS)
             file.write_records(start, encode_transfers(transfers, self.scale))
+            progress.add_items(stop - start)
 
-        sampler = copy.copy(self)
+        sampler, progress = (
+            copy.copy(self),
+            ProgressLog("Encoding transfers", self._graph.row_count),
+        )
         if self._graph.row_count:
             run_in_parallel(write_records, self._graph.row_count, chunk_size=_TABLE_CHUNK_SIZE)
             sampler._table = file.map_records()
@@ -114,24 +120,17 @@ def _collect_sample(outgoing: _Selection, incoming: _Selection) -> TransferSampl
     offsets = np.empty((len(outgoing.offsets), 2), np.int64)
     count, start = len(outgoing.indices) + len(incoming.indices), 0
     codes, partners = np.empty(count, np.uint32), np.empty(count, np.uint32)
-    gathered = np.empty(2048, np.uint64)
     for direction, selection in enumerate((outgoing, incoming)):
         for index, offset in enumerate(selection.offsets):
             offsets[index, direction] = start + offset
         records = selection.records.reshape(-1).view(np.uint64)
-        for first in range(0, len(selection.indices), len(gathered)):
-            indices, owners = (
-                selection.indices[first : first + len(gathered)],
-                selection.owners[first:],
-            )
-            # The shorter this loop, the more of its cache misses are in flight.
-            for index in range(len(indices)):
-                gathered[index] = records[indices[index]]
-            block_codes, block_partners = codes[start:], partners[start:]
-            for index in range(len(indices)):
-                block_codes[index] = gathered[index]
-                block_partners[index] = gathered[index] >> np.uint64(32) ^ owners[index]
-            start += len(indices)
+        indices, owners = selection.indices, selection.owners
+        own_codes, own_partners = codes[start:], partners[start:]
+        for index in range(len(indices)):
+            prefetch(records, indices[min(index + _PREFETCH_DISTANCE, len(indices) - 1)])
+            record = records[indices[index]]
+            own_codes[index], own_partners[index] = record, record >> np.uint64(32) ^ owners[index]
+        start += len(indices)
     return TransferSample(offsets, codes, partners)
 
 
