@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -54,7 +55,7 @@ _MIN_RELEASED_INPUT_BYTES = 1 << 32
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
 _LARGE_INPUT_BYTES = 1 << 23
-"""A smaller input is read by lasting threads, because setting up their memory would dominate."""
+"""A smaller input is read by lasting threads, because starting them would dominate."""
 
 _append_pool = ThreadPoolExecutor(3, "append")
 
@@ -91,6 +92,8 @@ def apply_change(
             if input_bytes >= _MIN_RELEASED_INPUT_BYTES:
                 releaser.submit(release_cached_pages, part)
 
+        # Numba's runtime then loads while the first files are read, instead of afterwards.
+        builder.node_table.find_codes(np.empty(0, np.uint64))
         counts = [estimate_row_count(table.added) for table, *_ in tables]
         account_count, label_count, transfer_count = counts
         if account_count + transfer_count >= _MIN_CHECKED_ROW_COUNT:

@@ -6,6 +6,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+MEMORY_POOL = pa.system_memory_pool()
+"""It shares free memory with NumPy and between threads, which Arrow's default pool does not."""
+
 
 def view_values(array: pa.Array) -> NDArray[Any]:
     """Return the numbers, Booleans or timestamp ticks of `array`. A null's value is undefined."""

@@ -8,6 +8,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
+from fedspectra.graph.tables.buffers import MEMORY_POOL
 from fedspectra.graph.vectors import LINE_BYTES, find_lowest_bit, mark_character
 
 _QUOTE, _LINE_FEED, _CARRIAGE_RETURN = b'"\n\r'
@@ -22,7 +23,7 @@ def split_blocks(stream: pa.NativeFile, separator: str, block_size: int) -> Iter
     remainder, read_size = np.empty(0, np.uint8), 2 * block_size
     is_last = False
     while not is_last:
-        block = pa.allocate_buffer(len(remainder) + read_size)
+        block = pa.allocate_buffer(len(remainder) + read_size, MEMORY_POOL)
         text = np.frombuffer(block, np.uint8)
         size = len(remainder)
         text[:size] = remainder

@@ -11,10 +11,10 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet
 
+from fedspectra.graph.tables.buffers import MEMORY_POOL
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.decoder import Decoder, RawBatch
 from fedspectra.graph.tables.plain.arrow_batch import (
-    COLUMN_GROUP_SIZE,
     ArrowBatch,
     is_number_type,
     is_text_type,
@@ -24,6 +24,8 @@ from fedspectra.protocol.errors import IncompleteFileError, InputError
 _MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
 _MAX_GROUP_CELL_COUNT = 3 << 20
+_MAX_EAGER_CELL_COUNT = 1 << 18
+"""A larger batch is decoded a few columns at a time, which needs less memory but more calls."""
 _STREAM_BUFFER_BYTES = 1 << 18
 _MIN_BATCH_SIZE = 1 << 15
 _DECODING_ERRORS = (
@@ -105,7 +107,7 @@ class ParquetFile:
         return True
 
     def _open_reader(self, buffer_size: int = 0) -> pyarrow.parquet.ParquetReader:
-        reader = pyarrow.parquet.ParquetReader()
+        reader = pyarrow.parquet.ParquetReader(MEMORY_POOL)
         reader.open(
             self._file,
             metadata=self._metadata,
@@ -124,7 +126,7 @@ class ParquetFile:
                 indices = [self._indices[name] for name in names]
                 return reader.read_row_groups(groups, indices, use_threads=False)
 
-        if len(columns) <= COLUMN_GROUP_SIZE or row_count * len(columns) < _BATCH_CELL_COUNT:
+        if row_count * len(columns) <= _MAX_EAGER_CELL_COUNT:
             return self._wrap_columns(row_count, columns, read_columns(columns).select)
         return self._wrap_columns(row_count, columns, read_columns)
 
@@ -160,7 +162,7 @@ def _has_footer(file: pa.NativeFile) -> bool:
 
 def _read_metadata(file: pa.NativeFile) -> pyarrow.parquet.FileMetaData | None:
     """Return None for a damaged footer, or for the 128-bit integers that only Polars reads."""
-    reader = pyarrow.parquet.ParquetReader()
+    reader = pyarrow.parquet.ParquetReader(MEMORY_POOL)
     try:
         reader.open(file)
     except (pa.ArrowException, OSError):

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
+from fedspectra.graph.tables.buffers import MEMORY_POOL
 from fedspectra.graph.tables.source import Location
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
@@ -62,7 +63,7 @@ def read_size_and_time(path: Path | str) -> tuple[int, int]:
 
 def open_part(part: Part) -> pa.NativeFile:
     """Return the file of `part`, which is closed with its last reference."""
-    return pa.OSFile(os.fsencode(part.path))
+    return pa.OSFile(os.fsencode(part.path), memory_pool=MEMORY_POOL)
 
 
 def check_unchanged(part: Part) -> None:

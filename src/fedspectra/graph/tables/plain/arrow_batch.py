@@ -11,7 +11,7 @@ from fedspectra.graph.tables.buffers import mark_nulls, view_values
 from fedspectra.graph.tables.plain.conversion import NotPlainError, require_plain
 from fedspectra.graph.tables.timestamps import convert_datetimes, parse_iso_timestamps
 
-COLUMN_GROUP_SIZE = 8
+_COLUMN_GROUP_SIZE = 8
 _TILE_ROW_COUNT = 256
 
 
@@ -32,8 +32,8 @@ class ArrowBatch:
 
     def read_numbers(self, columns: Sequence[str]) -> NDArray[np.float32]:
         values = np.empty((self.row_count, len(columns)), np.float32)
-        for first in range(0, len(columns), COLUMN_GROUP_SIZE):
-            group = self._read_arrays(columns[first : first + COLUMN_GROUP_SIZE])
+        for first in range(0, len(columns), _COLUMN_GROUP_SIZE):
+            group = self._read_arrays(columns[first : first + _COLUMN_GROUP_SIZE])
             arrays = [_convert_to_floats(array, np.float32) for array in group]
             addresses = np.array([(array.ctypes.data, array.nbytes // 4) for array in arrays])
             require_plain(_write_columns(addresses, values, first))
