@@ -31,13 +31,14 @@ from fedspectra.graph.ingest.changes import (
     TableChange,
     record_part,
 )
+from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.graph.storage.segments import expire_rows
 from fedspectra.graph.tables import BankSource, Part, TableOptions
 from fedspectra.graph.tables.chunks import iter_chunks, open_table
 from fedspectra.graph.tables.conversion import Converter
-from fedspectra.graph.tables.parts import check_unchanged, release_cached_pages
+from fedspectra.graph.tables.parts import check_unchanged
 from fedspectra.graph.tables.read_ahead import ReadAhead
 from fedspectra.graph.tables.reader import create_label_options
 from fedspectra.graph.tables.rows import Rows
@@ -50,8 +51,6 @@ _ACCOUNT_BYTES = 30
 """An account's id, label, node, node key and two index offsets."""
 _TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id": 8}
 """By role. An endpoint has a node and an index entry."""
-_MIN_RELEASED_INPUT_BYTES = 1 << 32
-"""Smaller files displace little, and releasing one takes up to 10 ms."""
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
 _LARGE_INPUT_BYTES = 1 << 23
@@ -84,14 +83,9 @@ def apply_change(
         for table, roles, options, convert in tables
         for part in table.added
     ]
-    input_bytes = change.added_bytes
-    pool = storage.pool if input_bytes >= _LARGE_INPUT_BYTES else _append_pool
-    with ReadAhead(streams, pool) as batches, ThreadPoolExecutor(1, "release") as releaser:
-
-        def release_part(part: Part) -> None:
-            if input_bytes >= _MIN_RELEASED_INPUT_BYTES:
-                releaser.submit(release_cached_pages, part)
-
+    pool = storage.pool if change.added_bytes >= _LARGE_INPUT_BYTES else _append_pool
+    parts = [part for table, *_ in tables for part in table.added]
+    with PageCacheAdvisor(parts) as advisor, ReadAhead(streams, pool) as batches:
         # Numba's runtime then loads while the first files are read, instead of afterwards.
         builder.node_table.find_codes(np.empty(0, np.uint64))
         counts = [estimate_row_count(table.added) for table, *_ in tables]
@@ -101,7 +95,7 @@ def apply_change(
                 account_options, change, account_count, transfer_count, storage.directory
             )
         builder.node_table.reserve(account_count)
-        add_parts = partial(_add_parts, batches, release_part)
+        add_parts = partial(_add_parts, batches, advisor.finish_part)
         return IngestedSource(
             change.options,
             add_parts(change.accounts, builder.add_accounts, "accounts", account_count),

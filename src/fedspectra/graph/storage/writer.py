@@ -16,10 +16,10 @@ from numpy.typing import NDArray
 from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
 from fedspectra.graph.storage.mappings import map_file
 
-_BLOCK_BYTES = 1 << 22
+_BLOCK_BYTES = 1 << 21
 """A multiple of the huge page size, so that the page cache holds the file in huge pages."""
-_WINDOW_BLOCK_COUNT = 8
-_MAX_PENDING_BLOCK_COUNT = 3
+_WINDOW_BLOCK_COUNT = 16
+_MAX_PENDING_BLOCK_COUNT = 6
 _SYNC_INTERVAL_BYTES = 1 << 24
 _MIN_BACKGROUND_BYTES = 1 << 19
 _NO_WINDOW = np.empty(0, np.uint8)

@@ -2,10 +2,8 @@
 
 import os
 import re
-import sys
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import lru_cache
 from operator import itemgetter
 from pathlib import Path
@@ -73,13 +71,6 @@ def check_unchanged(part: Part) -> None:
             f"{part.path}: the file is still being written. Write it under a name that ends "
             "in .tmp, then rename it."
         )
-
-
-def release_cached_pages(part: Part) -> None:
-    """Drop a file that was read from the page cache, where it would displace the graph store."""
-    if sys.platform == "linux":
-        with suppress(OSError), part.path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def wait_until_settled(part: Part, settle_seconds: float) -> None:

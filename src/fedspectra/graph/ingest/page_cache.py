@@ -1,0 +1,62 @@
+"""Advice to the kernel about the input files of an ingest."""
+
+import os
+import sys
+from collections import deque
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Self
+
+from fedspectra.graph.tables import Part
+
+_PREFETCH_BYTES = 1 << 27
+_REQUEST_BYTES = 1 << 21
+"""The kernel cuts a request that exceeds the device's limit."""
+_MIN_RELEASED_INPUT_BYTES = 1 << 32
+"""Smaller files displace little, and releasing one takes up to 10 ms."""
+
+
+class PageCacheAdvisor:
+    """Has the next of `parts` loaded, so that the readers seldom wait for the disk.
+
+    The read parts of a large input are dropped, as they would displace the graph store.
+    """
+
+    def __init__(self, parts: Sequence[Part]) -> None:
+        self._upcoming = deque(parts)
+        self._prefetched_bytes = 0
+        self._is_releasing = sum(part.size for part in parts) >= _MIN_RELEASED_INPUT_BYTES
+        self._thread = ThreadPoolExecutor(1, "page-cache")
+
+    def __enter__(self) -> Self:
+        self._prefetch_parts()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._thread.shutdown()
+
+    def finish_part(self, part: Part) -> None:
+        """Record that `part`, the first unfinished one, has been read."""
+        self._prefetched_bytes -= part.size
+        self._prefetch_parts()
+        if self._is_releasing:
+            self._thread.submit(_advise_kernel, part, is_needed=False)
+
+    def _prefetch_parts(self) -> None:
+        while self._upcoming and self._prefetched_bytes < _PREFETCH_BYTES:
+            part = self._upcoming.popleft()
+            self._prefetched_bytes += part.size
+            if part.size > _REQUEST_BYTES:
+                self._thread.submit(_advise_kernel, part, is_needed=True)
+
+
+def _advise_kernel(part: Part, *, is_needed: bool) -> None:
+    if sys.platform == "linux":
+        with suppress(OSError), part.path.open("rb", buffering=0) as file:
+            if not is_needed:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                return
+            # The kernel's own read-ahead takes over in a longer file.
+            for offset in range(0, min(part.size, _PREFETCH_BYTES), _REQUEST_BYTES):
+                os.posix_fadvise(file.fileno(), offset, _REQUEST_BYTES, os.POSIX_FADV_WILLNEED)
