@@ -9,6 +9,7 @@ import typer
 
 from fedspectra.cli import table_options
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
+from fedspectra.protocol.allocator import freeze_imported_objects
 from fedspectra.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -73,8 +74,9 @@ def predict_accounts(
     ] = None,
 ) -> None:
     """Write a fraud score for each of the bank's accounts."""
-    from fedspectra.client import prediction
-    from fedspectra.client.config import load_client_config
+    with freeze_imported_objects():
+        from fedspectra.client import prediction
+        from fedspectra.client.config import load_client_config
 
     configure_logging(LogFormat.TEXT)
     prediction.check_output_path(output)

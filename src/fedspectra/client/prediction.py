@@ -1,7 +1,6 @@
 """Fraud scores for a bank's accounts."""
 
 import asyncio
-import io
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from fedspectra.client.state_lock import lock_whole_graph_work, try_lock_state
 from fedspectra.graph.version import Graph
 from fedspectra.learning import adapt_parameters, predict_scores
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
-from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.files import replace_atomically
 from fedspectra.protocol.update import ModelVersion
 
 _FETCH_TIMEOUT = 20.0
@@ -55,7 +54,7 @@ def score_accounts(
     """Return `account_id` and `score`, the probability of any class but 0, for every account.
 
     With more than two classes, `predicted_label` is the most probable one. Given the bank's
-    `state_directory`, it waits for a running repair and keeps its temporary file there.
+    `state_directory`, it waits for a running repair and keeps its temporary files there.
     """
     model, training = model_version.policy.model, model_version.policy.training
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
@@ -79,14 +78,13 @@ def check_output_path(path: Path) -> None:
 def write_scores(scores: pl.DataFrame, path: Path) -> None:
     """Replace `path`, a Parquet or CSV file, with `scores` atomically."""
     check_output_path(path)
-    content = io.BytesIO()
-    if path.suffix.lower() == ".csv":
-        # A leading apostrophe keeps a spreadsheet from evaluating an id as a formula.
-        text = pl.col(pl.String)
-        is_formula = text.str.contains(_FORMULA_PREFIX) & ~text.str.contains(r"^-\d+$")
-        scores.with_columns(
-            pl.when(is_formula).then("'" + text).otherwise(text).name.keep()
-        ).write_csv(content)
-    else:
-        scores.write_parquet(content)
-    write_atomically(path, content.getvalue())
+    with replace_atomically(path) as temporary_path:
+        if path.suffix.lower() == ".csv":
+            # A leading apostrophe keeps a spreadsheet from evaluating an id as a formula.
+            text = pl.col(pl.String)
+            is_formula = text.str.contains(_FORMULA_PREFIX) & ~text.str.contains(r"^-\d+$")
+            scores.with_columns(
+                pl.when(is_formula).then("'" + text).otherwise(text).name.keep()
+            ).write_csv(temporary_path)
+        else:
+            scores.write_parquet(temporary_path)

@@ -45,24 +45,24 @@ _thread_state = threading.local()
 
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
     """Compile `function` on its first call, cache it on disk and run it without the GIL."""
-    return _create_kernel(function)
-
-
-def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
-    """Compile a helper that allocates nothing into its callers, without reference counting.
-
-    Numba otherwise counts the references to each array argument atomically, on every call.
-    """
-    return _create_kernel(function, forceinline=True, _nrt=False)
-
-
-def _create_kernel(function: Callable[P, T], **options: Any) -> Callable[P, T]:
-    kernel: Any = numba.njit(nogil=True, error_model="numpy", **options)(function)
+    kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
     try:
         kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
     except RuntimeError:
         _warn_without_cache()
     return cast(Callable[P, T], kernel)
+
+
+def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
+    """Compile a helper that allocates nothing into its callers. Only kernels can call it.
+
+    It may take and return vectors. Numba does not count the references to its array arguments,
+    which otherwise takes atomic operations on every call.
+    """
+    options: Any = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
+    return cast(
+        Callable[P, T], numba.njit(error_model="numpy", forceinline=True, **options)(function)
+    )
 
 
 class _KernelCache(FunctionCache):

@@ -13,16 +13,13 @@ functions exist only inside kernels, check no bounds, and if lane-wise, accept s
 import operator
 from collections.abc import Callable
 from functools import partial
-from typing import Any, ParamSpec, TypeAlias, TypeVar, cast
+from typing import Any, TypeAlias
 
-import numba
 from llvmlite import ir
 from numba.core import cgutils, types
 from numba.core.typing.templates import AbstractTemplate, infer_global, signature
 from numba.extending import lower_builtin, models, register_model
 
-P = ParamSpec("P")
-T = TypeVar("T")
 Vector: TypeAlias = Any
 
 LANE_COUNT = 32
@@ -30,12 +27,6 @@ LANE_COUNT = 32
 _INT, _FLOAT, _BOOL = types.int32, types.float32, types.boolean
 _LLVM_ELEMENTS = {_BOOL: ir.IntType(1), _INT: ir.IntType(32), _FLOAT: ir.FloatType()}
 _LANE_INDICES = ir.Constant(ir.VectorType(ir.IntType(32), LANE_COUNT), list(range(LANE_COUNT)))
-
-
-def inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
-    """Compile `function` into each kernel that calls it. It may take and return vectors."""
-    options: Any = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "forceinline": True}
-    return cast(Callable[P, T], numba.njit(error_model="numpy", **options)(function))
 
 
 class _VectorType(types.Type):

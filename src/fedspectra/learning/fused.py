@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
 from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.label_evidence import get_evidence_size, write_edge_inputs
@@ -143,7 +143,7 @@ def _classify_accounts(
         apply_layer(layers.classifier, states, count, LINEAR, logits[start:stop])
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def _compute_logarithm(values: simd.Vector) -> simd.Vector:
     """Return the natural logarithm of `values` from 1 up, with an error below 2e-5."""
     bits = simd.view_as_integer(values)

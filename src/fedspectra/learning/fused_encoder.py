@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel, run_in_parallel
 from fedspectra.graph.simd import LANE_COUNT
 from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
 from fedspectra.learning.dropout import DroppedRows, write_rows
@@ -141,7 +141,7 @@ def _add_weight_gradient(inputs: Floats, gradient: Floats, total: Floats) -> Non
             )
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def _copy_columns(
     source: Floats, source_column: int, count: int, target: Floats, target_column: int
 ) -> None:

@@ -8,7 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph import simd
-from fedspectra.graph.compute import PREFETCH_BURST, compile_kernel, prefetch_burst
+from fedspectra.graph.compute import (
+    PREFETCH_BURST,
+    compile_inline_kernel,
+    compile_kernel,
+    prefetch_burst,
+)
 from fedspectra.graph.simd import LANE_COUNT, Vector
 
 _WORD_SIZE = 4
@@ -26,13 +31,13 @@ def allocate_state_records(count: int, width: int, tag_count: int) -> Words:
     return np.empty((count, word_count), np.uint32)
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def compute_scale(magnitudes: Vector) -> np.float32:
     """Return the step at which the largest of `magnitudes` gets code 127."""
     return np.float32(simd.reduce_max(magnitudes) * np.float32(1 / 127) + np.float32(1e-30))
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def quantize_values(values: Vector, scale: np.float32) -> Vector:
     """Return `values / scale`, rounded to integers."""
     return simd.to_integer(simd.floor(simd.multiply_add(values, np.float32(1) / scale, 0.5)))

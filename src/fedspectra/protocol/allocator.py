@@ -1,6 +1,7 @@
 """The process-wide settings of `malloc` for a client and for a replica."""
 
 import ctypes
+import gc
 import platform
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -20,6 +21,20 @@ def share_malloc_arena() -> None:
     """
     if platform.libc_ver()[0] == "glibc":
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
+@contextmanager
+def freeze_imported_objects() -> Iterator[None]:
+    """Hide the objects that exist at the end of the block from the garbage collector.
+
+    It would otherwise traverse those of PyTorch during the imports, and for a second at exit.
+    """
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @contextmanager

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from fedspectra.graph import simd
 from fedspectra.graph.compute import (
     PREFETCH_DISTANCE,
+    compile_inline_kernel,
     compile_kernel,
     mix_bits,
     prefetch,
@@ -157,7 +158,7 @@ def _search_sorted(values: Words, low: np.int64, high: np.int64, limit: np.int64
     return low
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def _sample_positions(degree: int, state: np.uint64, size: int, chosen: NDArray[np.int32]) -> None:
     """Write an ascending uniform sample of `range(degree)` to `chosen` (Floyd's algorithm).
 

@@ -6,11 +6,11 @@ the float32 bits does both in two instructions.
 
 import numpy as np
 
+from fedspectra.graph.compute import compile_inline_kernel
 from fedspectra.graph.simd import (
     Vector,
     absolute,
     floor,
-    inline_kernel,
     to_float,
     view_as_integer,
     where,
@@ -20,26 +20,26 @@ _BITS_OF_ONE = np.int32(127 << 23)
 _MANTISSA_UNIT = np.float32(2.0**-23)
 
 
-@inline_kernel
+@compile_inline_kernel
 def approximate_log2(value: Vector) -> Vector:
     """Return log2 of a positive `value`: exact at powers of two, and linear between them."""
     return to_float(view_as_integer(to_float(value)) - _BITS_OF_ONE) * _MANTISSA_UNIT
 
 
-@inline_kernel
+@compile_inline_kernel
 def encode_count(count: Vector) -> Vector:
     """Return a logarithm of `count` that is 0 at 0 and 1 at 7."""
     return approximate_log2(1 + count) * np.float32(1 / 3)
 
 
-@inline_kernel
+@compile_inline_kernel
 def compress_tails(value: Vector) -> Vector:
     """Return `value` on [-1, 1], and a logarithm with its sign outside."""
     magnitude = approximate_log2(1 + absolute(value))
     return where(value >= 0, magnitude, 0 - magnitude)
 
 
-@inline_kernel
+@compile_inline_kernel
 def approximate_sine(phase: Vector) -> Vector:
     """Return sin(2 pi `phase`) as two parabolas, with an error below 0.06."""
     offset = phase - floor(phase + 0.5)

@@ -6,14 +6,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel, prefetch
 from fedspectra.graph.simd import (
     LANE_COUNT,
     Vector,
     absolute,
     broadcast,
     get_lane_indices,
-    inline_kernel,
     load,
     store,
     where,
@@ -127,7 +126,7 @@ def _get_sketch_weights(feature_count: int) -> NDArray[np.float64]:
     return signs / math.sqrt(max(feature_count / MAX_SKETCH_SIZE, 1.0))
 
 
-@inline_kernel
+@compile_inline_kernel
 def prefetch_features(encoder: FeatureEncoder, rows: NDArray[np.int32]) -> None:
     """Start loading the first cache lines of each of `rows`; the hardware continues from there."""
     cells, width = encoder.features.reshape(-1), encoder.features.shape[1]
@@ -136,7 +135,7 @@ def prefetch_features(encoder: FeatureEncoder, rows: NDArray[np.int32]) -> None:
         prefetch(cells, max(row, 0) * width + min(width, 32) - 1)
 
 
-@inline_kernel
+@compile_inline_kernel
 def _load_features(encoder: FeatureEncoder, row: int, start: int) -> tuple[Vector, Vector]:
     """Return the features of `row` from position `start`, and their z-scores.
 
@@ -158,7 +157,7 @@ def _load_features(encoder: FeatureEncoder, row: int, start: int) -> tuple[Vecto
     return values, where(absolute(values) < np.inf, scores, 0)
 
 
-@inline_kernel
+@compile_inline_kernel
 def compute_sketch(encoder: FeatureEncoder, row: int) -> Vector:
     """Return the standardized features of account `row`, or zeros for row -1.
 

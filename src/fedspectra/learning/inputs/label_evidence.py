@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
 from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample
 from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT, summarize_edges
@@ -25,7 +25,7 @@ def get_evidence_size(class_count: int) -> int:
     return SET_COUNT * class_count
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def get_account_bit(row: np.int32) -> np.uint32:
     """Return the bit that account `row` sets in a label set."""
     return np.uint32(1 << ((np.int64(row) * 0x61C88647 >> 26) & 31))

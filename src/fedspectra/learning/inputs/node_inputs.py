@@ -6,7 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph import simd
-from fedspectra.graph.compute import PREFETCH_BURST, compile_kernel, prefetch_burst
+from fedspectra.graph.compute import (
+    PREFETCH_BURST,
+    compile_inline_kernel,
+    compile_kernel,
+    prefetch_burst,
+)
 from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.features import (
     FeatureEncoder,
@@ -52,7 +57,7 @@ class NodeTables(NamedTuple):
     """The result of `describe_partners` for all nodes, or no rows."""
 
 
-@simd.inline_kernel
+@compile_inline_kernel
 def _encode_degree(tables: NodeTables, node: np.uint32, direction: int) -> np.float32:
     degree = np.int64(tables.degrees[direction][node] * tables.degree_factor + 0.5)
     return np.float32(encode_count(degree))
@@ -162,7 +167,7 @@ def write_node_inputs(
         _write_block(tables, nodes[first:last], block, inputs[first:last], label_sets[first:last])
 
 
-@simd.inline_kernel
+@compile_kernel
 def _write_block(
     tables: NodeTables, nodes: Nodes, sample: TransferSample, inputs: Floats, label_sets: LabelSets
 ) -> None:

@@ -6,13 +6,18 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits, prefetch, run_in_parallel
+from fedspectra.graph.compute import (
+    compile_inline_kernel,
+    compile_kernel,
+    mix_bits,
+    prefetch,
+    run_in_parallel,
+)
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.simd import (
     LANE_COUNT,
     count_bits,
     get_lane_indices,
-    inline_kernel,
     load,
     pack_mask,
 )
@@ -176,7 +181,7 @@ def slice_sample(sample: TransferSample, start: int, stop: int) -> TransferSampl
     return TransferSample(sample.offsets[start : stop + 1], sample.codes, sample.partners)
 
 
-@inline_kernel
+@compile_inline_kernel
 def get_transfer_range(sample: TransferSample, segment: int) -> tuple[int, int]:
     """Return the start and the number of the transfers of `segment`, numbered as in `Edges`."""
     start = sample.offsets[segment >> 1, segment & 1]

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
-from fedspectra.graph.simd import Vector, inline_kernel, to_float
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
+from fedspectra.graph.simd import Vector, to_float
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
 
@@ -82,13 +82,13 @@ def _encode_columns(
     return words.reshape(len(payers), 2)
 
 
-@inline_kernel
+@compile_inline_kernel
 def decode_times(codes: Vector) -> Vector:
     """Return the positions in the bank's time window, from 0 to 1; 0.5 if missing."""
     return to_float(codes >> AMOUNT_BIT_COUNT) * np.float32(_TIME_STEP) + np.float32(_MIN_TIME)
 
 
-@inline_kernel
+@compile_inline_kernel
 def decode_amounts(codes: Vector) -> Vector:
     """Return log2 of the amounts over the bank's median amount; 0 if missing."""
     return to_float(codes & _MAX_AMOUNT_CODE) * np.float32(_AMOUNT_STEP) + np.float32(_MIN_AMOUNT)

@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_kernel
-from fedspectra.graph.simd import LANE_COUNT, Vector, broadcast, inline_kernel, load, store, where
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
+from fedspectra.graph.simd import LANE_COUNT, Vector, broadcast, load, store, where
 from fedspectra.learning.inputs.approximations import approximate_log2, encode_count
 from fedspectra.learning.inputs.sampling import Edges, TransferSample, get_transfer_range
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT, decode_amounts, decode_times
@@ -44,13 +44,13 @@ class _Transfers(NamedTuple):
     """The proximity in amount to the counterpart."""
 
 
-@inline_kernel
+@compile_inline_kernel
 def _encode_proximity(distance: Vector) -> Vector:
     """Return a logarithmic scale that is 0 from `distance` 1 upward and 2 at `distance` 0."""
     return simd.minimum(approximate_log2(simd.absolute(distance) + 2.0**-12), 0) * (-1 / 6)
 
 
-@inline_kernel
+@compile_inline_kernel
 def _compare_transfers(
     sample: TransferSample, segment: int, partners: Vector
 ) -> tuple[_Transfers, Vector]:
@@ -90,7 +90,7 @@ def _compare_transfers(
     return transfers, is_reciprocal
 
 
-@inline_kernel
+@compile_inline_kernel
 def _compute_moments(values: Vector, count: int) -> tuple[np.float32, np.float32]:
     """Return the mean and the standard deviation of the first `count` lanes."""
     is_used, share = simd.get_lane_indices() < count, np.float32(1) / np.float32(count)
@@ -163,7 +163,7 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Floats) -> Non
             output[np.uint64(segment >> 1), np.uint64(first_column + column)] = statistics[column]
 
 
-@inline_kernel
+@compile_inline_kernel
 def get_segment_column(output: Floats, segment: int) -> int:
     """Return the first column of the statistics of `segment`."""
     return int(output.shape[1] - (2 - (segment & 1)) * SEGMENT_STATISTIC_COUNT)

@@ -3,11 +3,16 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
+from fedspectra.graph.compute import (
+    compile_inline_kernel,
+    compile_kernel,
+    prefetch,
+    run_in_parallel,
+)
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.signature.grouping import Mask
-from fedspectra.graph.simd import Vector, absolute, floor, inline_kernel, maximum, minimum, where
+from fedspectra.graph.simd import Vector, absolute, floor, maximum, minimum, where
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
@@ -67,7 +72,7 @@ class NodeRecords:
         run_in_parallel(run_task, record_count, chunk_size=task_size)
 
 
-@inline_kernel
+@compile_inline_kernel
 def _quantize_amount(amount: Vector, median_amount: np.float32) -> Vector:
     """Return the level of `amount`. An empty cell has that of the median."""
     ratio = where(absolute(amount) >= 0, absolute(amount) / median_amount, np.float32(1))
@@ -77,7 +82,7 @@ def _quantize_amount(amount: Vector, median_amount: np.float32) -> Vector:
     return floor(minimum(maximum(level, np.float32(0)), np.float32(_EXCLUDED_LEVEL - 1)))
 
 
-@inline_kernel
+@compile_inline_kernel
 def encode_amount(amount: Vector, median_amount: np.float32) -> Vector:
     """Return about log2(`amount` / `median_amount`), exactly as the totals count it."""
     return (_quantize_amount(amount, median_amount) - _MEDIAN_LEVEL) / _LEVELS_PER_OCTAVE

@@ -3,14 +3,18 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
+from fedspectra.graph.compute import (
+    compile_inline_kernel,
+    compile_kernel,
+    prefetch,
+    run_in_parallel,
+)
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.simd import (
     LANE_COUNT,
     Vector,
     absolute,
-    inline_kernel,
     load,
     reduce_sum,
     store,
@@ -131,7 +135,7 @@ def _write_inputs(
                 store(inputs, (column, start), values[offset], count)
 
 
-@inline_kernel
+@compile_inline_kernel
 def _compute_endpoint_inputs(
     totals: Floats, side: int, amount: Vector, own_count: np.float32
 ) -> tuple[Vector, ...]:
