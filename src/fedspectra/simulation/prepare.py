@@ -26,10 +26,12 @@ def compile_kernels() -> None:
     train_update(graph, parameters, model, TrainingSpec(local_steps=1), seed=0)
     InputBuilder(graph, model).with_phantoms(0.5).sample_transfers(graph.account_nodes)
     predict_scores(graph, parameters, model)
-    # With a third of the rows as its history, a repair runs every step.
+    # With a third of the rows as its history, a repair runs every step. An append has its own.
     trusted = build_graph(snapshot.accounts, snapshot.transfers[: graph.transfer_count // 3])
     diagnosis = Diagnosis(kind="phantom", rate=0.5, first_snapshot=1, evidence={})
     repair_graph(graph, trusted, diagnosis, parameters, model)
+    appended = build_graph(snapshot.accounts, snapshot.transfers[-10:], trusted, append=True)
+    repair_graph(appended, trusted, diagnosis, parameters, model)
 
 
 if __name__ == "__main__":

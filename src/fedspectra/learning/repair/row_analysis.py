@@ -18,7 +18,6 @@ from fedspectra.learning.repair.rows import (
     Rows,
     RowSelection,
     RowStatus,
-    count_rows,
     sample_senders,
     select_rows,
 )
@@ -63,7 +62,7 @@ class RowAnalysis:
         if history and len(rows):
             other_tables.append(
                 KeyedRows(
-                    _select_unmatched_rows(history),
+                    RowSelection(history.graph, range(len(history.statuses))),
                     lambda transfers: _hash_pairs(history.translate_endpoints(transfers)),
                 )
             )
@@ -107,18 +106,6 @@ def _find_repeated_ids(graph: Graph, rows: Rows | range) -> Rows:
     )
     results = _compare_rows("Repair: finding repeated ids", Comparison.REPEAT, table)
     return select_rows(len(results), results.view(np.bool_).__getitem__)
-
-
-def _select_unmatched_rows(history: History) -> RowSelection:
-    """Return at least the trusted rows whose endpoints no matched row of the snapshot shows."""
-    row_count = len(history.statuses)
-
-    def is_unmatched(rows: slice) -> Mask:
-        return np.asarray(history.statuses[rows] != RowStatus.MATCHED.value)
-
-    if 2 * count_rows(row_count, is_unmatched) > row_count:
-        return RowSelection(history.graph, range(row_count))
-    return RowSelection(history.graph, select_rows(row_count, is_unmatched))
 
 
 def _hash_pairs(transfers: Transfers) -> Keys:
