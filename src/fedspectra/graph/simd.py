@@ -11,7 +11,8 @@ functions exist only inside kernels, check no bounds, and if lane-wise, accept s
 # mypy: allow-untyped-calls
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -112,10 +113,20 @@ class _Call:
         stored_type = ir.VectorType(self.context.get_data_type(array_type.dtype), LANE_COUNT)
         return self.builder.bitcast(pointer, stored_type.as_pointer()), stored_type
 
-    def create_mask(self, index: int) -> Any:
-        """Return which lanes are below argument `index`."""
-        count = self.convert_argument(index, _VectorType(_INT))
-        return self.builder.icmp_signed("<", _LANE_INDICES, count)
+    @contextmanager
+    def branch_on_count(self, index: int) -> Iterator[tuple[Any, Any, Any]]:
+        """Yield the branches for all lanes and for fewer, and the mask of optional argument `index`.
+
+        A masked access is fast only with AVX-512.
+        """
+        counts = _LANE_INDICES.type([LANE_COUNT] * LANE_COUNT)
+        if index < len(self.values):
+            counts = self.convert_argument(index, _VectorType(_INT))
+        count = self.builder.extract_element(counts, cgutils.int32_t(0))
+        is_whole = self.builder.icmp_signed(">=", count, count.type(LANE_COUNT))
+        mask = self.builder.icmp_signed("<", _LANE_INDICES, counts)
+        with self.builder.if_else(is_whole) as branches:
+            yield (*branches, mask)
 
 
 def _register(
@@ -182,23 +193,29 @@ def _generate_bitcast(call: _Call) -> Any:
 
 def _generate_load(call: _Call) -> Any:
     pointer, stored_type = call.get_pointer()
-    if len(call.values) == 2:
-        vector = call.builder.load(pointer, align=1)
-    else:
-        arguments = (pointer, cgutils.int32_t(1), call.create_mask(2), stored_type(None))
-        vector = call.call_intrinsic("masked.load", stored_type, stored_type, *arguments)
-    return call.builder.sext(vector, call.context.get_value_type(call.result_type))
+    result = cgutils.alloca_once(call.builder, stored_type)
+    with call.branch_on_count(2) as (whole, partial_vector, mask):
+        with whole:
+            call.builder.store(call.builder.load(pointer, align=1), result)
+        with partial_vector:
+            arguments = (pointer, cgutils.int32_t(1), mask, stored_type(None))
+            vector = call.call_intrinsic("masked.load", stored_type, stored_type, *arguments)
+            call.builder.store(vector, result)
+    return call.builder.sext(
+        call.builder.load(result), call.context.get_value_type(call.result_type)
+    )
 
 
 def _generate_store(call: _Call) -> Any:
     pointer, stored_type = call.get_pointer()
     vector = call.convert_argument(2, _VectorType(_promote(call.types[0])))
     vector = call.builder.trunc(vector, stored_type)
-    if len(call.values) == 3:
-        call.builder.store(vector, pointer, align=1)
-    else:
-        arguments = (vector, pointer, cgutils.int32_t(1), call.create_mask(3))
-        call.call_intrinsic("masked.store", ir.VoidType(), stored_type, *arguments)
+    with call.branch_on_count(3) as (whole, partial_vector, mask):
+        with whole:
+            call.builder.store(vector, pointer, align=1)
+        with partial_vector:
+            arguments = (vector, pointer, cgutils.int32_t(1), mask)
+            call.call_intrinsic("masked.store", ir.VoidType(), stored_type, *arguments)
     return call.context.get_dummy_value()
 
 
