@@ -7,12 +7,13 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.storage import arrays, writer
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, read_tables
@@ -40,20 +41,26 @@ def digest_graph(graph):
     return digest.hexdigest()
 
 
-def slide_window_until_killed(directory, pinned_version):
+def slide_window_until_killed(directory, pinned_version, is_concurrent):
     writer._BLOCK_BYTES = 1 << 16  # Small arrays are then written by the background threads too.
     arrays._MIN_MAPPED_BYTES = 0
     store = GraphStore(directory / "store")
-    pool, compaction = ThreadPoolExecutor(1), None
-    for snapshot in itertools.count(store.get_latest().snapshot + 1):
-        print(store.ingest(select_window(directory, snapshot)).snapshot, flush=True)
-        if compaction:
-            compaction.result()
+    snapshots = itertools.count(store.get_latest().snapshot + 1)
+
+    def ingest_next_window():
+        print(store.ingest(select_window(directory, next(snapshots))).snapshot, flush=True)
+
+    while True:
+        if is_concurrent:
+            run_concurrently(store.compact, ingest_next_window)
+        else:
+            ingest_next_window()
+            store.compact()
         store.collect_garbage([pinned_version])
-        compaction = pool.submit(store.compact)
 
 
-def test_sigkill_leaves_a_whole_snapshot_and_the_pinned_version(bank):
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_sigkill_leaves_a_whole_snapshot_and_the_pinned_version(bank, is_concurrent):
     for _ in range(PART_COUNT):
         bank.add_transfers(100_000)
     windows = [select_window(bank.directory, snapshot) for snapshot in range(PART_COUNT)]
@@ -63,7 +70,7 @@ def test_sigkill_leaves_a_whole_snapshot_and_the_pinned_version(bank):
     pinned_digest, first_size = digest_graph(pinned), bank.measure_store_bytes()
 
     generator = random.Random(0)
-    command = [sys.executable, "-m", __name__, bank.directory, pinned.version]
+    command = [sys.executable, "-m", __name__, bank.directory, pinned.version, str(is_concurrent)]
     for _ in range(KILL_COUNT):
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
@@ -84,4 +91,4 @@ def test_sigkill_leaves_a_whole_snapshot_and_the_pinned_version(bank):
 
 
 if __name__ == "__main__":
-    slide_window_until_killed(Path(sys.argv[1]), sys.argv[2])
+    slide_window_until_killed(Path(sys.argv[1]), sys.argv[2], sys.argv[3] == "True")

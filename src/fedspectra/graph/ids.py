@@ -12,12 +12,15 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import (
     MIX_INCREMENT,
     MIX_STEPS,
-    compile_inline_kernel,
     compile_kernel,
     mix_bits,
     run_in_parallel,
+    view_read_only,
 )
-from fedspectra.graph.digits import parse_integer
+
+_MINUS = ord("-")
+_ZERO = ord("0")
+_MAX_DIGIT_COUNT = 19
 
 
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
@@ -47,9 +50,7 @@ def view_text(text: pa.LargeStringArray) -> tuple[NDArray[np.int64], NDArray[np.
     _, offset_buffer, character_buffer = text.buffers()
     offsets = np.frombuffer(offset_buffer, np.int64)[text.offset :][: len(text) + 1]
     characters = np.frombuffer(character_buffer, np.uint8)[: offsets[-1]]
-    # One kernel then serves the buffers of every producer.
-    offsets.flags.writeable = characters.flags.writeable = False
-    return offsets, characters
+    return view_read_only(offsets), view_read_only(characters)
 
 
 def compute_node_keys(ids: pl.Series) -> NDArray[np.uint64]:
@@ -59,9 +60,8 @@ def compute_node_keys(ids: pl.Series) -> NDArray[np.uint64]:
 
 def mix_codes(codes: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """Return the node key of each code."""
-    keys, codes = np.empty_like(codes), codes.view()
-    codes.flags.writeable = False
-    run_in_parallel(_mix_codes, len(keys), codes, keys, chunk_size=1 << 18)
+    keys = np.empty_like(codes)
+    run_in_parallel(_mix_codes, len(keys), view_read_only(codes), keys, chunk_size=1 << 18)
     return keys
 
 
@@ -72,7 +72,7 @@ def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64], keys: NDArray[n
         keys[index] = mix_bits(codes[index])
 
 
-@compile_inline_kernel
+@compile_kernel
 def _read_word(characters: NDArray[np.uint8], start: int, size: int) -> np.uint64:
     """Return `size` bytes as a big-endian integer. With a constant 8, this is one load."""
     word = np.uint64(0)
@@ -91,8 +91,19 @@ def _encode_text(
 ) -> None:
     for index in range(start, stop):
         first, end = offsets[index], offsets[index + 1]
-        is_integer, codes[index] = parse_integer(characters, first, end)
-        if is_integer:
+        is_negative = end > first and characters[first] == _MINUS
+        position = first + is_negative
+        is_integer = 0 < end - position <= _MAX_DIGIT_COUNT and (
+            characters[position] != _ZERO or end - first == 1
+        )
+        code = np.uint64(0)
+        while is_integer and position < end:
+            digit = np.uint64(characters[position]) - np.uint64(_ZERO)
+            is_integer = digit < np.uint64(10)
+            code = code * np.uint64(10) + digit
+            position += 1
+        if is_integer and code < np.uint64(1 << 63) + np.uint64(is_negative):
+            codes[index] = np.uint64(0) - code if is_negative else code
             continue
         code = mix_bits(np.uint64(end - first))
         for word_start in range(first, end - 7, 8):

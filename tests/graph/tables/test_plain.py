@@ -19,17 +19,19 @@ from fedspectra.graph.tables.parts import stat_part
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 from fedspectra.protocol.errors import InputError
 
-IDS = st.integers(-(2**63), 2**63 - 1).map(str) | st.sampled_from(["DE07", "a-b", "007", "-0"])
-NUMBERS = (
-    st.floats(-1e9, 1e9).map(repr)
-    | st.from_regex(r"-?[0-9]{1,12}(\.0{0,5}[0-9]{1,18})?([eE][+-]?[0-2]?[0-9])?", fullmatch=True)
-    | st.sampled_from(["", "1.234", "16777217", "16777217.000000001", "9007199254740993"])
-)
+TEXT_IDS = st.integers(-(2**64), 2**64).map(str) | st.text("aZ07-_", min_size=1, max_size=12)
+DIRTY_TEXT = st.text("1.0,+ é", max_size=4) | st.sampled_from(["NULL", "nan", r"\N", "1/2/24"])
 TIMES = st.datetimes(datetime(1900, 1, 1), datetime(2200, 1, 1)).map(datetime.isoformat)
-LABELS = st.sampled_from(["", "0", "1", "-1", "1.0", "2"])
-IRREGULAR_CELLS = st.text('01.,;-+e" \r\néa', max_size=5) | st.sampled_from(
-    ["NULL", "src", "account_id", "Total", "1e39", "inf", "7.0", "1,5", str(2**63), "0.5", "40000"]
-)
+INTEGERS = [
+    (pa.from_numpy_dtype(dtype), st.integers(np.iinfo(dtype).min, np.iinfo(dtype).max))
+    for dtype in (np.int8, np.uint16, np.int32, np.int64, np.uint64)
+]
+FLOATS = [(pa.float32(), st.floats(width=32)), (pa.float64(), st.floats(-1e39, 1e39))]
+IDS = [*INTEGERS, (pa.string(), TEXT_IDS), (pa.large_string(), TEXT_IDS)]
+NUMBERS = [*INTEGERS, *FLOATS, (pa.bool_(), st.booleans())]
+LABELS = [(pa.int8(), st.integers(-1, 2)), (pa.float64(), st.sampled_from([0, 1, -1, 0.5, np.nan]))]
+DATETIMES = [(pa.timestamp(unit), st.integers(-(2**42), 2**42)) for unit in ("ms", "us", "ns")]
+TIMESTAMPS = [*DATETIMES, *NUMBERS, (pa.string(), TIMES)]
 
 
 def read_rows(path, roles, conversion, **options):
@@ -51,7 +53,7 @@ def read_rows(path, roles, conversion, **options):
 
 
 def convert_generally(converter, batch, context):
-    return converter.convert_rows(batch._replace(read_plain=None), context)
+    return converter.convert_rows(batch._replace(typed_columns=None), context)
 
 
 def convert_plainly(converter, batch, context):
@@ -59,70 +61,47 @@ def convert_plainly(converter, batch, context):
 
 
 @st.composite
-def draw_csv(draw):
-    columns = draw(
-        st.sampled_from(
-            [
-                {"src": IDS, "dst": IDS},
-                {"src": IDS, "note": IDS, "dst": IDS, "amount": NUMBERS, "timestamp": TIMES},
-                {"timestamp": NUMBERS, "src": IDS, "dst": IDS, "transfer_id": IDS},
-                {"account_id": IDS},
-                {"account_id": IDS, "label": LABELS, "x": NUMBERS, "y": NUMBERS},
-            ]
-        )
-    )
-    rows = [list(columns), *map(list, draw(st.lists(st.tuples(*columns.values()), max_size=4)))]
-    if len(rows) > 1 and draw(st.booleans()):
-        rows[-1][draw(st.integers(0, len(columns) - 1))] = draw(IRREGULAR_CELLS)
-    rows += draw(st.sampled_from([[], [], [], rows[:1], [[""] * len(columns)]]))
-    separator, quote = draw(st.sampled_from(",,;\t")), draw(st.sampled_from(["", "", '"']))
-    line_end = draw(st.sampled_from(["\n", "\r\n"]))
-    lines = [separator.join(quote + cell + quote for cell in row) for row in rows]
-    return line_end.join(lines) + draw(st.sampled_from([line_end, ""])), "src" in columns
+def draw_table(draw):
+    """Return a clean table, or one with a null, a dirty text or another type in one column."""
+    transfers = {
+        "src": IDS,
+        "dst": IDS,
+        "amount": NUMBERS,
+        "timestamp": TIMESTAMPS,
+        "transfer_id": IDS,
+    }
+    accounts = {"account_id": IDS, "label": LABELS, "x": NUMBERS, "y": NUMBERS}
+    kinds, row_count = draw(st.sampled_from([transfers, accounts])), draw(st.integers(0, 5))
+    dirty_name, columns = draw(st.none() | st.sampled_from(list(kinds))), {}
+    for name, choices in kinds.items():
+        is_dirty = name == dirty_name
+        dtype, values = draw(st.sampled_from([*choices, *IDS, *FLOATS] if is_dirty else choices))
+        if is_dirty:
+            values |= st.none() | (DIRTY_TEXT if dtype == pa.string() else st.nothing())
+        columns[name] = pa.array([draw(values) for _ in range(row_count)], dtype)
+    return pa.table(columns), TRANSFER_ROLES if "src" in columns else ACCOUNT_ROLES
 
 
-@settings(deadline=None, derandomize=True, max_examples=600)
-@given(draw_csv(), st.sampled_from([None, None, ".", ","]))
-def test_csv_gives_the_rows_or_the_error_of_the_general_conversion(
-    tmp_path_factory, table, separator
+@settings(deadline=None, derandomize=True, max_examples=500)
+@given(draw_table(), st.sampled_from([{}, {"features": ("y", "x", "y#3")}, {"features": ("y",)}]))
+def test_any_table_gives_the_rows_or_the_error_of_the_general_conversion(
+    tmp_path_factory, table_and_roles, options
 ):
-    path = tmp_path_factory.getbasetemp() / "plain.csv"
-    path.write_bytes(table[0].encode())
-    roles = TRANSFER_ROLES if table[1] else ACCOUNT_ROLES
-    actual, expected = (
-        read_rows(path, roles, conversion, decimal_separator=separator)
-        for conversion in (Converter.convert_rows, convert_generally)
-    )
-    assert actual == expected
+    (table, roles), path = table_and_roles, tmp_path_factory.getbasetemp() / "plain.parquet"
+    pyarrow.parquet.write_table(table, path, row_group_size=3)
+    actual = read_rows(path, roles, Converter.convert_rows, **options)
+    assert actual == read_rows(path, roles, convert_generally, **options)
 
 
-@pytest.mark.parametrize("quote_style", ["necessary", "always"])
-@pytest.mark.parametrize("line_end", ["\n", "\r\n"])
-def test_exported_csv_is_plain(tmp_path, quote_style, line_end):
-    generator = np.random.default_rng(0)
-    frame = pl.DataFrame(
-        {
-            "src": generator.integers(-(2**63), 2**63, size=20_000),
-            "dst": [f"DE{index}" for index in range(20_000)],
-            "amount": generator.standard_normal(20_000) * 10.0 ** generator.integers(-9, 9, 20_000),
-            "timestamp": pl.Series(generator.integers(2**51, size=20_000)).cast(pl.Datetime("us")),
-        }
-    )
-    frame.write_csv(tmp_path / "t.csv", quote_style=quote_style, line_terminator=line_end)
-    frame.write_parquet(tmp_path / "t.parquet")
-    expected = read_rows(tmp_path / "t.parquet", TRANSFER_ROLES, convert_generally)
-    assert read_rows(tmp_path / "t.csv", TRANSFER_ROLES, convert_plainly) == expected
-
-
-@pytest.mark.parametrize(
-    ("later_row", "message"), [("1,2,1.5,x", "row 302 has 4 fields"), ('1,2,"1,5"', "data row 301")]
-)
-def test_plain_blocks_count_rows_and_fix_the_decimal_separator(
-    tmp_path, monkeypatch, later_row, message
-):
-    monkeypatch.setattr("fedspectra.graph.tables.csv_file._BLOCK_SIZE", 256)
-    (tmp_path / "t.csv").write_text("src,dst,amount\n1,2,0.5\n" + "1,2,3\n" * 299 + later_row)
-    assert message in read_rows(tmp_path / "t.csv", TRANSFER_ROLES, Converter.convert_rows)
+@pytest.mark.parametrize("row_group_size", [7000, 120_000])
+def test_wide_table_is_read_by_groups_of_columns_or_streamed(tmp_path, row_group_size):
+    features = np.random.default_rng(0).standard_normal((120_000, 27))
+    frame = pl.DataFrame(features).with_row_index("account_id")
+    frame.write_parquet(tmp_path / "a", row_group_size=row_group_size)
+    chunks = iter_chunks(stat_part(tmp_path / "a"), ACCOUNT_ROLES, TableOptions(), convert_plainly)
+    batches = [chunk() for chunk in chunks]
+    assert np.array_equal(np.vstack([rows.features for rows in batches]), np.float32(features))
+    assert np.array_equal(np.hstack([rows.account_ids for rows in batches]), frame["account_id"])
 
 
 @pytest.mark.parametrize(

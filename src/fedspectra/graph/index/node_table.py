@@ -12,10 +12,10 @@ from fedspectra.graph.compute import (
     mix_bits,
     prefetch,
     run_in_parallel,
+    view_read_only,
 )
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.index.atomics import fetch_and_add, load_acquire, store_release
-from fedspectra.graph.vectors import compare_words, find_lowest_bit
 
 Buckets = NDArray[np.uint32]
 """[bucket, word]: five 64-bit keys, their five nodes, and the number of used slots."""
@@ -72,10 +72,8 @@ class NodeTable:
 
     def find_codes(self, codes: NDArray[np.uint64]) -> Lookup:
         """Look up the keys of id codes, on this thread."""
-        codes = codes.view()
-        codes.flags.writeable = False  # One kernel then serves read-only codes too.
         nodes = np.empty(len(codes), np.uint32)
-        return Lookup(nodes, *_find_codes(codes, self._buckets, nodes))
+        return Lookup(nodes, *_find_codes(view_read_only(codes), self._buckets, nodes))
 
     def assign_nodes(
         self, keys: NDArray[np.uint64]
@@ -130,7 +128,9 @@ def _find_key(key: np.uint64, buckets: Buckets) -> tuple[np.uint64, np.uint32]:
     bucket = _get_home_bucket(key, buckets)
     while True:
         count = load_acquire(buckets, (bucket, np.uint64(_COUNT_WORD)))
-        match = find_lowest_bit(compare_words(buckets, bucket, key))
+        match = np.uint64(_SLOT_COUNT)
+        for slot in range(_SLOT_COUNT - 1, -1, -1):
+            match = np.uint64(slot) if _get_key(buckets, bucket, slot) == key else match
         if match < min(count, np.uint32(_SLOT_COUNT)):
             return bucket, buckets[bucket, np.uint64(_FIRST_NODE_WORD) + match]
         if count < _SLOT_COUNT:

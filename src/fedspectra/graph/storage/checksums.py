@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_kernel, view_read_only
 
 CHECKSUM_MODULUS = 2**64
 _CHUNK_BYTES = 1 << 24
@@ -22,8 +22,7 @@ _READER_COUNT = 32
 def compute_checksum(values: NDArray[Any], first_index: int = 0) -> int:
     """Return what `values` add to the checksum of an array that holds them from `first_index`."""
     words = values.view(np.uint32) if values.itemsize >= 4 else values.astype(np.uint32)
-    words.flags.writeable = False  # One kernel then serves read-only values too.
-    return int(_sum_words(words, first_index * max(values.itemsize // 4, 1)))
+    return int(_sum_words(view_read_only(words), first_index * max(values.itemsize // 4, 1)))
 
 
 def read_checksum(values: NDArray[Any], start: int) -> int:

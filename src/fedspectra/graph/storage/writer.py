@@ -18,7 +18,7 @@ from fedspectra.graph.storage.mappings import map_file
 
 _BLOCK_BYTES = 1 << 21
 """A multiple of the huge page size, so that the page cache holds the file in huge pages."""
-_WINDOW_BLOCK_COUNT = 16
+_MAX_WINDOW_BLOCK_COUNT = 32
 _MAX_PENDING_BLOCK_COUNT = 6
 _SYNC_INTERVAL_BYTES = 1 << 24
 _MIN_BACKGROUND_BYTES = 1 << 19
@@ -115,7 +115,9 @@ class ArrayWriter:
         self._submitted_size, self._pieces = self._size, []
         if _can_map(self._size - offset):
             if self._size > self._window_offset + len(self._window):
-                self._window = self._map_range(offset, _WINDOW_BLOCK_COUNT * _BLOCK_BYTES)
+                # A kill leaves the rest of the window allocated, so it grows with the file.
+                block_count = min(offset // _BLOCK_BYTES // 4 + 1, _MAX_WINDOW_BLOCK_COUNT)
+                self._window = self._map_range(offset, block_count * _BLOCK_BYTES)
                 self._window_offset = offset
             target = self._window[offset - self._window_offset :][:_BLOCK_BYTES]
             self._writes.append(self._pool.submit(_copy_pieces, target, offset, pieces))

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from copy import copy
 
 import polars as pl
 
@@ -17,7 +16,8 @@ from fedspectra.graph.tables.features import (
 )
 from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
 from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
-from fedspectra.graph.tables.plain.conversion import NotPlainError, convert_plain_batch
+from fedspectra.graph.tables.plain.arrow_batch import NotPlainError
+from fedspectra.graph.tables.plain.conversion import convert_plain_batch
 from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
@@ -59,13 +59,11 @@ class Converter:
     def convert_rows(self, batch: RawBatch, context: FileContext) -> Rows:
         """Return the canonical frame's values as arrays."""
         features = self._plan_plain_features(context.options)
-        if batch.read_plain and features is not None:
+        if batch.typed_columns and features is not None:
             with suppress(NotPlainError):
-                attempt = copy(context)
                 columns = {feature.name: feature.column for feature in features}
-                rows = convert_plain_batch(batch.read_plain(attempt), self.roles, columns)
+                rows = convert_plain_batch(batch.typed_columns, self.roles, columns)
                 self._features = features
-                vars(context).update(vars(attempt))
                 return rows
         extract_rows = extract_transfer_rows if "src" in self.roles else extract_account_rows
         return extract_rows(self.convert_frame(batch, context), context.origin)

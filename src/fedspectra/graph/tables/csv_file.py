@@ -18,14 +18,13 @@ from fedspectra.graph.tables.columns import normalize_name
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.csv_blocks import split_blocks
 from fedspectra.graph.tables.decoder import Decoder, RawBatch
-from fedspectra.graph.tables.plain.csv_batch import CsvBatch
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _SEPARATORS = ",;\t|"
 _PADDING = ' \t"\xa0\x1a\ufeff'
 _HEADER_LINE_LIMIT = 50
 _LINE_LENGTH_LIMIT = 1 << 20
-_BLOCK_SIZE = 1 << 23
+_BLOCK_SIZE = 1 << 24
 
 
 class CsvFile:
@@ -55,8 +54,7 @@ class CsvFile:
             stream = pa.transcoding_input_stream(source, self._encoding, "utf-8")
             stream.read(len(self._prefix))
             for block in split_blocks(stream, self.separator, _BLOCK_SIZE):
-                read_frame = partial(self._parse_block, block, columns)
-                yield partial(RawBatch, read_frame, partial(CsvBatch, block, self.names))
+                yield partial(RawBatch, partial(self._parse_block, block, columns))
 
     def _parse_block(
         self, block: pa.Buffer, columns: Sequence[str], context: FileContext

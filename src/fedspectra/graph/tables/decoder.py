@@ -6,14 +6,13 @@ from typing import NamedTuple
 import polars as pl
 
 from fedspectra.graph.tables.context import FileContext
-from fedspectra.graph.tables.plain.conversion import PlainBatch
+from fedspectra.graph.tables.plain.arrow_batch import ArrowBatch
 
 
 class RawBatch(NamedTuple):
-    """Two readings of the same rows. Each advances the `record_offset` of its context."""
-
     read_frame: Callable[[FileContext], pl.DataFrame]
-    read_plain: Callable[[FileContext], PlainBatch] | None = None
+    typed_columns: ArrowBatch | None = None
+    """The same rows, if their types allow the plain conversion."""
 
 
 Decoder = Callable[[], RawBatch]

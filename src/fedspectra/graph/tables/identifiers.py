@@ -10,7 +10,7 @@ from fedspectra.graph.ids import export_values, view_text
 from fedspectra.graph.tables.context import FileContext, is_text
 
 _REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
-TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
+_TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
 NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
 _COMMA, _POINT = b",."
 
@@ -39,7 +39,7 @@ def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = Fal
 
 def reject_total_row(values: pl.Series, context: FileContext) -> None:
     """Refuse a spreadsheet's last row, which would be read as one more account."""
-    if context.separator is not None and values.tail(1).str.contains(TOTAL_ROW).any():
+    if context.separator is not None and values.tail(1).str.contains(_TOTAL_ROW).any():
         context.reject_values(values, values == values[-1], "is a total row. Remove the row.")
 
 

@@ -71,14 +71,14 @@ def learn_decimal_separator(values: pl.Series, context: FileContext) -> None:
 
 def parse_plain_numbers(text: pl.Expr, context: FileContext) -> pl.Expr:
     """Return Float64 for each of `text` that is unambiguous and has no decoration, else null."""
-    if not is_point_certain(context):
+    if not _is_point_certain(context):
         text = text.str.replace(".", "?", literal=True)
     if context.decimal_separator == ",":
         text = text.str.replace(",", ".", literal=True)
     return text.cast(pl.Float64, strict=False)
 
 
-def is_point_certain(context: FileContext) -> bool:
+def _is_point_certain(context: FileContext) -> bool:
     # In a file separated by semicolons, "1.234" can be 1234.
     return context.decimal_separator == "." or (
         context.decimal_separator is None and context.separator != ";"
@@ -100,7 +100,7 @@ def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
         if comma_numbers.null_count() < numbers.null_count():
             numbers = comma_numbers
         elif numbers.null_count() == text.null_count() and (
-            not is_point_certain(context) or text.str.contains(",", literal=True).any()
+            not _is_point_certain(context) or text.str.contains(",", literal=True).any()
         ):
             context.reject_values(
                 values,

@@ -1,6 +1,5 @@
 """Streams a Parquet file."""
 
-import itertools
 import os
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -66,33 +65,31 @@ class ParquetFile:
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one."""
+        indices = [self._indices[column] for column in columns]
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
         sizes = _list_group_sizes(self._path, self._metadata)
-        indices = [self._indices[column] for column in columns]
+        is_plain = self._has_plain_types(indices)
         # A row group is decoded whole, and a very large one per thread would not fit.
         is_streamed = max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT
         with _translate_errors(self._path):
-            if self._has_plain_types(indices):
-                if is_streamed:
-                    for batch in self._open_reader(_STREAM_BUFFER_BYTES).iter_batches(
-                        batch_size, range(len(sizes)), indices
-                    ):
-                        table = pa.Table.from_batches([batch])
-                        yield partial(self._wrap_columns, len(table), columns, table.select)
-                else:
-                    for groups in _join_groups(sizes, batch_size):
-                        row_count = sum(sizes[index] for index in groups)
-                        yield partial(self._read_groups, groups, row_count, columns)
-                return
-            scan = _scan_file(self._path).select(pl.nth(indices))
-            if is_streamed:
-                for frame in scan.collect_batches(chunk_size=batch_size):
+            if is_streamed and is_plain:
+                reader = self._open_reader(_STREAM_BUFFER_BYTES)
+                for batch in reader.iter_batches(batch_size, range(len(sizes)), indices):
+                    table = pa.Table.from_batches([batch])
+                    yield partial(self._wrap_columns, len(table), columns, table.select)
+            elif is_streamed:
+                for frame in self._scan_columns(indices).collect_batches(chunk_size=batch_size):
                     yield partial(self._collect_rows, frame.lazy())
+            elif is_plain:
+                for groups, rows in _join_groups(sizes, batch_size):
+                    yield partial(self._read_groups, groups, len(rows), columns)
             else:
-                starts = [0, *itertools.accumulate(sizes)]
-                for groups in _join_groups(sizes, batch_size):
-                    start, stop = starts[groups.start], starts[groups.stop]
-                    yield partial(self._collect_rows, scan.slice(start, stop - start))
+                scan = self._scan_columns(indices)
+                for _, rows in _join_groups(sizes, batch_size):
+                    yield partial(self._collect_rows, scan.slice(rows.start, len(rows)))
+
+    def _scan_columns(self, indices: Sequence[int]) -> pl.LazyFrame:
+        return _scan_file(self._path).select(pl.nth(indices))
 
     def _has_plain_types(self, indices: Sequence[int]) -> bool:
         if self._metadata is None or self._metadata.num_columns != len(self.names):
@@ -138,7 +135,7 @@ class ParquetFile:
                 (table := read(columns)).validate(full=True)  # The decoder accepts invalid UTF-8.
                 return pl.DataFrame(table)
 
-        return RawBatch(read_frame, lambda context: ArrowBatch(row_count, read))
+        return RawBatch(read_frame, ArrowBatch(row_count, read))
 
     def _collect_rows(self, rows: pl.LazyFrame) -> RawBatch:
         with _translate_errors(self._path):
@@ -181,15 +178,15 @@ def _list_group_sizes(path: Path, metadata: pyarrow.parquet.FileMetaData | None)
     return [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
 
 
-def _join_groups(sizes: Sequence[int], batch_size: int) -> Iterator[range]:
-    """Yield ranges of row groups, at least one. All but the last have `batch_size` rows or more."""
-    first = row_count = 0
+def _join_groups(sizes: Sequence[int], batch_size: int) -> Iterator[tuple[range, range]]:
+    """Yield ranges of row groups with their rows: `batch_size` or more, except in the last."""
+    first = start = stop = 0
     for index, size in enumerate(sizes):
-        if row_count >= batch_size:
-            yield range(first, index)
-            first, row_count = index, 0
-        row_count += size
-    yield range(first, len(sizes))
+        if stop - start >= batch_size:
+            yield range(first, index), range(start, stop)
+            first, start = index, stop
+        stop += size
+    yield range(first, len(sizes)), range(start, stop)
 
 
 @contextmanager

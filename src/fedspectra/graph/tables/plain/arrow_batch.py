@@ -8,22 +8,33 @@ from numpy.typing import DTypeLike, NDArray
 
 from fedspectra.graph.compute import compile_kernel, view_words
 from fedspectra.graph.tables.buffers import mark_nulls, view_values
-from fedspectra.graph.tables.plain.conversion import NotPlainError, require_plain
 from fedspectra.graph.tables.timestamps import convert_datetimes, parse_iso_timestamps
 
 _COLUMN_GROUP_SIZE = 8
 _TILE_ROW_COUNT = 256
 
 
+class NotPlainError(Exception):
+    """The batch needs the general conversion."""
+
+
+def require_plain(is_plain: object) -> None:
+    if not is_plain:
+        raise NotPlainError
+
+
 class ArrowBatch:
-    """It asks `read_columns` for a few columns at a time, which bounds the decoded bytes."""
+    """The columns of a batch, by name. A number is finite, or NaN if it is missing.
+
+    It asks `read_columns` for a few columns at a time, which bounds the decoded bytes.
+    """
 
     def __init__(self, row_count: int, read_columns: Callable[[Sequence[str]], pa.Table]) -> None:
-        require_plain(row_count)
         self.row_count = row_count
         self._read_columns = read_columns
 
     def read_ids(self, column: str) -> pa.Array:
+        """Return integers, or a `LargeStringArray` that may be invalid UTF-8."""
         ids = self._read_array(column)
         if pa.types.is_integer(ids.type) or ids.type == pa.large_string():
             return ids
@@ -31,6 +42,7 @@ class ArrowBatch:
         return ids.cast(pa.large_string())
 
     def read_numbers(self, columns: Sequence[str]) -> NDArray[np.float32]:
+        """Return [row, column]."""
         values = np.empty((self.row_count, len(columns)), np.float32)
         for first in range(0, len(columns), _COLUMN_GROUP_SIZE):
             group = self._read_arrays(columns[first : first + _COLUMN_GROUP_SIZE])
@@ -61,7 +73,7 @@ class ArrowBatch:
     def _read_arrays(self, columns: Sequence[str]) -> list[pa.Array]:
         table = self._read_columns(list(dict.fromkeys(columns)))
         # The kernels trust the lengths, which a damaged footer can misstate.
-        require_plain(table.num_rows == self.row_count)
+        require_plain(0 < table.num_rows == self.row_count)
         return [
             values.chunk(0) if values.num_chunks == 1 else values.combine_chunks()
             for values in map(table.column, columns)

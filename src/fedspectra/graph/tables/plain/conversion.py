@@ -1,9 +1,8 @@
 """Converts the columns of a plain batch by their roles."""
 
-import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from functools import cache
-from typing import Any, Protocol
+from typing import Any
 
 import numpy as np
 import polars as pl
@@ -13,49 +12,29 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.ids import encode_ids, encode_text
 from fedspectra.graph.tables.buffers import view_values
-from fedspectra.graph.tables.identifiers import NULL_SPELLINGS, TOTAL_ROW, has_plain_characters
+from fedspectra.graph.tables.identifiers import NULL_SPELLINGS, has_plain_characters
 from fedspectra.graph.tables.numbers import MAX_LABEL, UNLABELLED
+from fedspectra.graph.tables.plain.arrow_batch import ArrowBatch, require_plain
 from fedspectra.graph.tables.rows import Rows
 from fedspectra.graph.tables.source import TRANSFER_ID_ROLES
 
 
-class NotPlainError(Exception):
-    """The batch needs the general conversion."""
-
-
-class PlainBatch(Protocol):
-    """The columns of a batch, by name. A number is finite, or NaN if it is missing."""
-
-    row_count: int
-
-    def read_ids(self, column: str) -> pa.Array:
-        """Return integers, or a `LargeStringArray` that may be invalid UTF-8."""
-
-    def read_numbers(self, columns: Sequence[str]) -> NDArray[np.float32]:
-        """Return [row, column]."""
-
-    def read_labels(self, column: str) -> NDArray[np.float64]: ...
-
-    def read_timestamps(self, column: str) -> NDArray[np.float64]: ...
-
-
 def convert_plain_batch(
-    batch: PlainBatch, roles: Mapping[str, str], features: Mapping[str, str]
+    batch: ArrowBatch, roles: Mapping[str, str], features: Mapping[str, str]
 ) -> Rows:
     """Return the rows of `batch`. `roles` and `features` map names to its columns."""
     columns: dict[str, NDArray[Any]] = {}
     if "src" in roles:
         for role, column in roles.items():
             if role in TRANSFER_ID_ROLES:
-                columns[role] = _encode_ids(batch.read_ids(column), column)
+                columns[role] = _encode_ids(batch.read_ids(column))
             elif role == "amount":
                 columns[role] = batch.read_numbers([column])[:, 0]
             else:
                 columns[role] = batch.read_timestamps(column)
         return Rows(batch.row_count, columns)
     ids = batch.read_ids(roles["account_id"])
-    columns["account_id"] = _encode_ids(ids, roles["account_id"])
-    require_plain(not re.search(TOTAL_ROW, str(ids[-1])))
+    columns["account_id"] = _encode_ids(ids)
     columns["label"] = labels = np.full(batch.row_count, UNLABELLED, np.int16)
     if "label" in roles:
         require_plain(_write_labels(batch.read_labels(roles["label"]), labels))
@@ -63,12 +42,7 @@ def convert_plain_batch(
     return Rows(batch.row_count, columns, ids, tuple(features), values)
 
 
-def require_plain(is_plain: object) -> None:
-    if not is_plain:
-        raise NotPlainError
-
-
-def _encode_ids(ids: pa.Array, column: str) -> NDArray[np.uint64]:
+def _encode_ids(ids: pa.Array) -> NDArray[np.uint64]:
     require_plain(not ids.null_count)
     if pa.types.is_integer(ids.type):
         integers = view_values(ids)
@@ -76,14 +50,13 @@ def _encode_ids(ids: pa.Array, column: str) -> NDArray[np.uint64]:
         return integers.astype(np.int64, copy=False).view(np.uint64)
     require_plain(has_plain_characters(ids))
     codes = encode_text(ids)
-    require_plain(not _contains_any(codes, _encode_reserved_ids(column)))
+    require_plain(not _contains_any(codes, _encode_null_spellings()))
     return codes
 
 
 @cache
-def _encode_reserved_ids(column: str) -> NDArray[np.uint64]:
-    """Return the codes of the spellings of an empty id, and of a repeated header."""
-    return encode_ids(pl.Series([*NULL_SPELLINGS, column]))
+def _encode_null_spellings() -> NDArray[np.uint64]:
+    return encode_ids(pl.Series(NULL_SPELLINGS))
 
 
 @compile_kernel
