@@ -96,6 +96,9 @@ class CsvFile:
 
     def _remove_non_data_rows(self, batch: pl.DataFrame) -> pl.DataFrame:
         """Remove blank rows and the header, which concatenated files repeat."""
+        # The query below costs 1 ms per column, which a file's own header need not.
+        if len(batch) and [(cell or "").strip(_PADDING) for cell in batch.row(0)] == self.names:
+            batch = batch[1:]
         # The comparisons select every first cell that starts with padding, without a copy.
         first = pl.first().fill_null("")
         is_candidate = (first < "#") | (first >= "\xa0")
@@ -111,8 +114,6 @@ class CsvFile:
             cell == name for cell, name in zip(cells, self.names, strict=True)
         )
         removed = candidates.filter(is_blank | is_header)["index"]
-        if removed.to_list() == [0]:
-            return batch[1:]
         return batch.filter(~pl.row_index().is_in(removed.implode()))
 
     @contextmanager
