@@ -180,7 +180,7 @@ def _embed_nodes(graph: Graph, model: GlobalModel) -> np.ndarray:
     """Return the classifier's hidden states, with unit length."""
     builder = InputBuilder(graph, model.spec)
     nodes = np.arange(graph.node_count, dtype=np.uint32)
-    inputs, _ = builder.build_node_inputs(nodes, builder.sample_transfers(nodes))
+    inputs, _ = builder.build_node_inputs(nodes)
     states = instantiate_model(model.spec, model.parameters).network.encode(
         torch.from_numpy(inputs)
     )

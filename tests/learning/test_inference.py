@@ -82,6 +82,18 @@ def test_fused_kernels_compute_the_default_network(
     np.testing.assert_allclose(compute_log_odds(fused), compute_log_odds(batch_scores), atol=0.02)
 
 
+@pytest.mark.parametrize(
+    ("setting", "value"), [("_MIN_TABLE_SHARE", 2), ("_MIN_SINGLE_BATCH_ROW_COUNT", 0)]
+)
+def test_access_pattern_of_a_large_bank_gives_the_same_scores(
+    parameters, monkeypatch, setting, value
+):
+    graph, rows = create_graph(1, account_count=5000), np.arange(5000)
+    expected = predict_accounts(graph, parameters, MODEL, rows)
+    monkeypatch.setattr(f"fedspectra.learning.inputs.builder.{setting}", value)
+    np.testing.assert_array_equal(predict_accounts(graph, parameters, MODEL, rows), expected)
+
+
 @pytest.mark.parametrize("row", range(4))
 def test_score_is_independent_of_its_own_label_but_not_of_other_labels(parameters, row):
     accounts, transfers = create_frames(1, account_count=60)

@@ -115,7 +115,7 @@ class _Call:
 
     @contextmanager
     def branch_on_count(self, index: int) -> Iterator[tuple[Any, Any, Any]]:
-        """Yield the branches for all lanes and for fewer, and the mask of optional argument `index`.
+        """Yield the branches for all lanes and for fewer, and the mask of argument `index`.
 
         A masked access is fast only with AVX-512.
         """

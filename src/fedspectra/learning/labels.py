@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 
@@ -46,9 +46,16 @@ def group_labelled_accounts(
 
     The split is by the hash of the account id, so it is the same in every snapshot.
     """
-    rows = np.flatnonzero(labels >= 0)
-    rows, ends = _sort_into_groups(rows, labels, graph.account_nodes, graph.node_keys, class_count)
-    groups = np.split(rows, ends[:-1])
+
+    def group_chunk(start: int, stop: int) -> list[AccountRows]:
+        rows = start + np.flatnonzero(labels[start:stop] >= 0)
+        rows, ends = _sort_into_groups(
+            rows, labels, graph.account_nodes, graph.node_keys, class_count
+        )
+        return np.split(rows, ends[:-1])
+
+    chunks = run_in_parallel(group_chunk, max(len(labels), 1), chunk_size=1 << 19)
+    groups = [np.concatenate(parts) for parts in zip(*chunks, strict=True)]
     return groups[:class_count], groups[class_count:]
 
 

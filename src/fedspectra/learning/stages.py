@@ -28,7 +28,7 @@ class NetworkStages:
 
     def encode_nodes(self, builder: InputBuilder, nodes: Nodes) -> tuple[Words, Words]:
         """Return the records that the first hop reads."""
-        inputs, label_sets = builder.build_node_inputs(nodes, builder.sample_transfers(nodes))
+        inputs, label_sets = builder.build_node_inputs(nodes)
         return self._encode_records(0, self._network.encode(torch.from_numpy(inputs)), label_sets)
 
     def propagate_states(

@@ -1,17 +1,15 @@
 """One round of local training: a fixed number of sampled, class-balanced mini-batches."""
 
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraphs
+from fedspectra.learning.inputs.subgraphs import sample_subgraphs
 from fedspectra.learning.labels import (
     AccountRows,
     BalancedSample,
@@ -54,16 +52,16 @@ def train_update(
     module = instantiate_model(model, parameters)
     builder = InputBuilder(graph, model, seed=int(generator.integers(2**31)))
     training_rows, held_out_rows = group_labelled_accounts(graph, builder.labels, model.class_count)
-    is_noisy = generator.random() < _NOISY_ROUND_SHARE
-    noisy_builder = builder.with_phantoms(training.phantom_rate * is_noisy)
-    (link_generator,) = generator.spawn(1)
-    results: list[Any] = run_concurrently(
-        lambda: _sample_batches(module, noisy_builder, training_rows, training, generator),
-        lambda: _validate_and_calibrate(module, builder, held_out_rows),
-        lambda: train_link_head(module.link_head, builder, training.local_steps, link_generator),
-    )
-    batches, validation, _ = results
-    _train_classifier(module.train(), builder, batches, training, generator)
+    validation = ValidationMetrics()
+    if any(map(len, held_out_rows)):
+        validation = _validate_and_calibrate(module, builder, held_out_rows)
+    module.train()
+    if any(map(len, training_rows)):
+        is_noisy = generator.random() < _NOISY_ROUND_SHARE
+        noisy_builder = builder.with_phantoms(training.phantom_rate * is_noisy)
+        _train_classifier(module, noisy_builder, training_rows, training, generator)
+    train_link_head(module.link_head, builder, training.local_steps, generator)
+
     delta = {
         name: tensor.detach().numpy() - parameters[name]
         for name, tensor in module.named_parameters()
@@ -89,8 +87,7 @@ def adapt_parameters(
     training = replace(training, learning_rate=_ADAPTATION_RATE_SHARE * training.learning_rate)
     for _ in range(_ADAPTATION_ROUND_COUNT):
         builder = builder.with_seed(int(generator.integers(2**31)))
-        batches = _sample_batches(module, builder, class_rows, training, generator)
-        _train_classifier(module, builder, batches, training, generator)
+        _train_classifier(module, builder, class_rows, training, generator)
     share = minority_count / (minority_count + _ADAPTATION_PRIOR_COUNT)
     return {
         name: parameters[name] + share * (tensor.detach().numpy() - parameters[name])
@@ -103,8 +100,6 @@ def _validate_and_calibrate(
     module: FederatedModel, builder: InputBuilder, class_rows: list[AccountRows]
 ) -> ValidationMetrics:
     """Return the metrics on held-out accounts, and take one step on the calibration bias."""
-    if not any(map(len, class_rows)):
-        return ValidationMetrics()
     # The same sample in each round, so that the metrics of two versions compare.
     sample = draw_balanced_sample(class_rows, VALIDATION_SAMPLE_SIZE, np.random.default_rng(0))
     (subgraph,) = sample_subgraphs(builder, [sample.rows], module.network.hop_count)
@@ -121,15 +116,13 @@ def _validate_and_calibrate(
     )
 
 
-def _sample_batches(
+def _train_classifier(
     module: FederatedModel,
     builder: InputBuilder,
     class_rows: list[AccountRows],
     training: TrainingSpec,
     generator: np.random.Generator,
-) -> list[tuple[BalancedSample, Subgraph]]:
-    if not any(map(len, class_rows)):
-        return []
+) -> None:
     batches = [
         draw_balanced_sample(class_rows, training.batch_size, generator)
         for _ in range(training.local_steps)
@@ -137,19 +130,9 @@ def _sample_batches(
     subgraphs = sample_subgraphs(
         builder, [batch.rows for batch in batches], module.network.hop_count
     )
-    return list(zip(batches, subgraphs, strict=True))
-
-
-def _train_classifier(
-    module: FederatedModel,
-    builder: InputBuilder,
-    batches: list[tuple[BalancedSample, Subgraph]],
-    training: TrainingSpec,
-    generator: np.random.Generator,
-) -> None:
     parameters = [*module.network.parameters(), *module.prior.parameters()]
     optimizer = Adam(parameters, training.learning_rate, _DAMPING, training.weight_decay)
-    for batch, subgraph in batches:
+    for batch, subgraph in zip(batches, subgraphs, strict=True):
         logits = module(subgraph, training.dropout, generator)
         optimizer.minimize_loss(_compute_label_loss(logits, builder, batch))
 

@@ -72,4 +72,12 @@ def test_table_gives_the_same_sample_with_hidden_and_added_rows(tmp_path, monkey
     with (tmp_path / "table").open("w+b") as file:
         sampler = TransferSampler(graph).with_table(RecordFile(file, graph.row_count))
         actual = sampler.sample_transfers(graph.account_nodes, 0, 0)
+    assert (tmp_path / "table").stat().st_size == 8 * graph.row_count
     np.testing.assert_equal(actual, sample_accounts(graph))
+
+
+def test_no_table_is_written_if_few_rows_are_sampled(tmp_path):
+    graph = build_from_rows([(row % 4, row % 3, row, 1) for row in range(1000)], account_count=4)
+    with (tmp_path / "table").open("w+b") as file:
+        TransferSampler(graph).with_table(RecordFile(file, graph.row_count))
+    assert (tmp_path / "table").stat().st_size == 0

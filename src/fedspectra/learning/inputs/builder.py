@@ -39,9 +39,11 @@ from fedspectra.learning.network import Block, NetworkShape
 from fedspectra.learning.record_file import RecordFile
 from fedspectra.protocol.model import ModelSpec
 
-_CHUNK_SIZE = 1024
-_MIN_READS_PER_NODE = 4
-"""From this many sampled transfers per node of the graph, a partner table is faster."""
+_CHUNK_SIZE = 2048
+_MIN_TABLE_SHARE = 0.2
+"""For a batch with this share of all nodes, a partner table is faster than a read per edge."""
+_MIN_SINGLE_BATCH_ROW_COUNT = 1 << 26
+"""A store this large may not be in the page cache, so it is read in one pass, not per chunk."""
 
 
 def get_network_shape(model: ModelSpec) -> NetworkShape:
@@ -120,18 +122,25 @@ class InputBuilder:
         """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
         return self._sampler.sample_transfers(nodes, self._seed, self._phantom_rate)
 
-    def build_node_inputs(
-        self, nodes: Nodes, sample: TransferSample
-    ) -> tuple[NDArray[np.float32], LabelSets]:
-        """Return the inputs and the label sets of `nodes`, which `sample` was drawn for."""
+    def build_node_inputs(self, nodes: Nodes) -> tuple[NDArray[np.float32], LabelSets]:
+        """Return the inputs and the label sets of `nodes`."""
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
         tables = self.tables
-        is_dense = len(sample.codes) > _MIN_READS_PER_NODE * self.graph.node_count
-        if is_dense and len(tables.partner_records) == 0:
+        if (
+            len(tables.partner_records) == 0
+            and len(nodes) > _MIN_TABLE_SHARE * self.graph.node_count
+        ):
             tables = tables._replace(partner_records=self.create_partner_table())
-        arguments = (tables, nodes, sample, inputs, label_sets)
-        run_in_parallel(write_node_inputs, len(nodes), *arguments, chunk_size=_CHUNK_SIZE)
+
+        def write_batch(start: int, stop: int) -> None:
+            batch = slice(start, stop)
+            sample = self.sample_transfers(nodes[batch])
+            arguments = (tables, nodes[batch], sample, inputs[batch], label_sets[batch])
+            run_in_parallel(write_node_inputs, stop - start, *arguments, chunk_size=_CHUNK_SIZE)
+
+        is_large = self.graph.row_count >= _MIN_SINGLE_BATCH_ROW_COUNT
+        run_in_parallel(write_batch, len(nodes), chunk_size=len(nodes) if is_large else _CHUNK_SIZE)
         return inputs, label_sets
 
     def build_block(

@@ -36,6 +36,7 @@ FANOUT = LANE_COUNT
 """A node's transfers of one direction fill at most one vector."""
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 _CALIBRATION_ACCOUNT_COUNT = 1024
+_ESTIMATION_NODE_COUNT = 1 << 16
 _PREFETCH_DISTANCE = 96
 _TABLE_CHUNK_SIZE = 1 << 19
 """In rows. A chunk is a multiple of the huge page size, so the file is cached in huge pages."""
@@ -75,7 +76,16 @@ class TransferSampler:
         )
 
     def with_table(self, file: RecordFile) -> "TransferSampler":
-        """Return a sampler for passes over all nodes, which first encodes all rows into `file`."""
+        """Return a sampler for passes over all nodes, which first encodes all rows into `file`.
+
+        That is skipped where it costs more than it saves: if hubs have most of the rows, so that
+        few are sampled, or if a transfer has only its endpoints.
+        """
+        step = self._graph.node_count // _ESTIMATION_NODE_COUNT + 1
+        degrees = np.stack([self._graph.out_degree[::step], self._graph.in_degree[::step]])
+        sampled_count = step * int(np.minimum(degrees, FANOUT).sum())
+        if sampled_count <= self._graph.row_count or set(COLUMNS).isdisjoint(self._graph.columns):
+            return self
 
         def write_records(start: int, stop: int) -> None:
             if stop <= self._graph.snapshot_row_count:
@@ -89,9 +99,8 @@ class TransferSampler:
             copy.copy(self),
             ProgressLog("Encoding transfers", self._graph.row_count),
         )
-        if self._graph.row_count:
-            run_in_parallel(write_records, self._graph.row_count, chunk_size=_TABLE_CHUNK_SIZE)
-            sampler._table = file.map_records()
+        run_in_parallel(write_records, self._graph.row_count, chunk_size=_TABLE_CHUNK_SIZE)
+        sampler._table = file.map_records()
         return sampler
 
     def sample_transfers(self, nodes: Nodes, seed: int, phantom_rate: float) -> TransferSample:

@@ -55,7 +55,7 @@ def sample_subgraphs(
     batch_hops = _expand_hops(builder, batches, hop_count)
     nodes = np.sort(np.concatenate([hops[0].sources for hops in batch_hops]))
     nodes = nodes[np.diff(nodes, prepend=-1) > 0]  # np.unique hashes, which is slower here.
-    inputs, label_sets = builder.build_node_inputs(nodes, builder.sample_transfers(nodes))
+    inputs, label_sets = builder.build_node_inputs(nodes)
 
     def build_subgraph(index: int, _: int) -> Subgraph:
         hops = batch_hops[index]
