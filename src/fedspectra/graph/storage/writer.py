@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
 from fedspectra.graph.storage.mappings import map_file
 
@@ -65,7 +66,9 @@ class ArrayWriter:
             yield (words := np.empty(word_count, np.uint32))
             self.append_values(words)
             return
-        yield (words := self._map_range(0, 4 * word_count).view(np.uint32))
+        words = self._map_range(0, 4 * word_count).view(np.uint32)
+        run_in_parallel(self._load_pages, words.nbytes, chunk_size=4 * _BLOCK_BYTES)
+        yield words
         self._submitted_size = self._size = words.nbytes
         self.start_sync()
         self.checksum = read_checksum(words, 0)
@@ -129,7 +132,13 @@ class ArrayWriter:
     def _map_range(self, offset: int, size: int) -> NDArray[np.uint8]:
         # A full disk must fail the allocation, because it would make a page fault end the process.
         os.posix_fallocate(self._descriptor, offset, size)
-        return map_file(self._descriptor, offset, size, mmap.MAP_SHARED)
+        # Linux gives up huge pages after 100 faults that miss the cache through one open file.
+        with self._path.open("r+b", buffering=0) as file:
+            return map_file(file.fileno(), offset, size, mmap.MAP_SHARED)
+
+    def _load_pages(self, start: int, stop: int) -> None:
+        """Bring the bytes `start:stop` into the page cache, in huge pages."""
+        self._map_range(start, stop - start)[:: mmap.PAGESIZE].max()
 
     def _wait_for_writes(self, pending_count: int) -> None:
         while len(self._writes) > pending_count:
