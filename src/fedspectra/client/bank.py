@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import cached_property
-from typing import Any, NoReturn
+from typing import NoReturn
 
 import uvloop
 from msgspec.structs import replace
@@ -17,9 +17,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.graph.tables import BankSource
-from fedspectra.graph.version import Graph
 from fedspectra.learning import train_update
-from fedspectra.learning.training import TrainingResult
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
     ConfigurationError,
@@ -92,32 +90,17 @@ class Client:
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Bring the graph up to date, pin one version of it, and train on that version."""
-        loop = asyncio.get_running_loop()
-        stored: asyncio.Future[Graph] = loop.create_future()
-        self._start_ingest(
-            model_version, lambda graph: loop.call_soon_threadsafe(stored.set_result, graph)
-        )
-        result = None
+        policy = model_version.policy
+        self._start_ingest(model_version)
         if ingest := self._steps.get("ingest"):
-            deadline = (
-                loop.time() + INGEST_SHARE_OF_DEADLINE * model_version.policy.rounds.round_deadline
-            )
-
-            async def wait_for_ingest(*others: asyncio.Future[Any]) -> None:
-                timeout = deadline - loop.time() if self.graphs.current else None
-                await asyncio.wait(
-                    [ingest, *others], timeout=timeout, return_when="FIRST_COMPLETED"
-                )
-
-            await wait_for_ingest(stored)
-            if stored.done():
-                # The new snapshot is trained on while it is scored.
-                result = await self._train_on_graph(stored.result(), model_version)
-                await wait_for_ingest()
+            timeout = INGEST_SHARE_OF_DEADLINE * policy.rounds.round_deadline
+            await asyncio.wait([ingest], timeout=timeout if self.graphs.current else None)
         pinned = self.graphs.current
         assert pinned is not None, "a failed first ingest cancels the round"
-        if result is None or pinned.graph is not stored.result():
-            result = await self._train_on_graph(pinned.graph, model_version)
+        seed = zlib.crc32(f"{self.client_id} {model_version.version}".encode())
+        with self.metrics.step_seconds.labels("training").time():
+            arguments = (model_version.parameters, policy.model, policy.training, seed)
+            result = await asyncio.to_thread(train_update, pinned.graph, *arguments)
         self._start_step("compaction", self.graphs.compact_store)
         return Update(pinned.graph.version, result.delta, pinned.report, result.validation)
 
@@ -142,21 +125,11 @@ class Client:
             error,
         )
 
-    async def _train_on_graph(self, graph: Graph, model_version: ModelVersion) -> TrainingResult:
-        policy = model_version.policy
-        seed = zlib.crc32(f"{self.client_id} {model_version.version}".encode())
-        with self.metrics.step_seconds.labels("training").time():
-            return await asyncio.to_thread(
-                train_update, graph, model_version.parameters, policy.model, policy.training, seed
-            )
-
     def _get_diagnosis(self) -> Diagnosis | None:
         """Return the diagnosis that a repair should act on, if any."""
         return self._entry.diagnosis if self._entry and self.config.repair else None
 
-    def _start_ingest(
-        self, model_version: ModelVersion, on_stored: Callable[[Graph], object] | None = None
-    ) -> None:
+    def _start_ingest(self, model_version: ModelVersion) -> None:
         current, entry = self.graphs.current, self._entry
         counted = (entry.snapshot, entry.snapshot_id) if entry else None
         if current and counted != (current.report.snapshot, current.report.snapshot_id):
@@ -165,9 +138,7 @@ class Client:
         is_trusted = bool(current and entry and not entry.flagged)
         self._start_step(
             "ingest",
-            lambda: self.graphs.ingest_snapshot(
-                source, is_current_trusted=is_trusted, on_stored=on_stored
-            ),
+            lambda: self.graphs.ingest_snapshot(source, is_current_trusted=is_trusted),
         )
 
     def _start_repair(self, model_version: ModelVersion) -> None:

@@ -3,7 +3,7 @@
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Self
@@ -88,17 +88,8 @@ class ScoredGraphs:
         shutil.rmtree(state_directory / _STORE_NAME)
         return cls(state_directory)
 
-    def ingest_snapshot(
-        self,
-        source: BankSource,
-        *,
-        is_current_trusted: bool = False,
-        on_stored: Callable[[Graph], object] | None = None,
-    ) -> None:
-        """Publish the next snapshot, if the files of `source` have changed.
-
-        `on_stored` receives the snapshot before it is scored.
-        """
+    def ingest_snapshot(self, source: BankSource, *, is_current_trusted: bool = False) -> None:
+        """Publish the next snapshot, if the files of `source` have changed."""
         current_id = self.current.graph.snapshot_id if self.current else None
         snapshot = self.store.get_latest()
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
@@ -114,8 +105,6 @@ class ScoredGraphs:
             return
         with locate_input_errors(source.accounts):
             check_reportable(snapshot.account_count)
-        if on_stored:
-            on_stored(snapshot)
         record = self._score_snapshot(snapshot, is_current_trusted)
         with self._lock:
             self._publish_graph(snapshot, record)
