@@ -58,6 +58,24 @@ accesses per transfer was no bound.
 | Independent parts of the signature on several threads | 0.85 s to 0.45 s, same values |
 | Training beside the signature instead of after it | No gain in a first trial on a loaded machine. On a slow machine without other work, 0.87 to 1.13 s against 1.33 to 1.35 s at 1M accounts, and 0.99 to 1.35 s against 1.20 to 1.28 s at 4M. Adopted: the result is used only if that same graph is then published with its scores |
 
+Training beside the signature was removed again once both had become short (commit d1d27dd has it).
+At 1M accounts the signature took 100 ms alone and training 78 ms; medians of 15 alternating calls:
+
+| Schedule | Wall | CPU |
+|---|---|---|
+| **One after the other** | 174 ms | 0.60 s |
+| At the same time | 193 ms | 0.67 s |
+| The same with a GIL switch interval of 0.1 ms | 200 ms | 0.74 s |
+| The same with 2, 4 or 8 threads reserved for the signature | 168, 189, 199 ms | 0.59, 0.64, 0.66 s |
+
+The signature holds the GIL for only 23 ms, but it makes about 3,400 context switches, and each of
+training's small operations then sleeps before it gets the GIL back. In the real client, on a loaded
+machine, steady rounds took 0.23, 0.25, 0.26 and 1.69 s one after the other, and 0.28, 0.30, 0.31 and
+0.42 s at the same time. I attribute the 1.69 s to other load: the next run was as slow.
+
+The limit of one malloc arena came too late: the imports had already created four more. Set before
+them, it took a client at 1M accounts from 0.55-0.58 GiB to 0.45-0.49 GiB.
+
 A kernel for the mean over all neighbours was written first and removed: inference samples its
 neighbours as training does.
 

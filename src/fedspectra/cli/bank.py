@@ -9,7 +9,7 @@ import typer
 
 from fedspectra.cli import table_options
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
-from fedspectra.protocol.allocator import freeze_imported_objects
+from fedspectra.protocol.allocator import freeze_imported_objects, share_malloc_arena
 from fedspectra.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -57,6 +57,8 @@ def inspect_files(
 
 def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Take part in every round as one bank, until stopped."""
+    # Threads that the imports start would each leave an arena behind, 0.1 GiB in all.
+    share_malloc_arena()
     from fedspectra.client.bank import run_client
     from fedspectra.client.config import load_client_config
 
