@@ -44,6 +44,65 @@ I first blamed decoding and the serial id mapping, and parallelizing them alone 
 The first parallel reader also parked its idle threads, so a consumer that abandoned it would have
 blocked the exit of the process.
 
+## The second pass over the ingest
+
+At 4M the ingest took 2.3 to 2.9 s with 9 to 15 s of CPU time, so half of the 8 cores were idle.
+Warm input or no fsync changed little. The GIL was held for half of the time and handed over 66,000
+times, and a woken thread often found its core inside a page fault. Unless a row says otherwise,
+the figures are of the ingest alone, on 8 cores of a machine with a load of 4 to 20.
+
+| Bound at 4M | CPU time |
+|---|---|
+| Decoding: PyArrow alone, mostly Zstandard | 2.0 s |
+| 120M lookups at the latency of memory | 1.0 s |
+| 2.4 GB of new page cache | 1 s if the host still backs the pages, 5.5 s if not |
+| Reading, sorting and checksums | 1.5 s |
+| Total, on 8 cores | 0.7 to 1.3 s of wall time; the disk needs 0.8 s for the store |
+
+| Change | Effect |
+|---|---|
+| Buckets of one cache line in the id table | 14 ns to 9.7 ns per lookup at 4M; 7.7 ns with bursts of prefetches |
+| Plain batches: PyArrow decodes on the calling thread and a kernel converts (commit 98d359a) | 66,000 to 39,000 context switches. No gain in wall time by itself |
+| Readers and writers share 8 threads (tried as a semaphore) | 2.5 s to 2.1 s |
+| Mappings of many blocks, one kernel per endpoint column, and an index sorted in its file (together) | 39,000 to 18,000 switches, and 230 MiB less |
+| Row groups of over 3M cells are streamed | PyArrow's default files at 1M: 1,126 MiB to 495 MiB, but 0.67 s to 0.80 s |
+| A few columns at a time, in the system's allocator | About 400 MiB to 335 MiB at 1M, at the same speed |
+| The next 128 MB of input are prefetched | CSV at 1M: 1.3 s to 0.9 s. Parquet: 0 to 10% |
+
+Before and after, alternately, as ranges of wall time and medians of the rest:
+
+| Input | Before | After | User time | Memory above the imports |
+|---|---|---|---|---|
+| 1M, 4 runs, before prefetching | 0.78 to 1.08 s | 0.56 to 1.59 s | 1.9 to 1.5 s | 523 to 340 MiB |
+| 1M, 5 runs on a busier machine | 0.83 to 1.26 s | 0.67 to 1.13 s | 2.2 to 1.7 s | 480 to 341 MiB |
+| 4M, 5 runs | 2.6 to 4.6 s | 1.9 to 3.1 s | 8.0 to 6.2 s | 730 to 547 MiB |
+| 20M, 2 runs | 15.4 to 15.5 s | 11.5 s | 41 to 29 s | 2,115 to 1,238 MiB |
+| 1M with text ids, 3 runs | 1.11 to 1.31 s | 0.69 to 0.85 s | 3.4 to 2.5 s | 810 to 462 MiB |
+| 100K in 4,000 files, 1 run | 15 s | 6.2 to 8.4 s in 4 runs | | |
+
+| Dropped | Finding |
+|---|---|
+| A Parquet page decoder | Not built: decompressing the account pages alone costs what PyArrow's whole decoding does |
+| Dropping small inputs from the page cache; `pwrite` in place of mappings | 2.2 to 2.7 s and 2.4 to 2.8 s against 2.3 to 2.5 s |
+| Eleven threads | 1.9 to 2.0 s against 1.8 to 2.1 s |
+| Batches of half the size | 55 MiB less at 1M, and about 5% slower |
+| Comparing a bucket's keys in one vector instruction (commit a54c4db) | 7.7 ns against 10.4 ns per lookup in separate runs, which is 3% of the CPU time, for a file of intrinsics |
+| [A CSV parser](input-files.md#a-parser-for-clean-csv) | Too much code |
+
+Three mistakes:
+
+- PyArrow's `to_numpy` imports pandas if it is installed, which added 0.3 s to the first batch.
+- With one descriptor per array, 20M accounts took twice the kernel time of the old writer, which
+  reopened the file for each block. Linux stops reading ahead, and so stops using huge pages, after
+  100 faults that miss the cache through one open file. At 1M no array is that large, and at 4M I
+  took it for noise. One run at 40M with this fault took 30 s against 27 s before, with 2.0 GiB
+  against 3.9 GiB; it was not repeated. Each mapping now has its own descriptor.
+- Allocating 16 blocks ahead in every file broke the kill test's bound on the disk. It is now a
+  quarter of the file at most.
+
+Compiling the graph kernels without a cache rose from 5.2 s to 9.3 s, of which the removed CSV parser
+was about 1.6 s.
+
 ## Restart
 
 Verifying a store that is not in the page cache is bound by the disk. Each thread has one page fault
@@ -52,6 +111,10 @@ in flight: 8 threads read 1.4 GB/s, 32 threads 3.1 GB/s, and direct reads 2.3 GB
 could then come from damaged data. The id table of a restart was built by one thread; its keys are
 distinct, so all threads now claim slots by compare-and-swap. Together these took a restart at 40M
 from 13 s to 8.5 and 9.2 s in two runs.
+
+At 4M, 64 threads, `MADV_POPULATE_READ` and `MADV_RANDOM` all took 0.5 to 2.1 s, as did the present
+reader. The time followed the cost of first using the pages, not the variant. Direct reads took 0.8
+to 1.1 s, but leave that cost to the first round. Nothing was changed.
 
 ## Side by side with PyG
 

@@ -51,6 +51,9 @@ I had ruled out a radix partition because it needs 8 bytes per row. But within a
 the row and the node fit one word. Both passes work in a core's cache, so the old bound of six random
 accesses per transfer was no bound.
 
+The sort now runs in place in the index's file: a first pass counts the rows of each block and range,
+so the second can write them to their final range. That removed the temporary 4 bytes per row.
+
 ## The steady round
 
 | Change | Effect |

@@ -48,6 +48,29 @@ the 38 s of a 40M ingest. With 12-byte slots the id mapping runs at the machine'
 
 [The first update](first-update.md) describes the pipeline that replaced this one.
 
+## Appends
+
+An append of 0.1% took 48 to 69 ms at 4M, and now takes 27 to 32 ms on the same loaded machine (15
+to 18 ms at 1M on a quieter one). At 40M it went from 160 to 200 ms to about 65 ms.
+
+| Cost at 4M | Change |
+|---|---|
+| 8.6 ms to mark all accounts for the duplicate check, and the account rows of all nodes again | One buffer of account rows is extended, and copied only if a counterparty becomes an account |
+| 1,400 page faults (6 ms) on the new mappings; 10,800 at 40M | A file is mapped once, past its end |
+| 8 ms to start reader threads and their memory | Three lasting threads read an input under 8 MB |
+| 4,000 part files: 79 ms per append | Paths stay strings and names are classified once: 44 ms. The `stat` of each file remains, as it detects a rewrite |
+
+About 17 files are still synced, in parallel, in 4 to 6 ms. Packing a segment's six arrays into one
+file would change the format for a part of that, and was not built.
+
+## Compaction beside ingests
+
+A compaction held the write lock, so a round at 40M could take 19 s. Splitting it into short steps
+would have needed a stored state. It now builds its arrays without the lock, and takes the lock to
+apply them to whichever snapshot is the latest: the rows appended meanwhile are copied, and their
+indexes are reused, because an index numbers rows from its own start. At 4M the slowest append during
+a compaction took 0.24 to 0.38 s instead of 0.74 to 1.29 s. I attribute the rest to the shared disk.
+
 ## Ids
 
 Polars' hash is not stable across releases, and a stored dictionary of text ids would cost as much
@@ -63,6 +86,9 @@ third table keeps duplicate account ids an error.
 
 ## Wrong guesses
 
+- A failed ingest dropped the shared id table, but a failure to write the record came after that
+  guard. The next append then referred to nodes without a key. A builder now compares the table's
+  size with its base.
 - The first overlay id was a plain digest of the snapshot id and the overlay. The snapshot id is
   published, so a small overlay could be guessed. Ids are now HMACs under a random key per snapshot.
 - I left the arrays without checksums because they can be recomputed. But unchanged input files are

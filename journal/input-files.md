@@ -47,6 +47,24 @@ ASCII blocks and a copy of the first column took 8.2 s of user time to 7.2 s at 
 Text ids took 4.5 s of user time at 1M accounts. Hashing 8 bytes per load (26 ns to 13 ns per id,
 same values) and skipping the clean-up of ids whose bytes need none (23 ns) gave 3.1 s.
 
+## A parser for clean CSV
+Kernels that split a clean block into fields and parsed its integers and floats, and left any other
+block to the general path, are in commit fe777d7. At 1M accounts:
+
+| Parser | Wall | User time | Memory |
+|---|---|---|---|
+| PyArrow as text, then Polars (kept) | 1.6 to 2.1 s | 7.0 s | 1.0 GiB |
+| The kernels | 1.1 to 1.4 s | 5.2 to 5.9 s | 0.5 GiB |
+| The same without Numba's reference counting in their helpers, and with prefetching | 0.9 s | 2.8 s | 0.6 GiB |
+
+They were removed although they were twice as fast: 400 lines defined a second time what a valid
+number and a valid row are, and compiled for 1.6 s. PyArrow with typed numbers and text ids would take
+about 31 ms instead of 55 ms per block of transfers. It was not built, because a typed column cannot
+show which decimal separator a file uses. Blocks of 8 MB saved 130 MiB and cost 5%.
+
+Removing a file's own header by the query for repeated headers took 40 ms with 34 columns. It is now
+compared directly.
+
 ## Header and separator
 A sniffer guesses. Instead, the header is the first line that has the required column names under
 one of four separators. That handles title rows for free, and cannot pick a wrong separator.
