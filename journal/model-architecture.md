@@ -103,4 +103,5 @@ extrapolated from 4M. About 30 s of that is reading sampled transfers from the m
 The partners' features were another random read of a mapped file per edge. Encoding them once into an
 int8 table in anonymous memory cut that step from 53-65 ns to 13 ns per edge at 4M accounts, for 1 s
 of one core to build the table. Keeping the first pass's samples would avoid the second read, but
-costs about 10 GB at that size, and was not built. [background-work.md](background-work.md) continues from here.
+costs about 10 GB at that size, and was not built. [background-work.md](background-work.md) and
+[inference.md](inference.md) continue from here.
