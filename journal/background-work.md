@@ -84,9 +84,9 @@ What did not work:
 - **One malloc arena**, which saves a client a third of its memory, raised a repair's CPU time until
   freed memory was kept for reuse.
 
-Not built: storing a transfer's columns in one record, which would cut the largest cost, the gather,
-to about 40%; a fused kernel for the default network's edges; and analyzing only the senders of
-appended rows when the trusted snapshot is a prefix of the current one.
+Not built at the time: storing a transfer's columns in one record, a fused kernel for the default
+network's edges, and skipping the rows of a trusted prefix. [repair-passes.md](repair-passes.md) has
+the redesign of the repair that followed.
 
 ## Is the timed repair real?
 
