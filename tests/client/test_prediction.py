@@ -2,7 +2,8 @@ import polars as pl
 import pytest
 
 from fedspectra.client.prediction import write_scores
-from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.errors import ConfigurationError, StorageError
+from tests.file_limits import limit_file_size
 
 ACCOUNT_IDS = ["007", "-12", "=HYPERLINK(1)", "@a", 'b,"c"']
 SCORES = pl.DataFrame({"account_id": ACCOUNT_IDS, "score": [0.0, 0.25, 0.5, 0.75, 1.0]})
@@ -24,3 +25,15 @@ def test_csv_output_has_no_formula(tmp_path):
 def test_unknown_output_format_is_refused(tmp_path):
     with pytest.raises(ConfigurationError, match=r"\.parquet or \.csv"):
         write_scores(SCORES, tmp_path / "scores.xlsx")
+
+
+@pytest.mark.parametrize("name", ["scores.parquet", "scores.csv"])
+def test_full_disk_is_reported_and_keeps_the_previous_output(name, tmp_path):
+    path = tmp_path / name
+    path.write_text("previous")
+
+    with pytest.raises(StorageError, match=rf"{name}: .* free space"), limit_file_size(10):
+        write_scores(SCORES, path)
+
+    assert list(tmp_path.iterdir()) == [path]
+    assert path.read_text() == "previous"

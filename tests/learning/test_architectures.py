@@ -81,3 +81,14 @@ def test_layer_with_batch_statistics_is_refused():
     register_architecture("batch_normalized", create_network)
     with pytest.raises(ConfigurationError, match=r"'network\.normalization' .* Use LayerNorm"):
         create_initial_parameters(ModelSpec(feature_names=(), architecture="batch_normalized"), 0)
+
+
+def test_logits_of_the_wrong_shape_are_refused():
+    class OneLogitNetwork(DefaultNetwork):
+        def classify(self, states):
+            return super().classify(states)[:, :1]
+
+    register_architecture("one_logit", OneLogitNetwork)
+    model = ModelSpec(feature_names=(), architecture="one_logit")
+    with pytest.raises(ConfigurationError, match=r"OneLogitNetwork.classify .* \(600, 1\)"):
+        predict_scores(create_graph(0), create_initial_parameters(model, 0), model)

@@ -13,7 +13,9 @@ from fedspectra.learning import (
     train_update,
 )
 from fedspectra.learning.network import DefaultNetwork
+from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from tests.file_limits import limit_file_size
 from tests.learning.small_banks import (
     MODEL,
     compute_log_odds,
@@ -92,6 +94,25 @@ def test_access_pattern_of_a_large_bank_gives_the_same_scores(
     expected = predict_accounts(graph, parameters, MODEL, rows)
     monkeypatch.setattr(f"fedspectra.learning.inputs.builder.{setting}", value)
     np.testing.assert_array_equal(predict_accounts(graph, parameters, MODEL, rows), expected)
+
+
+def test_no_rows_of_a_large_bank_give_no_scores(parameters, monkeypatch):
+    monkeypatch.setattr("fedspectra.learning.inputs.builder._MIN_SINGLE_BATCH_ROW_COUNT", 0)
+    assert predict_accounts(create_graph(1), parameters, MODEL, np.arange(0)).shape == (0, 2)
+
+
+@pytest.mark.parametrize("byte_count", [0, 30_000], ids=["transfer table", "states"])
+def test_full_temporary_directory_is_reported(parameters, tmp_path, byte_count):
+    graph = create_graph(1)
+    predict_scores(graph, parameters, MODEL, tmp_path)  # Compiling a kernel writes its cache.
+    with pytest.raises(StorageError, match="free space") as raised, limit_file_size(byte_count):
+        predict_scores(graph, parameters, MODEL, tmp_path)
+    assert str(tmp_path) in str(raised.value)
+
+
+def test_missing_temporary_directory_is_reported(parameters, tmp_path):
+    with pytest.raises(StorageError, match="missing: cannot use the temporary files"):
+        predict_scores(create_graph(1), parameters, MODEL, tmp_path / "missing")
 
 
 @pytest.mark.parametrize("row", range(4))

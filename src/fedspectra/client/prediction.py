@@ -12,7 +12,7 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work, try_lock_state
 from fedspectra.graph.version import Graph
 from fedspectra.learning import adapt_parameters, predict_scores
-from fedspectra.protocol.errors import ConfigurationError, UnavailableError
+from fedspectra.protocol.errors import ConfigurationError, StorageError, UnavailableError
 from fedspectra.protocol.files import replace_atomically
 from fedspectra.protocol.update import ModelVersion
 
@@ -78,13 +78,21 @@ def check_output_path(path: Path) -> None:
 def write_scores(scores: pl.DataFrame, path: Path) -> None:
     """Replace `path`, a Parquet or CSV file, with `scores` atomically."""
     check_output_path(path)
-    with replace_atomically(path) as temporary_path:
-        if path.suffix.lower() == ".csv":
-            # A leading apostrophe keeps a spreadsheet from evaluating an id as a formula.
-            text = pl.col(pl.String)
-            is_formula = text.str.contains(_FORMULA_PREFIX) & ~text.str.contains(r"^-\d+$")
-            scores.with_columns(
-                pl.when(is_formula).then("'" + text).otherwise(text).name.keep()
-            ).write_csv(temporary_path)
-        else:
-            scores.write_parquet(temporary_path)
+    try:
+        with replace_atomically(path) as temporary_path, temporary_path.open("wb") as file:
+            if path.suffix.lower() == ".csv":
+                _escape_formulas(scores).write_csv(file)
+            else:
+                scores.write_parquet(file)
+    except (OSError, pl.exceptions.ComputeError) as error:  # The Parquet writer wraps an OSError.
+        raise StorageError(
+            f"{path}: cannot write the scores ({error}). "
+            "Check the disk's free space and permissions."
+        ) from error
+
+
+def _escape_formulas(scores: pl.DataFrame) -> pl.DataFrame:
+    """Prefix an apostrophe to each text value that a spreadsheet would evaluate as a formula."""
+    text = pl.col(pl.String)
+    is_formula = text.str.contains(_FORMULA_PREFIX) & ~text.str.contains(r"^-\d+$")
+    return scores.with_columns(pl.when(is_formula).then("'" + text).otherwise(text).name.keep())

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from tempfile import TemporaryFile
+from tempfile import TemporaryFile, gettempdir
 from typing import Any
 
 import numpy as np
@@ -24,6 +24,7 @@ from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.network import DefaultNetwork, NetworkShape
 from fedspectra.learning.record_file import RecordFile, Words
 from fedspectra.learning.stages import NetworkStages
+from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
@@ -69,8 +70,14 @@ def predict_scores(
     """
     if graph.account_count == 0:
         return np.empty((0, model.class_count), np.float32)
-    builder = InputBuilder(graph, model)
-    scores = _compute_all_logits(instantiate_model(model, parameters), builder, temporary_directory)
+    module, builder = instantiate_model(model, parameters), InputBuilder(graph, model)
+    try:
+        scores = _compute_all_logits(module, builder, temporary_directory)
+    except OSError as error:
+        raise StorageError(
+            f"{temporary_directory or gettempdir()}: cannot use the temporary files of inference "
+            f"({error}). Check the disk's free space and permissions."
+        ) from error
     intercept = fit_intercept(scores, builder.labels).numpy()
     run_in_parallel(_convert_logits, len(scores), intercept, scores)
     return scores

@@ -14,6 +14,7 @@ from fedspectra.learning.inputs.label_evidence import LabelSets, get_evidence_si
 from fedspectra.learning.inputs.sampling import Nodes, merge_partners
 from fedspectra.learning.network import Network
 from fedspectra.learning.states import allocate_state_records, decode_states, encode_states
+from fedspectra.protocol.errors import ConfigurationError
 
 Words = NDArray[np.uint32]
 
@@ -51,7 +52,13 @@ class NetworkStages:
         """Return the logits of `nodes`, after the last hop."""
         hop = self._network.hop_count - 1
         states = self._call_network(hop, builder, nodes, sources, targets, indices)
-        return self._network.classify(states).numpy()
+        logits, expected = self._network.classify(states), (len(nodes), builder.shape.class_count)
+        if logits.shape != expected:  # The caller's kernel checks no bounds.
+            raise ConfigurationError(
+                f"{type(self._network).__name__}.classify returned shape {tuple(logits.shape)}, "
+                f"but must return [account, class_count], which is {expected}."
+            )
+        return logits.numpy()
 
     def _call_network(
         self,

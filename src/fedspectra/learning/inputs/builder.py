@@ -140,7 +140,8 @@ class InputBuilder:
             run_in_parallel(write_node_inputs, stop - start, *arguments, chunk_size=_CHUNK_SIZE)
 
         is_large = self.graph.row_count >= _MIN_SINGLE_BATCH_ROW_COUNT
-        run_in_parallel(write_batch, len(nodes), chunk_size=len(nodes) if is_large else _CHUNK_SIZE)
+        batch_size = max(len(nodes), 1) if is_large else _CHUNK_SIZE
+        run_in_parallel(write_batch, len(nodes), chunk_size=batch_size)
         return inputs, label_sets
 
     def build_block(

@@ -14,6 +14,7 @@ from fedspectra.graph.compute import (
 )
 from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.features import (
+    MAX_SKETCH_SIZE,
     FeatureEncoder,
     compute_sketch,
     encode_accounts,
@@ -183,7 +184,7 @@ def _write_block(
         describe_partners(tables, indices, records)
         for edge in range(len(indices)):
             indices[edge] = edge
-    sketch_size = min(len(tables.encoder.columns), simd.LANE_COUNT)
+    sketch_size = min(len(tables.encoder.columns), MAX_SKETCH_SIZE)
     _summarize_partners(edges.offsets, records, indices, sketch_size, inputs, label_sets)
     context_column = inputs.shape[1] - NODE_STATISTIC_COUNT - CONTEXT_SIZE
     for index, row in enumerate(rows):

@@ -103,7 +103,7 @@ def _compute_moments(values: Vector, count: int) -> tuple[np.float32, np.float32
 def summarize_nodes(sample: TransferSample, edges: Edges, output: Floats) -> None:
     """Write each node's statistics to the last `NODE_STATISTIC_COUNT` columns of zeroed `output`.
 
-    The columns at `DEGREE_COLUMN` and `PARTNER_COLUMN` are left to `summarize_partners`.
+    The columns at `DEGREE_COLUMN` and `PARTNER_COLUMN` are left to `write_node_inputs`.
     """
     one, lanes = np.float32(1), simd.get_lane_indices()
     for segment in range(len(edges.offsets) - 1):
