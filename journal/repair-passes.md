@@ -18,6 +18,7 @@ in 32 GiB.
 | A window that slid by under 0.25% looked cumulative | Expired rows were restored, without a guard | The overlap starts no earlier than the snapshot. That costs 0.1% of the overlap |
 | With expiry, the trusted row count stood for the first untrusted row | After three appends, 810 phantoms were expected in place of 2,154 | The count of shared rows |
 | A pair's reverse counted only in the current snapshot | A reply to a trusted payment could be pruned | Pairs are undirected in both |
+| Placeholder timestamps on over 0.1% of the rows set the time range (found in a later review) | With 2% of them in a healthy window of 7,210 rows, and no guard: 1,535 expired rows restored (0), 1,455 new rows hidden (9999-12-31), or 942 standing orders hidden as copies | The signature's rule for placeholders |
 | Node totals were float32 counters | They stall at 2^24 rows of a hub | Integer sums |
 
 ## Design

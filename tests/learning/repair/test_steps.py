@@ -89,6 +89,17 @@ def test_rows_that_expire_in_a_short_slide_are_not_restored():
     assert not get_changed_rows(repair_snapshot(snapshot, trusted, "duplicate", 0.1), "restored")
 
 
+@pytest.mark.parametrize("placeholder", [0, 253_402_214_400], ids=["1970", "9999"])
+def test_healthy_window_with_placeholder_timestamps_is_unchanged(placeholder):
+    has_time = pl.col("transfer_id") % 50 > 0
+    times = pl.when(has_time).then(pl.col("timestamp") + 1.7e9).otherwise(placeholder)
+    trusted, snapshot = (
+        create_graph(export_days(day, day + 40).with_columns(times)) for day in (0, 10)
+    )
+    for earlier in (trusted, None):
+        assert repair_snapshot(snapshot, earlier, "duplicate", 0.3).overlay is None
+
+
 def test_overlap_is_found_in_files_that_list_newest_rows_first():
     trusted_rows, rows = (export_days(day, day + 40, ("amount",)).reverse() for day in (0, 10))
     snapshot = create_graph(pl.concat([rows[:3000], rows[4000:]]))
@@ -268,3 +279,18 @@ def test_large_report_lists_every_row_and_details_only_the_first(tmp_path, monke
     report = pl.read_parquet(tmp_path / "report.parquet")
     assert report["row"].to_list() == result.overlay.removed_rows.tolist()
     assert report["src"].count() == 10
+
+
+def test_failed_report_leaves_the_previous_report_and_no_temporary_file(tmp_path, monkeypatch):
+    def write_partially(_frame, path, **_options):
+        path.write_bytes(b"PAR1")
+        raise OSError("No space left on device")
+
+    snapshot, path = create_graph(export_days(0, 1)), tmp_path / "report.parquet"
+    result = repair_snapshot(snapshot, None, "duplicate", 0.0)
+    write_repair_report(path, snapshot, result)
+    monkeypatch.setattr(pl.LazyFrame, "sink_parquet", write_partially)
+    with pytest.raises(OSError, match="No space"):
+        write_repair_report(path, snapshot, result)
+    assert list(tmp_path.iterdir()) == [path]
+    assert pl.read_parquet(path).is_empty()

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.signature.coverage import find_plausible_times
 from fedspectra.graph.signature.grouping import Floats, Keys, Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.repair.keys import find_unique_keys, match_keys
@@ -74,8 +75,9 @@ def find_overlap(
 
 
 def _find_first_matched_time(times: Floats, is_matched: Mask) -> float | None:
-    """Return the time from which rows are matched. A few placeholder dates do not move it."""
-    order = np.argsort(times)[: np.count_nonzero(np.isfinite(times))]
+    """Return the time from which rows are matched. Placeholder dates do not move it."""
+    order = np.argsort(times)
+    order = order[find_plausible_times(times)[order]]
     size = max(_MIN_WINDOW_SIZE, len(order) // _WINDOW_COUNT)
     totals = np.concatenate([[0], np.cumsum(is_matched[order])])
     shares = (totals[size:] - totals[:-size]) / size

@@ -4,7 +4,7 @@ Blocks of rows are read in order and grouped by bucket, which is a range of keys
 then compared within a core's cache, and each block collects its results. A pass covers as many
 buckets as fit the buffer, so memory is bounded and the columns are read a few times.
 
-Within its bucket a key has 46 bits, so about one row in four billion gets a wrong partner.
+Within its bucket a key has 46 bits, so about one row in a billion gets a false match.
 """
 
 import enum

@@ -36,11 +36,15 @@ def write_repair_report(path: Path, snapshot: Graph, result: RepairResult) -> No
         graph = earlier if earlier and change.is_addition else snapshot
         frames += _describe_change(change, graph, read_account_ids(graph))
     metadata = {"format_version": str(FORMAT_VERSION), "snapshot_id": snapshot.snapshot_id}
+    # The name is fixed, so that the next report overwrites the file of a killed process.
     temporary_path = path.with_name(f".{path.name}.tmp")
-    pl.concat(frames, how="diagonal").sink_parquet(
-        temporary_path, compression="lz4", metadata=metadata, sync_on_close="data"
-    )
-    temporary_path.replace(path)
+    try:
+        pl.concat(frames, how="diagonal").sink_parquet(
+            temporary_path, compression="lz4", metadata=metadata, sync_on_close="data"
+        )
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
 
 
 def _describe_change(

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
+from fedspectra.graph.signature.coverage import find_plausible_times
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_nodes
 from fedspectra.graph.transfers import Column, Transfers
@@ -112,9 +113,10 @@ def sample_senders(graph: Graph, snapshot: Graph) -> Transfers:
 
 
 def measure_time_range(transfers: Transfers) -> tuple[float, float] | None:
-    """Return the first and last timestamp without outliers, or None if they do not vary."""
-    if transfers.timestamp is None or not (is_known := np.isfinite(transfers.timestamp)).any():
+    """Return the range of the timestamps without outliers and placeholders, or None if empty."""
+    times = transfers.timestamp
+    if times is None or not (is_plausible := find_plausible_times(times)).any():
         return None
     tails = [_TAIL_SHARE, 1 - _TAIL_SHARE]
-    start, stop = np.quantile(transfers.timestamp[is_known], tails, method="nearest")
+    start, stop = np.quantile(times[is_plausible], tails, method="nearest")
     return (float(start), float(stop)) if start < stop else None
