@@ -6,6 +6,7 @@ import pytest
 
 from fedspectra.graph.compute import get_thread_count, set_thread_count
 from fedspectra.learning.repair import partitions, write_repair_report
+from fedspectra.protocol.errors import StorageError
 from fedspectra.simulation.injection import Fault, inject_fault
 from tests.learning.repair.exports import (
     ACCOUNT_COUNT,
@@ -284,13 +285,13 @@ def test_large_report_lists_every_row_and_details_only_the_first(tmp_path, monke
 def test_failed_report_leaves_the_previous_report_and_no_temporary_file(tmp_path, monkeypatch):
     def write_partially(_frame, path, **_options):
         path.write_bytes(b"PAR1")
-        raise OSError("No space left on device")
+        raise pl.exceptions.ComputeError("underlying IO error: No space left on device")
 
     snapshot, path = create_graph(export_days(0, 1)), tmp_path / "report.parquet"
     result = repair_snapshot(snapshot, None, "duplicate", 0.0)
     write_repair_report(path, snapshot, result)
     monkeypatch.setattr(pl.LazyFrame, "sink_parquet", write_partially)
-    with pytest.raises(OSError, match="No space"):
+    with pytest.raises(StorageError, match=r"repair report.*No space"):
         write_repair_report(path, snapshot, result)
     assert list(tmp_path.iterdir()) == [path]
     assert pl.read_parquet(path).is_empty()

@@ -9,6 +9,7 @@ import polars as pl
 
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.changes import Change, RepairResult
+from fedspectra.protocol.errors import StorageError
 
 FORMAT_VERSION = 1
 DETAILED_ROW_COUNT = 1_000_000
@@ -43,6 +44,11 @@ def write_repair_report(path: Path, snapshot: Graph, result: RepairResult) -> No
             temporary_path, compression="lz4", metadata=metadata, sync_on_close="data"
         )
         temporary_path.replace(path)
+    except (OSError, pl.exceptions.ComputeError) as error:  # The Parquet writer wraps an OSError.
+        raise StorageError(
+            f"{path}: cannot write the repair report ({error}). "
+            "Check the disk's free space and permissions."
+        ) from error
     finally:
         temporary_path.unlink(missing_ok=True)
 
