@@ -48,6 +48,24 @@ def test_ingest_after_a_failed_record_write_has_the_new_nodes(bank, monkeypatch)
     assert describe_graph(graph) == bank.describe_rebuild()
 
 
+def test_append_after_a_failed_first_write_does_not_read_the_discarded_file(bank, monkeypatch):
+    def fail_call(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(arrays, "_MIN_MAPPED_BYTES", 0)
+    bank.expire_oldest_part()
+    bank.add_transfers(0)
+    bank.ingest()
+    path = bank.add_transfers(50)
+    # The traceback in `failure` keeps the discarded file mapped.
+    with monkeypatch.context() as patch, pytest.raises(StorageError) as failure:
+        patch.setattr(arrays.FileStorage, "_fill_words", fail_call)
+        bank.ingest()
+    bank.add_transfers(50).replace(path)
+    assert describe_graph(bank.ingest()) == bank.describe_rebuild()
+    assert "No space left" in str(failure.value)
+
+
 def test_ingest_past_the_disk_or_the_row_limit_is_refused_before_writing(bank, monkeypatch):
     bank.add_transfers(1_100_000)
     monkeypatch.setattr(arrays.FileStorage, "_write_values", None)

@@ -112,6 +112,14 @@ def test_truncated_file_is_incomplete(tmp_path, name, kept_size):
         list(iter_transfers(path, OPTIONS))
 
 
+def test_parquet_column_name_that_is_not_utf8_is_refused(tmp_path):
+    path = tmp_path / "t"
+    pq.write_table(pa.table({"src": [1], "dst": [2], "Gebuhr": [3]}), path, store_schema=False)
+    path.write_bytes(path.read_bytes().replace(b"Gebuhr", "Gebühr".encode("latin-1")))
+    with pytest.raises(InputError, match=r"t: invalid Parquet data .*0xfc"):
+        list(iter_transfers(path, OPTIONS))
+
+
 def test_file_modified_while_read_is_incomplete(tmp_path):
     path = tmp_path / "t.csv"
     path.write_text("src,dst\n1,2\n")

@@ -54,7 +54,7 @@ _TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
 _LARGE_INPUT_BYTES = 1 << 23
-"""A smaller input is read by lasting threads, because starting them would dominate."""
+"""A smaller input is read by persistent threads, because thread start-up would dominate."""
 
 _append_pool = ThreadPoolExecutor(3, "append")
 

@@ -22,7 +22,7 @@ class ArrayReference(msgspec.Struct, frozen=True):
 
 
 class IndexLayout(msgspec.Struct, frozen=True):
-    """The arrays of an `RowIndex`."""
+    """The arrays of a `RowIndex`."""
 
     nodes: ArrayReference | None
     offsets: ArrayReference

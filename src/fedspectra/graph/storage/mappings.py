@@ -21,12 +21,14 @@ class FileMappings:
     """Maps each file once and past its end, so that an append faults in only the new pages."""
 
     def __init__(self) -> None:
-        self._mappings: weakref.WeakValueDictionary[Path, NDArray[np.uint8]]
+        self._mappings: weakref.WeakValueDictionary[tuple[Path, int], NDArray[np.uint8]]
         self._mappings = weakref.WeakValueDictionary()
 
     def map_prefix(self, path: Path, byte_count: int) -> NDArray[np.uint8]:
         """Return the first `byte_count` bytes of `path`, which must have that many."""
-        mapping = self._mappings.get(path)
+        # A failed first write deletes its file, and the retry creates another at the same path.
+        key = (path, path.stat().st_ino)
+        mapping = self._mappings.get(key)
         if mapping is None or len(mapping) < byte_count:
             # Only Linux promises that a private mapping shows later writes to the file.
             spare_count = byte_count // 2 if sys.platform == "linux" else 0
@@ -34,7 +36,7 @@ class FileMappings:
                 # A private mapping protects the file and has the same Numba type as an ordinary
                 # array. A read-only one would make Numba compile each kernel a second time.
                 mapping = map_file(file.fileno(), 0, byte_count + spare_count, mmap.MAP_PRIVATE)
-            self._mappings[path] = mapping
+            self._mappings[key] = mapping
         return mapping[:byte_count]
 
 

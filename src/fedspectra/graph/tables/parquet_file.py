@@ -32,6 +32,7 @@ _DECODING_ERRORS = (
     pl.exceptions.PanicException,
     pa.ArrowException,
     OSError,
+    UnicodeDecodeError,
 )
 
 # Polars panics on a column with an offset such as +05:30. Only the instant is read, never the zone.

@@ -10,6 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedspectra.graph.ids import encode_ids, export_values
+from fedspectra.graph.tables.numbers import UNLABELLED
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, REQUIRED_ROLES, TRANSFER_ID_ROLES
 from fedspectra.protocol.errors import InputError
 
@@ -29,9 +30,9 @@ class Rows:
 
 def extract_account_rows(frame: pl.DataFrame, origin: str) -> Rows:
     """Return the rows of a frame with `account_id`, optionally `label`, and numeric features."""
-    labels = np.full(len(frame), -1, np.int16)
+    labels = np.full(len(frame), UNLABELLED, np.int16)
     if "label" in frame.columns:
-        labels = frame["label"].cast(pl.Int16).fill_null(-1).to_numpy()
+        labels = frame["label"].cast(pl.Int16).fill_null(UNLABELLED).to_numpy()
     features = pl.DataFrame([column for column in frame if column.name not in ACCOUNT_ROLES])
     if set(features.dtypes) != {pl.Float32}:
         features = features.cast(pl.Float32)
