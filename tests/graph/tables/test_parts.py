@@ -120,6 +120,22 @@ def test_parquet_column_name_that_is_not_utf8_is_refused(tmp_path):
         list(iter_transfers(path, OPTIONS))
 
 
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_parquet_file_with_fewer_rows_than_its_footer_is_refused(
+    tmp_path, monkeypatch, is_streamed
+):
+    if is_streamed:
+        monkeypatch.setattr("fedspectra.graph.tables.parquet_file._MAX_GROUP_CELL_COUNT", 0)
+    path = tmp_path / "t"
+    pq.write_table(TRANSFERS.to_arrow(), path, row_group_size=60_000)
+    # Each Thrift field follows its predecessor: the codec (Snappy), then 40,000 values, or none.
+    field, damaged_field = b"\x15\x02\x16\x80\xf1\x04", b"\x15\x02\x16\x80\x80\x00"
+    assert path.read_bytes().count(field) == 2
+    path.write_bytes(path.read_bytes().replace(field, damaged_field))
+    with pytest.raises(InputError, match="60,000 rows were decoded, but the footer states 100,000"):
+        list(iter_transfers(path, OPTIONS))
+
+
 def test_file_modified_while_read_is_incomplete(tmp_path):
     path = tmp_path / "t.csv"
     path.write_text("src,dst\n1,2\n")

@@ -1,10 +1,11 @@
 """Streams a Parquet file."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import polars as pl
 import pyarrow as pa
@@ -19,6 +20,8 @@ from fedspectra.graph.tables.plain.arrow_batch import (
     is_text_type,
 )
 from fedspectra.protocol.errors import IncompleteFileError, InputError
+
+Batch = TypeVar("Batch", bound=Sized)
 
 _MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
@@ -75,19 +78,21 @@ class ParquetFile:
         with _translate_errors(self._path):
             if is_streamed and is_plain:
                 reader = self._open_reader(_STREAM_BUFFER_BYTES)
-                for batch in reader.iter_batches(batch_size, range(len(sizes)), indices):
+                batches = reader.iter_batches(batch_size, range(len(sizes)), indices)
+                for batch in _iter_checked_batches(batches, sum(sizes)):
                     table = pa.Table.from_batches([batch])
                     yield partial(self._wrap_columns, len(table), columns, table.select)
             elif is_streamed:
-                for frame in self._scan_columns(indices).collect_batches(chunk_size=batch_size):
-                    yield partial(self._collect_rows, frame.lazy())
+                frames = self._scan_columns(indices).collect_batches(chunk_size=batch_size)
+                for frame in _iter_checked_batches(frames, sum(sizes)):
+                    yield partial(self._collect_rows, frame.lazy(), len(frame))
             elif is_plain:
                 for groups, rows in _join_groups(sizes, batch_size):
                     yield partial(self._read_groups, groups, len(rows), columns)
             else:
                 scan = self._scan_columns(indices)
                 for _, rows in _join_groups(sizes, batch_size):
-                    yield partial(self._collect_rows, scan.slice(rows.start, len(rows)))
+                    yield partial(self._collect_rows, scan.slice(rows.start, len(rows)), len(rows))
 
     def _scan_columns(self, indices: Sequence[int]) -> pl.LazyFrame:
         return _scan_file(self._path).select(pl.nth(indices))
@@ -134,13 +139,15 @@ class ParquetFile:
         def read_frame(context: FileContext) -> pl.DataFrame:
             with _translate_errors(self._path):
                 (table := read(columns)).validate(full=True)  # The decoder accepts invalid UTF-8.
+                _check_row_count(len(table), row_count)
                 return pl.DataFrame(table)
 
         return RawBatch(read_frame, ArrowBatch(row_count, read))
 
-    def _collect_rows(self, rows: pl.LazyFrame) -> RawBatch:
+    def _collect_rows(self, rows: pl.LazyFrame, row_count: int) -> RawBatch:
         with _translate_errors(self._path):
             frame = rows.collect()
+            _check_row_count(len(frame), row_count)
         return RawBatch(lambda context: frame)
 
 
@@ -188,6 +195,23 @@ def _join_groups(sizes: Sequence[int], batch_size: int) -> Iterator[tuple[range,
             first, start = index, stop
         stop += size
     yield range(first, len(sizes)), range(start, stop)
+
+
+def _iter_checked_batches(batches: Iterable[Batch], expected_count: int) -> Iterator[Batch]:
+    """Yield `batches`, then check that they had `expected_count` rows."""
+    row_count = 0
+    for batch in batches:
+        row_count += len(batch)
+        yield batch
+    _check_row_count(row_count, expected_count)
+
+
+def _check_row_count(row_count: int, expected_count: int) -> None:
+    """Both decoders can stop at a damaged column without an error."""
+    if row_count != expected_count:
+        raise pa.ArrowInvalid(
+            f"{row_count:,} rows were decoded, but the footer states {expected_count:,}"
+        )
 
 
 @contextmanager
