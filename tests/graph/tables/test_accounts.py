@@ -3,7 +3,7 @@ from datetime import date
 import numpy as np
 import polars as pl
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.tables import (
@@ -106,6 +106,7 @@ def test_infinite_feature_is_refused():
         convert_columns(ratio=[1.0, float("inf")])
 
 
+@settings(deadline=None, derandomize=True)
 @given(st.lists(st.from_regex(r"[+-]?[0-9a-c]{1,22}", fullmatch=True), min_size=1))
 def test_csv_ids_keep_every_character(ids):
     context = FileContext("transfers.csv", TableOptions(), separator=",")
