@@ -76,10 +76,10 @@ def compute_bounds(
 ) -> dict[str, float]:
     """Return each stage's bound in seconds. `sampled_count` rows are in the nodes' samples."""
     access_seconds = 1 / machine["random_accesses_per_s"]
-    # Two samples of three columns each, and two reads per distinct partner (73% of the rows).
+    # Two samples of one record per transfer, and two reads per distinct partner (73% of the rows).
     edge_count = 0.73 * sampled_count
     inference_seconds = max(
-        (6 * sampled_count + 2 * edge_count) * access_seconds,
+        (2 * sampled_count + 2 * edge_count) * access_seconds,
         (2 * parameter_count * node_count + 1152 * edge_count) / machine["flops"],
     )
     trained_node_count = trained_account_count * (1 + sampled_count / node_count)

@@ -19,7 +19,10 @@ from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.signature import compute_signature
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import iter_account_parts, iter_transfers, list_parts
+from fedspectra.graph.tables import list_parts
+from fedspectra.graph.tables.chunks import iter_chunks
+from fedspectra.graph.tables.conversion import Converter
+from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 from fedspectra.learning import adapt_parameters, predict_scores, train_update
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors
@@ -47,15 +50,13 @@ def measure_background(store: GraphStore, parameters: Tensors) -> None:
 
 def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tensors) -> None:
     graph, source = store.get_latest(), config.source
-    account_paths, transfer_paths = (
-        [part.path for part in list_parts(table)] for table in (source.accounts, source.transfers)
-    )
-    readers = [partial(iter_account_parts, [path], source) for path in account_paths]
-    readers += [partial(iter_transfers, path, source) for path in transfer_paths]
+    parts = [(part, ACCOUNT_ROLES) for part in list_parts(source.accounts)]
+    parts += [(part, TRANSFER_ROLES) for part in list_parts(source.transfers)]
     sampled_counts: list[int] = []
 
     def decode_part(index: int, _: int) -> int:
-        return sum(map(len, readers[index]()))
+        chunks = iter_chunks(*parts[index], source, Converter.convert_rows)
+        return sum(len(read_chunk()) for read_chunk in chunks)
 
     def sample_chunk(start: int, stop: int) -> None:
         nodes = np.arange(start, stop, dtype=np.uint32)
@@ -73,7 +74,7 @@ def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tenso
         for nodes in (chunk.src, chunk.dst)
     )
     stages = {
-        "decode": lambda: run_in_parallel(decode_part, len(readers), chunk_size=1),
+        "decode": lambda: run_in_parallel(decode_part, len(parts), chunk_size=1),
         "adjacency": build_adjacency,
         "sampling": lambda: run_in_parallel(sample_chunk, graph.node_count, chunk_size=4096),
         "training": lambda: train_update(graph, parameters, POLICY.model, POLICY.training, 0),
@@ -89,7 +90,7 @@ def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tenso
         parameter_count=sum(tensor.size for tensor in parameters.values()),
         trained_account_count=POLICY.training.local_steps * POLICY.training.batch_size,
     )
-    bounds["decode"] = rooflines.measure_raw_decode(account_paths + transfer_paths)
+    bounds["decode"] = rooflines.measure_raw_decode([part.path for part, _ in parts])
     measured["id_mapping"] = id_mapping_seconds
     emit_event("rooflines", machine=machine, bound_s=bounds, measured_s=measured)
 

@@ -1,12 +1,15 @@
 """The locks of a bank's state directory."""
 
 import fcntl
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from fedspectra.protocol.allocator import retain_freed_memory
 from fedspectra.protocol.files import try_lock_file
+
+logger = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -25,6 +28,8 @@ def lock_whole_graph_work(state_directory: Path) -> Iterator[None]:
     the graph store from the page cache. So the work frees its memory before the lock.
     """
     with (state_directory / "whole-graph.lock").open("a") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+        if not try_lock_file(file.fileno()):
+            logger.info("Waiting for another repair or inference in %s", state_directory)
+            fcntl.flock(file, fcntl.LOCK_EX)
         with retain_freed_memory():
             yield

@@ -117,6 +117,7 @@ class ParquetFile:
             pre_buffer=False,
             buffer_size=buffer_size,
             binary_type=pa.large_binary(),
+            page_checksum_verification=True,
         )
         return reader
 
