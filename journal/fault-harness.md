@@ -137,6 +137,26 @@ soak's small model hid how much such cycles can hold. With a 1 MiB model, 20 ban
 partitions and resets, a collection after 30 s freed 7 to 37 MiB in 2,200 to 3,600 objects, and took 4 to
 27 ms. By extrapolation the threshold allowed about 1 GiB. A replica now also collects every 60 s.
 
+## The check after the speed work on the bank's side
+
+The manual's soak and its run on separate machines are from `7414144`, after ingest, inference and repair
+were reworked. Each ran once. Of the code that replicas share with banks, `write_atomically` had changed:
+it now fsyncs through a second descriptor, which only a real power loss exercises. Both runs send
+synthetic updates, so the reworked code itself is covered by the test suite: the directed tests with real
+banks, and the kills of the graph store, now also during an ingest beside a compaction.
+
+| Run | Result |
+|---|---|
+| `make lint` and `make test` | 1,159 tests passed |
+| The soak, seed 0, 12 minutes | No violation in 19,065 rounds, 550 faults and 710,771 replies. The largest growth from the second quarter to the last was 3% in a replica's processes (etcd's memory), and 8% in the load's file descriptors (77, 79, 78, 85) |
+| Separate machines, `load --duration 330`: 7 power losses (2 of all replicas), 8 partitions (1 one-way), a pause, a destroyed and replaced replica | No violation in 241 rounds and 219,874 replies. Median round 1.18 s; the longest took 20.1, 9.6 and 3.0 s. The empty replacement was ready 15 s after it began to rejoin |
+| The first `make demo` in a fresh clone, on 8 cores, with etcd installed and packages from a local mirror | 98 s: 41 s to install, 37 s to compile the kernels, 20 s for the demo |
+| The second `make demo` | 23 s. Both caught 3 of 3 corrupted banks, flagged 0 of 87 healthy snapshots, and passed `verify` |
+
+The round of 20.1 s is a documented halt. All replicas lost power, and were started 3 s later. After 4 s
+more, before it had answered the others, one lost power again for 5 s. The logs show a survivor waiting for
+that answer, as the second restart rule requires, and ready 18 s after the first loss.
+
 ## Earlier figures
 
 At `7bc0eaf` the soak had no violation in 15,597 rounds and 550 faults. At `bfe63c6`, separate machines
@@ -157,6 +177,6 @@ etcd 3.5.30 soak is from `27e1330`. A soak at `72b4686` had no violation in 16,5
 At `c579c61` the soak failed, after 14,985 rounds and 466 faults: a restore from a survivor stopped with
 a checksum error. The survivor's etcd had a damaged old revision of the head, presumably from an earlier
 bit flip, and only a restore reads old revisions. No promise was broken, and the same disk restored once
-the search for past heads ended at a damaged one. The manual's soak, with the same seed, and its run on
-separate machines are from that fix, `927f130`. Just before it, the same run on separate machines had no
-violation in 306 rounds.
+the search for past heads ended at a damaged one. At that fix, `927f130`, the soak with the same seed had
+no violation in 16,932 rounds and 550 faults, and separate machines had none in 244 rounds, of which the
+longest took 9.4 s. Just before it, the same run on separate machines had no violation in 306 rounds.
