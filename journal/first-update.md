@@ -145,3 +145,32 @@ malloc arena as with many (28 and 19 s against 30 and 17 s).
 PyG's times fall with the size and the client's do not: a round samples the same number of rows and
 accounts from 400K accounts on, and needs about 1 s of CPU time, much of it under the GIL. A
 process has 0.2 GiB after its imports and 0.4 GiB after a round on any graph.
+
+## All of it on an idle machine
+
+8 cores of an idle EPYC virtual machine. `--suite scale` at 4M, alternating, three runs each:
+
+| | 8afc1e6 | 7414144 |
+|---|---|---|
+| First update after imports | 6.33, 4.39, 3.94 s | 3.23, 3.20, 2.72 s |
+| Steady round | 1.19, 0.95, 0.91 s | 0.52, 0.52, 0.47 s |
+| Inference | 9.2, 7.8, 7.1 s | 4.5, 4.2, 3.6 s |
+| Repair | 12.0, 10.7, 8.9 s | 4.3, 4.0, 3.5 s |
+| Peak anonymous memory in rounds | 0.90, 0.95, 0.92 GiB | 0.70, 0.76, 0.72 GiB |
+
+| Two machines of one type | 4adf471 | 7414144 |
+|---|---|---|
+| 40M in 32 GiB: first update after imports | 33.4 s | 46.5 s |
+| Steady round | 1.15 s | 1.11 s |
+| Inference and repair | 44.8 and 27.2 s | 45.7 and 28.2 s |
+| The machine's memory bandwidth in that run | 71 GB/s | 47 GB/s |
+| Beside PyG at 4M: first update, steady round, memory | 6.0x, 6.6x, 0.20 | 5.8x, 5.8x, 0.19 |
+
+The cause of the slower first update at 40M is not known. The second machine measured slower in every
+respect, and the ingest between those commits gained only checks, which did not show at 4M. Against
+the median at 4M, the two runs cost 1.04 and 1.45 times as much per transfer; against the fastest 4M
+run, the slower one costs 1.7 times as much. So the faster ingest at 4M has not been shown to carry
+over to 40M in 32 GiB, where the older code took 40 to 44 s.
+
+At 1M the ratios are 2.2x and 2.05x. Loading the kernels of the signature and training during the
+first ingest would save about 0.15 s there, once per process, and was not built.

@@ -58,7 +58,7 @@ def _measure_restart(config_path: Path) -> dict:
 def _measure_sliding_window(dataset: Dataset, config_path: Path, first_step: int) -> dict:
     """Append with each round. One round also expires a part, and the next 30% of the parts.
 
-    That makes a compaction copy the live rows, and the following append waits for it.
+    That makes a compaction copy the live rows, beside the following appends.
     """
     expired_counts = [0, 1, math.ceil(0.3 * dataset.part_count), 0, 0, 0]
     for step, expired_count in enumerate(expired_counts, first_step):
