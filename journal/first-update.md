@@ -174,3 +174,14 @@ over to 40M in 32 GiB, where the older code took 40 to 44 s.
 
 At 1M the ratios are 2.2x and 2.05x. Loading the kernels of the signature and training during the
 first ingest would save about 0.15 s there, once per process, and was not built.
+
+To rule out a regression, the ingest alone was then timed alternately on a third machine, in 32 GiB and
+from a cold cache:
+
+| Seconds | 8afc1e6 | 4adf471 | 7414144 |
+|---|---|---|---|
+| 4M | 4.7, 3.5, 3.0 | 2.3, 2.3, 2.3 | 2.4, 2.1, 2.4 |
+| 40M | 31.4, 34.4, 32.2 | 31.9, 30.4, 30.8 | 31.0, 27.0, 32.5 |
+
+The two later commits are equal, at 1.3 times the cost per transfer. At 40M they are hardly faster than
+the older code. There the input and the store together exceed the memory, which is the likely limit.
