@@ -180,3 +180,22 @@ bit flip, and only a restore reads old revisions. No promise was broken, and the
 the search for past heads ended at a damaged one. At that fix, `927f130`, the soak with the same seed had
 no violation in 16,932 rounds and 550 faults, and separate machines had none in 244 rounds, of which the
 longest took 9.4 s. Just before it, the same run on separate machines had no violation in 306 rounds.
+
+## Open: a restore does not fence intact replicas
+
+The test suite passed on 7414144, and then failed once on the same source, in
+`test_promises_hold_under_faults[restore-5]`. It was not run again, and the test is unchanged.
+
+A backup had been restored on replica 1, and all five replicas started together with intact disks.
+Replicas 2, 4 and 5 asked for statuses before replica 1 listened. Four answers satisfy the start rule,
+so they resumed the old cluster and committed versions 59 to 170. Replica 3 saw the higher epoch and
+joined replica 1, which never had a majority. After 30 s, `monitor_state` saw that epoch, and the three
+exited. A restart would have made them discard versions that banks had fetched. The test stopped at
+the exits, so that step is inferred from the code.
+
+To the old members, a restored replica that is silent looks like any lost replica, which they must
+survive. Checking the epochs again just before a member serves would have prevented this run, but only
+shortens the window. A complete fix belongs on the restored side: it must not replace a cluster that has
+committed since the restore, for example by comparing its version floor with the old members' heads
+before any of them discards its data. Neither is built. The operator guide now has the other data
+directories moved aside first, which is the case that `restore_backup empty` tests.
