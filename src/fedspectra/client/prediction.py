@@ -10,9 +10,10 @@ from fedspectra.client.config import ClientConfig
 from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work, try_lock_state
+from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.graph.version import Graph
 from fedspectra.learning import adapt_parameters, predict_scores
-from fedspectra.protocol.errors import ConfigurationError, StorageError, UnavailableError
+from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.files import replace_atomically
 from fedspectra.protocol.update import ModelVersion
 
@@ -78,17 +79,15 @@ def check_output_path(path: Path) -> None:
 def write_scores(scores: pl.DataFrame, path: Path) -> None:
     """Replace `path`, a Parquet or CSV file, with `scores` atomically."""
     check_output_path(path)
-    try:
-        with replace_atomically(path) as temporary_path, temporary_path.open("wb") as file:
-            if path.suffix.lower() == ".csv":
-                _escape_formulas(scores).write_csv(file)
-            else:
-                scores.write_parquet(file)
-    except (OSError, pl.exceptions.ComputeError) as error:  # The Parquet writer wraps an OSError.
-        raise StorageError(
-            f"{path}: cannot write the scores ({error}). "
-            "Check the disk's free space and permissions."
-        ) from error
+    with (
+        translate_write_errors(path, "the scores"),
+        replace_atomically(path) as temporary_path,
+        temporary_path.open("wb") as file,
+    ):
+        if path.suffix.lower() == ".csv":
+            _escape_formulas(scores).write_csv(file)
+        else:
+            scores.write_parquet(file)
 
 
 def _escape_formulas(scores: pl.DataFrame) -> pl.DataFrame:

@@ -7,9 +7,9 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
+from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.changes import Change, RepairResult
-from fedspectra.protocol.errors import StorageError
 
 FORMAT_VERSION = 1
 DETAILED_ROW_COUNT = 1_000_000
@@ -40,15 +40,11 @@ def write_repair_report(path: Path, snapshot: Graph, result: RepairResult) -> No
     # The name is fixed, so that the next report overwrites the file of a killed process.
     temporary_path = path.with_name(f".{path.name}.tmp")
     try:
-        pl.concat(frames, how="diagonal").sink_parquet(
-            temporary_path, compression="lz4", metadata=metadata, sync_on_close="data"
-        )
-        temporary_path.replace(path)
-    except (OSError, pl.exceptions.ComputeError) as error:  # The Parquet writer wraps an OSError.
-        raise StorageError(
-            f"{path}: cannot write the repair report ({error}). "
-            "Check the disk's free space and permissions."
-        ) from error
+        with translate_write_errors(path, "the repair report"):
+            pl.concat(frames, how="diagonal").sink_parquet(
+                temporary_path, compression="lz4", metadata=metadata, sync_on_close="data"
+            )
+            temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
 
