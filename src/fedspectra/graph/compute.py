@@ -82,7 +82,7 @@ def _warn_without_cache() -> None:
 
 
 def view_read_only(array: NDArray[Any]) -> NDArray[Any]:
-    """Return `array` with the type of a stored array, so that a kernel is compiled only once."""
+    """Return a read-only view, so that a kernel is not compiled again for a writable `array`."""
     view = array.view()
     view.flags.writeable = False
     return view
