@@ -181,7 +181,7 @@ the search for past heads ended at a damaged one. At that fix, `927f130`, the so
 no violation in 16,932 rounds and 550 faults, and separate machines had none in 244 rounds, of which the
 longest took 9.4 s. Just before it, the same run on separate machines had no violation in 306 rounds.
 
-## Open: a restore does not fence intact replicas
+## A restore did not fence intact replicas
 
 The test suite passed on 7414144, and then failed once on the same source, in
 `test_promises_hold_under_faults[restore-5]`. It was not run again, and the test is unchanged.
@@ -197,5 +197,4 @@ To the old members, a restored replica that is silent looks like any lost replic
 survive. Checking the epochs again just before a member serves would have prevented this run, but only
 shortens the window. A complete fix belongs on the restored side: it must not replace a cluster that has
 committed since the restore, for example by comparing its version floor with the old members' heads
-before any of them discards its data. Neither is built. The operator guide now has the other data
-directories moved aside first, which is the case that `restore_backup empty` tests.
+before any of them discards its data. [restore-fencing.md](restore-fencing.md) has the fix.

@@ -2,7 +2,8 @@
 
 A restore runs on one stopped replica. It creates a one-member etcd cluster with a higher epoch,
 which the other replicas join with their own etcd data discarded. Its first version is above the
-operator's version floor, so no version number is used twice.
+operator's version floor, so no version number is used twice. `etcd.start_rule.select_epoch` decides
+whether it takes effect.
 """
 
 import asyncio
@@ -240,7 +241,7 @@ async def _replace_member(
     # The time orders restores on replicas whose disks are empty, which know no earlier epoch.
     epoch = max(storage.read_state().epoch + 1, time.time_ns())
     async with _open_scratch_storage(storage) as staging:
-        staging.write_state(MemberState(epoch=epoch, is_founder=True))
+        staging.write_state(MemberState(epoch=epoch, is_founder=True, is_tentative=True))
         async with run_standalone_member(config, staging) as gateway:
             for write in writes:
                 await gateway.transact(success=[write])

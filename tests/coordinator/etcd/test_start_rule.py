@@ -1,10 +1,17 @@
 """Exhaustive checks of the start rule over small logs, with rolled-back and empty disks."""
 
-from itertools import combinations, combinations_with_replacement
+from itertools import combinations, combinations_with_replacement, product
 
 import pytest
 
-from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus, can_bootstrap, can_start
+from fedspectra.coordinator.etcd.start_rule import (
+    NO_LOG,
+    MemberStatus,
+    can_bootstrap,
+    can_exclude_restore,
+    can_start,
+    select_epoch,
+)
 from fedspectra.coordinator.etcd.wal import LogPosition
 
 TERM = 2
@@ -99,3 +106,41 @@ def test_bootstrap_needs_every_replica_to_be_without_history():
     assert can_bootstrap({**statuses, "c": MemberStatus()}, "abc")
     assert not can_bootstrap({**statuses, "c": MemberStatus(position=LogPosition(2, 4))}, "abc")
     assert not can_bootstrap({**statuses, "c": MemberStatus(epoch=1)}, "abc")
+
+
+RESTORED = MemberStatus(epoch=1, is_tentative=True, position=LogPosition(TERM, 1))
+STOPPED = MemberStatus(position=LogPosition(TERM, 9))
+RESUMED = MemberStatus(may_postdate_restore=True, position=LogPosition(TERM, 9))
+RUNNING = MemberStatus(is_voting=True, has_leader=True)
+EMPTY = MemberStatus()
+
+
+def iter_answers(statuses):
+    for answering in iter_subsets(range(len(statuses))):
+        yield {str(index): statuses[index] for index in answering}
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_restore_takes_effect_unless_a_majority_may_have_committed_after_it(replica_count):
+    for others in product([RESTORED, STOPPED, RESUMED, RUNNING, EMPTY], repeat=replica_count - 1):
+        answer_sets = iter_answers([RESTORED, *others])
+        epochs = {select_epoch(statuses, replica_count) for statuses in answer_sets}
+        has_old_majority = others.count(RESUMED) + others.count(RUNNING) > replica_count // 2
+        assert epochs == ({0} if has_old_majority else {0, 1}), others
+
+
+def test_confirmed_restore_holds_against_any_older_data():
+    confirmed = MemberStatus(epoch=1, position=LogPosition(TERM, 1))
+    assert select_epoch({"a": confirmed, "b": RESUMED, "c": RUNNING}, 3) == 1
+
+
+def test_unusable_log_does_not_block_a_restore():
+    damaged = MemberStatus(may_postdate_restore=True)
+    assert select_epoch({"a": RESTORED, "b": damaged, "c": RESUMED}, 3) == 1
+
+
+def test_only_the_answers_of_all_replicas_exclude_a_restore():
+    statuses = {"a": STOPPED, "b": RUNNING}
+    assert not can_exclude_restore(statuses, 0, 3)
+    assert not can_exclude_restore({**statuses, "c": RESTORED}, 0, 3)
+    assert can_exclude_restore({**statuses, "c": EMPTY}, 0, 3)

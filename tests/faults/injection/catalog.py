@@ -98,6 +98,7 @@ FAULT_GROUPS = {
     "restore": _name_faults(
         *((restores.restore_backup, state) for state in ("empty", "intact")),
         restores.restore_survivor,
+        restores.start_restored_replica_last,
     ),
     "client": _name_faults(
         (crashes.crash_clients_at, "save_update", "before", "intact"),

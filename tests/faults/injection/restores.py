@@ -10,7 +10,7 @@ from fedspectra.client.operator import OperatorClient
 from fedspectra.client.operator.backup import write_backup
 from tests.faults import history
 from tests.faults.cluster import Cluster
-from tests.faults.injection.targets import kill_all
+from tests.faults.injection.targets import OUTAGE_DURATION, kill_all
 from tests.faults.observer import TIMEOUT
 from tests.faults.replica import Replica
 
@@ -18,22 +18,43 @@ MAX_INTERRUPTION_DELAY = 3.0
 """Longer than most restores take, so that any step can be the last."""
 
 
-async def restore_backup(disks: str, cluster: Cluster, random: Random) -> None:
-    """Restore a backup taken under load, on `empty` or `intact` disks. The first try is killed."""
+async def take_backup_and_stop(cluster: Cluster, random: Random) -> tuple[int, str]:
+    """Return a version that the backup has, and the option that restores the backup."""
     kept_version, directory = cluster.observer.latest_version, cluster.directory / "backup"
     async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
         await write_backup(operator, directory)
     await cluster.wait_for_commits(random.randint(1, 5))
     await kill_all(cluster.replicas)
+    return kept_version, f"--backup={directory}"
+
+
+async def restore_backup(disks: str, cluster: Cluster, random: Random) -> None:
+    """Restore a backup taken under load, on `empty` or `intact` disks. The first try is killed."""
+    kept_version, backup_option = await take_backup_and_stop(cluster, random)
     for replica in cluster.replicas if disks == "empty" else ():
         await replica.destroy()
     replica, floor = random.choice(cluster.replicas), await choose_version_floor(cluster, random)
-    process = await replica.start_restore(f"--backup={directory}", f"--version-floor={floor}")
+    process = await replica.start_restore(backup_option, f"--version-floor={floor}")
     await asyncio.sleep(random.uniform(0, MAX_INTERRUPTION_DELAY))
     with contextlib.suppress(ProcessLookupError):
         process.kill()
     await process.communicate()
-    await run_restore(cluster, replica, floor, kept_version, f"--backup={directory}")
+    await run_restore(cluster, replica, floor, kept_version, backup_option)
+
+
+async def start_restored_replica_last(cluster: Cluster, random: Random) -> None:
+    """Restore a backup beside intact disks, whose replicas then start before the restored one."""
+    kept_version, backup_option = await take_backup_and_stop(cluster, random)
+    restored, *others = random.sample(cluster.replicas, len(cluster.replicas))
+    floor = await choose_version_floor(cluster, random)
+    source_version = await restore_replica(restored, floor, backup_option)
+    event = history.Restore(source_version, floor + 1, kept_version, time.monotonic())
+    cluster.history.write_event(event)
+    for replica in others:
+        await replica.start()
+    await asyncio.sleep(OUTAGE_DURATION)
+    await cluster.recover_replicas()
+    await cluster.wait_for_contributions()
 
 
 async def restore_survivor(cluster: Cluster, random: Random) -> None:
@@ -62,13 +83,18 @@ async def choose_version_floor(cluster: Cluster, random: Random) -> int:
     return await asyncio.to_thread(find_highest_base) + 1 + random.choice([0, 0, 40])
 
 
-async def run_restore(
-    cluster: Cluster, replica: Replica, floor: int, kept_version: int, *options: str
-) -> None:
+async def restore_replica(replica: Replica, floor: int, *options: str) -> int:
+    """Run the operator's command, and return the version that it restored."""
     process = await replica.start_restore(f"--version-floor={floor}", *options)
     output = (await process.communicate())[0].decode()
     assert process.returncode == 0, output
-    source_version = int(re.search(r"Restored version (\d+)", output)[1])
+    return int(re.search(r"Restored version (\d+)", output)[1])
+
+
+async def run_restore(
+    cluster: Cluster, replica: Replica, floor: int, kept_version: int, *options: str
+) -> None:
+    source_version = await restore_replica(replica, floor, *options)
     event = history.Restore(source_version, floor + 1, kept_version, time.monotonic())
     cluster.history.write_event(event)
     await cluster.recover_replicas()

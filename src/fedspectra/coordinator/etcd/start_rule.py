@@ -21,7 +21,11 @@ class MemberStatus(Message, frozen=True, kw_only=True):
     """What a replica tells the other replicas about its member."""
 
     epoch: int = 0
-    """Increased by each restore. The data of a lower epoch is obsolete."""
+    """Increased by each restore. Once that takes effect, the data of a lower epoch is obsolete."""
+    is_tentative: bool = False
+    """Whether the epoch is that of a restore which this member has not seen a majority confirm."""
+    may_postdate_restore: bool = False
+    """Whether the member may have voted after a restore that it did not know of."""
     is_voting: bool = False
     """Whether etcd is running, other than as a learner."""
     has_leader: bool = False
@@ -29,9 +33,35 @@ class MemberStatus(Message, frozen=True, kw_only=True):
     """NO_LOG if the data is absent or unusable. Not read while the member has a leader."""
 
 
-def find_peer_with_leader(statuses: Mapping[str, MemberStatus]) -> str | None:
-    """Return the first replica of the latest epoch that has a leader."""
-    epoch = max((status.epoch for status in statuses.values()), default=0)
+def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> int:
+    """Return the latest epoch that is confirmed, or that a majority of the replicas may join.
+
+    A restore cannot fence the stopped replicas, so they may have resumed without it. The majority
+    that did so intersects every other majority, and the restore then never takes effect.
+    """
+
+    def is_effective(epoch: int) -> bool:
+        if any(status.epoch == epoch and not status.is_tentative for status in statuses.values()):
+            return True
+        joining = [s for s in statuses.values() if s.epoch == epoch or _can_discard_data(s)]
+        return len(joining) > replica_count // 2
+
+    return max(filter(is_effective, {status.epoch for status in statuses.values()}), default=0)
+
+
+def _can_discard_data(status: MemberStatus) -> bool:
+    return not status.is_voting and (status.position == NO_LOG or not status.may_postdate_restore)
+
+
+def can_exclude_restore(
+    statuses: Mapping[str, MemberStatus], epoch: int, replica_count: int
+) -> bool:
+    """Return whether every replica answered, and none with an epoch after `epoch`."""
+    return len(statuses) == replica_count and all(s.epoch <= epoch for s in statuses.values())
+
+
+def find_peer_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> str | None:
+    """Return the first replica of `epoch` that has a leader."""
     names = (name for name, s in statuses.items() if s.has_leader and s.epoch == epoch)
     return min(names, default=None)
 

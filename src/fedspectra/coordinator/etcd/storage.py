@@ -13,12 +13,16 @@ import msgspec
 
 from fedspectra.coordinator.etcd.wal import LogSummary, read_log_summary
 from fedspectra.protocol.base import Message, compute_digest
-from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.protocol.files import sync_directory, try_lock_file, write_atomically
 
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"
 LOCK_TIMEOUT = 5.0
+
+
+class InvalidDataError(StorageError):
+    """The member's data is damaged, differs from the majority's, or predates a restore."""
 
 
 class MemberState(Message, frozen=True, kw_only=True):
@@ -30,6 +34,10 @@ class MemberState(Message, frozen=True, kw_only=True):
     """Whether the data is an unfinished copy, which a restart discards."""
     is_founder: bool = False
     """Whether a restore created the data, and no other replica has joined yet."""
+    is_tentative: bool = False
+    """Whether `epoch` is that of a restore which this member has not seen a majority confirm."""
+    may_postdate_restore: bool = False
+    """Whether the member started while a restore could not be excluded, and it still cannot."""
 
 
 class MemberStorage:
@@ -58,6 +66,12 @@ class MemberStorage:
         self._state_path.parent.mkdir(exist_ok=True)
         sync_directory(self.directory)
         write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
+
+    def update_state(self, **changes: bool) -> None:
+        """Record new values of the state's fields durably, if any of them differs."""
+        state = self.read_state()
+        if (updated := msgspec.structs.replace(state, **changes)) != state:
+            self.write_state(updated)
 
     def sync_data_directories(self) -> None:
         """Make the directories that etcd has created durable. etcd syncs only their files."""

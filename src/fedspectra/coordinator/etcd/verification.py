@@ -6,6 +6,7 @@ import time
 from collections import Counter
 
 from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS
+from fedspectra.coordinator.etcd.epochs import EpochMonitor
 from fedspectra.coordinator.etcd.gateway import (
     EtcdChecksumError,
     EtcdError,
@@ -18,9 +19,7 @@ from fedspectra.coordinator.etcd.membership import (
     list_members,
 )
 from fedspectra.coordinator.etcd.peers import PeerClient
-from fedspectra.coordinator.etcd.start_rule import find_peer_with_leader
-from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
-from fedspectra.protocol.errors import StorageError
+from fedspectra.coordinator.etcd.storage import InvalidDataError, MemberStorage
 
 logger = logging.getLogger(__name__)
 
@@ -29,20 +28,22 @@ CATCH_UP_TIMEOUT = 20.0
 _RETRY_DELAY = 0.05
 
 
-class InvalidDataError(StorageError):
-    """The member's data is damaged, differs from the majority's, or predates a restore."""
-
-
 class MemberVerifier:
     """Completes a join, and compares the member's state with a majority's."""
 
     def __init__(
-        self, majority: int, gateway: EtcdGateway, storage: MemberStorage, peers: PeerClient
+        self,
+        majority: int,
+        gateway: EtcdGateway,
+        storage: MemberStorage,
+        peers: PeerClient,
+        epochs: EpochMonitor,
     ) -> None:
         self._majority = majority
         self._gateway = gateway
         self._storage = storage
         self._peers = peers
+        self._epochs = epochs
 
     async def wait_until_verified(self) -> None:
         """Return once the member votes, has applied a write barrier and has a majority's state."""
@@ -56,30 +57,22 @@ class MemberVerifier:
             except EtcdError as error:
                 logger.debug("etcd member is not verified: %s", error)
             if time.monotonic() > deadline:
-                if await self._find_peer_with_leader() and not await self._has_leader():
+                if await self._epochs.find_peer_with_leader() and not await self._has_leader():
                     raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
                 deadline = time.monotonic() + CATCH_UP_TIMEOUT
             await asyncio.sleep(_RETRY_DELAY)
         self._storage.sync_data_directories()
-        if (state := self._storage.read_state()).is_founder:
-            self._storage.write_state(MemberState(epoch=state.epoch))
+        self._storage.update_state(is_founder=False, is_tentative=False)
 
     async def monitor_state(self) -> None:
         """Repeat the checks until one raises InvalidDataError."""
         while True:
             await asyncio.sleep(CHECK_INTERVAL)
-            await self._find_peer_with_leader()
+            await self._epochs.find_peer_with_leader()
             try:
                 await self._is_state_confirmed()
             except EtcdError as error:
                 logger.debug("skipping a comparison of the etcd state: %s", error)
-
-    async def _find_peer_with_leader(self) -> str | None:
-        statuses = await self._peers.fetch_statuses()
-        for name, status in statuses.items():
-            if status.epoch > self._storage.read_state().epoch:
-                raise InvalidDataError(f"a restore on {name} has replaced this replica's etcd data")
-        return find_peer_with_leader(statuses)
 
     async def _has_leader(self) -> bool:
         try:
@@ -90,10 +83,10 @@ class MemberVerifier:
 
     async def _finish_join(self) -> None:
         if (await self._gateway.call("maintenance/status", {})).get("isLearner"):
-            if (peer := await self._find_peer_with_leader()) is not None:
+            if (peer := await self._epochs.find_peer_with_leader()) is not None:
                 await self._peers.call_peer(peer, "promote", type(None))
             raise EtcdUnavailableError("the member is a learner")
-        self._storage.write_state(MemberState(epoch=self._storage.read_state().epoch))
+        self._storage.update_state(is_joining=False)
 
     async def _is_state_confirmed(self) -> bool:
         members = await list_members(self._gateway)
