@@ -1,0 +1,64 @@
+"""Versions commit after a restore on a silent replica, and then one disk fails."""
+
+from random import Random
+
+from tests.faults.cluster import Cluster, ClusterSettings, run_cluster
+from tests.faults.injection import restores
+from tests.faults.injection.targets import kill_all
+from tests.faults.load import Workload
+from tests.faults.replica import Replica
+
+
+async def stop_all_and_restore(cluster: Cluster, replica: Replica) -> None:
+    random = Random(0)
+    _, backup_option = await restores.take_backup_and_stop(cluster, random)
+    floor = await restores.choose_version_floor(cluster, random)
+    await restores.restore_replica(replica, floor, backup_option)
+
+
+async def assert_no_version_is_lost(cluster: Cluster) -> None:
+    await cluster.recover_replicas()
+    await cluster.wait_for_contributions()
+    # The history has no restore, so the checker requires every version.
+    assert await cluster.check_promises() == []
+
+
+async def test_rolled_back_disk_does_not_reactivate_a_cancelled_restore(tmp_path):
+    async with run_cluster(tmp_path, ClusterSettings(replica_count=5)) as cluster:
+        restored, *others = cluster.replicas
+        await cluster.start_load(Workload())
+        await stop_all_and_restore(cluster, restored)
+        await restored.copy_disk()
+        for replica in others:
+            await replica.start()
+        await cluster.wait_for_commits()
+        await cluster.recover_replicas()
+        await cluster.wait_for_commits(30)
+        assert "the restore is cancelled" in restored.log_path.read_text()
+        await kill_all(cluster.replicas)
+        await restored.roll_back_disk()
+        await assert_no_version_is_lost(cluster)
+
+
+async def test_empty_disk_does_not_activate_a_restore_that_precedes_commits(tmp_path):
+    async with run_cluster(tmp_path, ClusterSettings(replica_count=5)) as cluster:
+        restored, non_voter, *voters = cluster.replicas
+        await cluster.start_load(Workload())
+        # With the shortest log, `non_voter` is not needed for a quorum.
+        await non_voter.kill()
+        await cluster.wait_for_commits()
+        await stop_all_and_restore(cluster, restored)
+        log_size = non_voter.log_path.stat().st_size
+        await non_voter.start()
+        await cluster.wait_until(
+            f"{non_voter.name} waits for a quorum",
+            lambda: b"no quorum" in non_voter.log_path.read_bytes()[log_size:],
+        )
+        # It answers status requests, but cannot start etcd.
+        non_voter.set_disk_full(True)
+        for replica in voters:
+            await replica.start()
+        await cluster.wait_for_commits()
+        await voters[0].destroy()
+        await kill_all(cluster.replicas)
+        await assert_no_version_is_lost(cluster)
