@@ -21,20 +21,43 @@ no rule on their side alone can prevent the commits. Only the discarding can be 
 | Refuse to join until the operator deletes the intact disks | Safe, but restoring beside intact disks is the recovery from a forked chain, and deleting by hand keeps no copy |
 | Compare each stopped member's head with the version floor | A stopped follower's commit index lags its log, so its head can be too low. The guide also advises a floor 1,000 too high, below which the versions would still be dropped. Not built |
 | Record the time of each start, and compare it with the restore's | Safety would rest on clocks. Not built |
-| Record which replicas were silent at a start | Tells a restore on the silent replica from one on another, but needs the founder's name in every status. The gain is one cancelled restore less while a replica is down. Not built |
-| Record whether any replica was silent at a start | Chosen |
+| Record at each start whether a replica was silent | Built first, and wrong: see below |
+| Compare raft terms with the log that the restore replaced | Chosen |
+
+## The first design: a flag
+
+A member that started while a replica was silent set a durable flag, and cleared it once all had
+answered without a restore. A commit after a restore left a majority with the flag, and a restore
+needed a majority without it. It passed the three scenarios, the whole suite, and 77 more runs with new
+seeds. An independent review then reproduced these with real processes:
+
+| Sequence, with 5 replicas | Result |
+|---|---|
+| A restore is cancelled and the flags clear. Later the restored disk is rolled back to a snapshot | The restore took effect: version 64 became 46 |
+| Three replicas commit after a restore, and one of them loses its disk | The empty one counted as unflagged: version 54 became 46 |
+| The replicas are in a crash loop, and the operator stops them one by one | All were flagged, and 0 of 3 restores took effect |
+| One replica is gone for good, so the flags never clear | A halt, and then a cancelled restore |
+| Two flagged replicas predate an earlier restore, and a second one is needed | A halt with all five answering |
+| A rolling upgrade | The old replicas exited on the new status fields |
+
+The flag was evidence that had to be cleared, and it was cleared both too early and too late.
 
 ## Choice
 
-All replicas are stopped during a restore, so a member that votes after it has started after it. At
-that start the restored replica was either silent or showed its epoch, and the member sets
-`may_postdate_restore` before etcd runs. A commit after the restore therefore leaves a majority with
-the flag. A restore needs a majority without it, and two majorities intersect. The flag is cleared
-when all replicas answer with no later epoch, since no restore can precede that moment.
+Raft already keeps evidence that is never cleared. All replicas are stopped during a restore, so a
+cluster that resumes must elect a leader, and its term exceeds that of every earlier log entry. The
+restore records the last term of the log that it replaces. A commit after it leaves a later term on a
+majority, which intersects any majority that answers with logs. Empty replicas are no evidence, so they
+count only when they and the restored ones are a majority themselves. That is the loss for which
+`restore` exists. This design needs no write at a start and no polling, and has less code.
 
-The first draft let only the founder be tentative. That repeats the observed race: one replica joins
-on statuses that are a moment old, and its epoch then looks confirmed to the three that resumed. A
-joining member now stays tentative until it is verified, which needs a majority of voters.
+Its cost is that a leader elected between the first and the last stop looks like a later one. A restore
+on the replica that was stopped first can then be cancelled. That loses nothing, the log names the
+remedy, and it concerns only restores beside an intact majority.
+
+If only the founder were tentative, the observed race would remain: one replica joins on statuses that
+are a moment old, and its epoch then looks confirmed to the three that resumed. A joining member
+therefore stays tentative until it is verified, which needs a majority of voters.
 
 A cancelled restore needs no new mechanism. Its members count as empty, and rejoin after the old
 cluster has committed a write without them.
@@ -43,7 +66,3 @@ With these rules alone, starting five replicas at once would restore or cancel d
 listens first. A new process therefore waits 10 s for a silent replica, unless another one already
 votes. That costs 10 s, once, when 4 of 5 replicas return from a total outage. No committed write
 depends on it.
-
-Setting the flag whenever a running member finds a peer silent would also cover a restore that is
-run, against the instructions, behind a partition. It was rejected: an operator who stops the replicas
-one by one would set the flag on the later ones, and the restore would be cancelled.

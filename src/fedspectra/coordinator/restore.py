@@ -21,7 +21,12 @@ from fedspectra.coordinator.config import Genesis, ReplicaConfig, read_genesis
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
-from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage, open_member_storage
+from fedspectra.coordinator.etcd.storage import (
+    EpochTerm,
+    MemberState,
+    MemberStorage,
+    open_member_storage,
+)
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore, read_past_heads
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
@@ -238,10 +243,12 @@ async def _replace_member(
     ]
     record = _RestoreRecord(backup.header_digest, version_floor, backup.enrollments)
     writes.append(Put(_RESTORE_KEY, msgspec.json.encode(record)))
+    state, log = storage.read_state(), storage.read_log()
+    replaced_term = state.replaced_term or EpochTerm(state.epoch, log.position.term if log else 0)
     # The time orders restores on replicas whose disks are empty, which know no earlier epoch.
-    epoch = max(storage.read_state().epoch + 1, time.time_ns())
+    epoch = max(state.epoch + 1, time.time_ns())
     async with _open_scratch_storage(storage) as staging:
-        staging.write_state(MemberState(epoch=epoch, is_founder=True, is_tentative=True))
+        staging.write_state(MemberState(epoch=epoch, is_founder=True, replaced_term=replaced_term))
         async with run_standalone_member(config, staging) as gateway:
             for write in writes:
                 await gateway.transact(success=[write])

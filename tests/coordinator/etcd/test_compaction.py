@@ -5,8 +5,7 @@ import pytest
 from fedspectra.coordinator.etcd import compaction, verification
 from fedspectra.coordinator.etcd.gateway import EtcdCompactedError
 from fedspectra.coordinator.etcd.membership import MISSING_REVISION
-from fedspectra.coordinator.etcd.storage import InvalidDataError
-from fedspectra.coordinator.etcd.verification import MemberVerifier
+from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
 from tests.coordinator.etcd.member_cluster import MemberCluster
 from tests.polling import TIMEOUT
 
@@ -67,7 +66,7 @@ class CompactedPeers:
 
 
 async def compare_state(cluster, peers):
-    verifier = MemberVerifier(2, cluster.members[0].gateway, None, peers, None)
+    verifier = MemberVerifier(cluster.configs[0], cluster.members[0].gateway, None, peers, None)
     return await cluster.retry_request(verifier._is_state_confirmed)
 
 

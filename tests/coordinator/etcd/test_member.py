@@ -10,7 +10,7 @@ from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.membership import list_members
 from fedspectra.coordinator.etcd.operations import append_checksum
-from fedspectra.coordinator.etcd.storage import InvalidDataError
+from fedspectra.coordinator.etcd.verification import InvalidDataError
 from fedspectra.protocol.errors import ConfigurationError
 from tests.coordinator.etcd.member_cluster import MemberCluster
 

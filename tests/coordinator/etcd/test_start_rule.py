@@ -8,10 +8,10 @@ from fedspectra.coordinator.etcd.start_rule import (
     NO_LOG,
     MemberStatus,
     can_bootstrap,
-    can_exclude_restore,
     can_start,
     select_epoch,
 )
+from fedspectra.coordinator.etcd.storage import EpochTerm
 from fedspectra.coordinator.etcd.wal import LogPosition
 
 TERM = 2
@@ -108,39 +108,51 @@ def test_bootstrap_needs_every_replica_to_be_without_history():
     assert not can_bootstrap({**statuses, "c": MemberStatus(epoch=1)}, "abc")
 
 
-RESTORED = MemberStatus(epoch=1, is_tentative=True, position=LogPosition(TERM, 1))
+RESTORED = MemberStatus(epoch=1, replaced_term=EpochTerm(0, TERM), position=LogPosition(TERM, 1))
 STOPPED = MemberStatus(position=LogPosition(TERM, 9))
-RESUMED = MemberStatus(may_postdate_restore=True, position=LogPosition(TERM, 9))
+RESUMED = MemberStatus(position=LogPosition(TERM + 1, 10))
 RUNNING = MemberStatus(is_voting=True, has_leader=True)
 EMPTY = MemberStatus()
 
 
-def iter_answers(statuses):
-    for answering in iter_subsets(range(len(statuses))):
-        yield {str(index): statuses[index] for index in answering}
+def select_among(statuses, replica_count):
+    return select_epoch({str(index): each for index, each in enumerate(statuses)}, replica_count)
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
-def test_restore_takes_effect_unless_a_majority_may_have_committed_after_it(replica_count):
+def test_restore_never_replaces_a_majority_that_has_resumed(replica_count):
+    """The restored disk is one lost disk, so with 5 replicas another one may be empty."""
+    minority = replica_count // 2
+    for others in product([STOPPED, RESUMED, RUNNING], repeat=replica_count - 1):
+        if others.count(STOPPED) >= minority:
+            continue
+        for empty_count in range(minority):
+            statuses = [RESTORED, *[EMPTY] * empty_count, *others[empty_count:]]
+            for answering in iter_subsets(range(replica_count)):
+                assert select_among([statuses[i] for i in answering], replica_count) == 0, statuses
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_either_cluster_can_form_once_all_replicas_answer(replica_count):
     for others in product([RESTORED, STOPPED, RESUMED, RUNNING, EMPTY], repeat=replica_count - 1):
-        answer_sets = iter_answers([RESTORED, *others])
-        epochs = {select_epoch(statuses, replica_count) for statuses in answer_sets}
-        has_old_majority = others.count(RESUMED) + others.count(RUNNING) > replica_count // 2
-        assert epochs == ({0} if has_old_majority else {0, 1}), others
+        later_count = others.count(RESUMED) + others.count(RUNNING)
+        can_resume = later_count > 0 and later_count + others.count(STOPPED) > replica_count // 2
+        assert select_among([RESTORED, *others], replica_count) == (0 if can_resume else 1), others
 
 
-def test_confirmed_restore_holds_against_any_older_data():
+def test_restore_on_an_empty_disk_needs_a_majority_without_data():
+    restored = MemberStatus(epoch=1, replaced_term=EpochTerm(0, 0), position=LogPosition(TERM, 1))
+    assert select_among([restored, STOPPED, STOPPED], 3) == 0
+    assert select_among([restored, STOPPED, EMPTY], 3) == 1
+
+
+def test_data_from_before_a_confirmed_restore_counts_as_lost():
     confirmed = MemberStatus(epoch=1, position=LogPosition(TERM, 1))
-    assert select_epoch({"a": confirmed, "b": RESUMED, "c": RUNNING}, 3) == 1
+    assert select_among([confirmed, RESUMED, RUNNING], 3) == 1
+    restored = MemberStatus(epoch=2, replaced_term=EpochTerm(0, 0), position=LogPosition(TERM, 1))
+    assert select_among([restored, confirmed, RESUMED], 3) == 2
 
 
-def test_unusable_log_does_not_block_a_restore():
-    damaged = MemberStatus(may_postdate_restore=True)
-    assert select_epoch({"a": RESTORED, "b": damaged, "c": RESUMED}, 3) == 1
-
-
-def test_only_the_answers_of_all_replicas_exclude_a_restore():
-    statuses = {"a": STOPPED, "b": RUNNING}
-    assert not can_exclude_restore(statuses, 0, 3)
-    assert not can_exclude_restore({**statuses, "c": RESTORED}, 0, 3)
-    assert can_exclude_restore({**statuses, "c": EMPTY}, 0, 3)
+def test_later_of_two_restores_takes_effect():
+    later = MemberStatus(epoch=2, replaced_term=EpochTerm(0, TERM), position=LogPosition(TERM, 1))
+    assert select_among([RESTORED, later, STOPPED], 3) == 2

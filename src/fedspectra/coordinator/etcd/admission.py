@@ -14,7 +14,6 @@ from fedspectra.coordinator.etcd.start_rule import (
     NO_LOG,
     MemberStatus,
     can_bootstrap,
-    can_exclude_restore,
     can_start,
     find_peer_with_leader,
     select_epoch,
@@ -39,31 +38,25 @@ class MemberAdmission:
 
     async def request_start(self, own_status: MemberStatus) -> list[str]:
         """Prepare the data and return etcd's flags, or raise EtcdError with a reason to wait."""
-        replica_count = len(self._config.replicas)
-        statuses = {**await self._peers.fetch_statuses(), self._config.name: own_status}
-        epoch = select_epoch(statuses, replica_count)
-        flags = await self._prepare_start(statuses, epoch)
-        self._storage.update_state(
-            may_postdate_restore=not can_exclude_restore(statuses, epoch, replica_count)
-        )
-        return flags
-
-    async def _prepare_start(self, statuses: Mapping[str, MemberStatus], epoch: int) -> list[str]:
-        config, own_status = self._config, statuses[self._config.name]
+        config = self._config
         names = [replica.name for replica in config.replicas]
         log = await asyncio.to_thread(self._storage.read_log)
+        statuses = {**await self._peers.fetch_statuses(), config.name: own_status}
+        epoch = select_epoch(statuses, len(names))
         has_current_log = log is not None and own_status.epoch == epoch
         if (peer := find_peer_with_leader(statuses, epoch)) is not None:
             is_usable = has_current_log and own_status.position != NO_LOG
             member_id = log.member_id if log and is_usable else None
-            is_tentative = all(s.is_tentative for s in statuses.values() if s.epoch == epoch)
-            joining_state = MemberState(epoch=epoch, is_joining=True, is_tentative=is_tentative)
+            joining_state = MemberState(
+                epoch=epoch, is_joining=True, replaced_term=statuses[peer].replaced_term
+            )
             return await self._start_through_peer(peer, member_id, joining_state)
         if log is None and can_bootstrap(statuses, names):
             logger.info("creating the etcd cluster")
             self._storage.discard_data()
             self._storage.write_state(MemberState())
             return create_cluster_flags({r.name: r.peer_url for r in config.replicas}, "new")
+        is_restore_pending = any(status.epoch > epoch for status in statuses.values())
         # A replica of another epoch is not a member of this cluster, so it counts as empty.
         statuses = {
             name: status if status.epoch == epoch else MemberStatus()
@@ -73,9 +66,12 @@ class MemberAdmission:
             self._is_only_member(statuses) or self._can_resume(statuses, names)
         ):
             return []
+        reason = "waiting for the replicas with the latest data to form a quorum"
         if silent_names := ", ".join(name for name in names if name not in statuses):
-            raise EtcdUnavailableError(f"no quorum, and no answer from {silent_names}")
-        raise EtcdUnavailableError("waiting for the replicas with the latest data to form a quorum")
+            reason = f"no quorum, and no answer from {silent_names}"
+        raise EtcdUnavailableError(
+            f"a restore is pending; {reason}" if is_restore_pending else reason
+        )
 
     def _can_resume(self, statuses: Mapping[str, MemberStatus], names: Sequence[str]) -> bool:
         is_wait_over = (
@@ -103,7 +99,10 @@ class MemberAdmission:
                 "Stop it and delete its data directory."
             )
         if self._storage.read_state().epoch > joining_state.epoch:
-            logger.warning("the restore is cancelled, because %s has resumed without it", peer)
+            logger.warning(
+                "the restore is cancelled, because a majority of the replicas may have later data. "
+                "To force it, move etcd/ out of their data directories and restore again."
+            )
         logger.warning("etcd data is absent, outdated or damaged; rejoining through %s", peer)
         await asyncio.to_thread(self._storage.discard_data)
         self._storage.write_state(joining_state)

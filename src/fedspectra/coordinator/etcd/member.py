@@ -13,13 +13,12 @@ import aiohttp
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.admission import MemberAdmission
 from fedspectra.coordinator.etcd.compaction import compact_history
-from fedspectra.coordinator.etcd.epochs import EpochMonitor
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_handler
 from fedspectra.coordinator.etcd.process import EtcdExitedError, create_session, run_etcd
 from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus
-from fedspectra.coordinator.etcd.storage import InvalidDataError, open_member_storage
-from fedspectra.coordinator.etcd.verification import MemberVerifier
+from fedspectra.coordinator.etcd.storage import open_member_storage
+from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.errors import unwrap_exception_group
 
@@ -77,15 +76,14 @@ class EtcdMember:
             self._storage_opened.set()
             peers = PeerClient(config, peer_session)
             admission = MemberAdmission(config, self._storage, peers)
-            epochs = EpochMonitor(config, self._storage, peers, self._read_status)
             verifier = MemberVerifier(
-                config.majority, self._unverified_gateway, self._storage, peers, epochs
+                config, self._unverified_gateway, self._storage, peers, self._read_status
             )
             while True:
                 flags = await self._wait_for_admission(admission)
                 try:
                     with unwrap_exception_group():
-                        await self._run_process(flags, verifier, epochs)
+                        await self._run_process(flags, verifier)
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
@@ -115,16 +113,13 @@ class EtcdMember:
             log = await asyncio.to_thread(self._storage.read_log)
         return MemberStatus(
             epoch=state.epoch,
-            is_tentative=state.is_tentative,
-            may_postdate_restore=state.may_postdate_restore,
+            replaced_term=state.replaced_term,
             is_voting=self._is_running and not state.is_joining,
             has_leader=has_leader,
             position=log.position if log else NO_LOG,
         )
 
-    async def _run_process(
-        self, flags: list[str], verifier: MemberVerifier, epochs: EpochMonitor
-    ) -> None:
+    async def _run_process(self, flags: list[str], verifier: MemberVerifier) -> None:
         """Run etcd until it fails."""
         self._set_waiting_reason("catching up")
         self._is_running = True
@@ -139,7 +134,6 @@ class EtcdMember:
                 await verifier.wait_until_verified()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
-                tasks.create_task(epochs.exclude_restore(lambda: self.has_leader))
                 await verifier.monitor_state()
         finally:
             self._ready.clear()

@@ -9,6 +9,7 @@ write that the quorum lacks would have to be on every member outside it.
 from collections.abc import Mapping, Sequence
 from itertools import combinations
 
+from fedspectra.coordinator.etcd.storage import EpochTerm
 from fedspectra.coordinator.etcd.wal import LogPosition
 from fedspectra.protocol.base import Message
 
@@ -17,15 +18,15 @@ NO_LOG = LogPosition(0, 0)
 BOOTSTRAP_TERM = 1
 
 
-class MemberStatus(Message, frozen=True, kw_only=True):
-    """What a replica tells the other replicas about its member."""
+class MemberStatus(
+    Message, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=False
+):
+    """What a replica tells the other replicas, which may run another release, about its member."""
 
     epoch: int = 0
     """Increased by each restore. Once that takes effect, the data of a lower epoch is obsolete."""
-    is_tentative: bool = False
-    """Whether the epoch is that of a restore which this member has not seen a majority confirm."""
-    may_postdate_restore: bool = False
-    """Whether the member may have voted after a restore that it did not know of."""
+    replaced_term: EpochTerm | None = None
+    """Set while the restore of `epoch` is tentative. See `MemberState`."""
     is_voting: bool = False
     """Whether etcd is running, other than as a learner."""
     has_leader: bool = False
@@ -34,30 +35,34 @@ class MemberStatus(Message, frozen=True, kw_only=True):
 
 
 def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> int:
-    """Return the latest epoch that is confirmed, or that a majority of the replicas may join.
+    """Return the latest epoch that is confirmed, or whose tentative restore may take effect.
 
-    A restore cannot fence the stopped replicas, so they may have resumed without it. The majority
-    that did so intersects every other majority, and the restore then never takes effect.
+    A restore cannot fence the stopped replicas, so they may have resumed without it. They then
+    elected a leader, which leaves a later term in the logs of a majority.
     """
+    members = statuses.values()
+    confirmed_epoch = max((s.epoch for s in members if s.replaced_term is None), default=0)
+    intact = [
+        s
+        for s in members
+        if s.epoch == confirmed_epoch
+        and s.replaced_term is None
+        and (s.is_voting or s.position != NO_LOG)
+    ]
+    is_majority_lost = len(members) - len(intact) > replica_count // 2
+    # An empty replica may have had any term, so it is no evidence that there was no election.
+    has_majority_of_logs = (
+        len(intact) + sum(s.replaced_term is not None for s in members) > replica_count // 2
+    )
 
-    def is_effective(epoch: int) -> bool:
-        if any(status.epoch == epoch and not status.is_tentative for status in statuses.values()):
-            return True
-        joining = [s for s in statuses.values() if s.epoch == epoch or _can_discard_data(s)]
-        return len(joining) > replica_count // 2
+    def can_replace_data(replaced_term: EpochTerm) -> bool:
+        has_resumed = any(s.is_voting or (s.epoch, s.position.term) > replaced_term for s in intact)
+        return is_majority_lost or (has_majority_of_logs and not has_resumed)
 
-    return max(filter(is_effective, {status.epoch for status in statuses.values()}), default=0)
-
-
-def _can_discard_data(status: MemberStatus) -> bool:
-    return not status.is_voting and (status.position == NO_LOG or not status.may_postdate_restore)
-
-
-def can_exclude_restore(
-    statuses: Mapping[str, MemberStatus], epoch: int, replica_count: int
-) -> bool:
-    """Return whether every replica answered, and none with an epoch after `epoch`."""
-    return len(statuses) == replica_count and all(s.epoch <= epoch for s in statuses.values())
+    restored_epochs = (
+        s.epoch for s in members if s.replaced_term and can_replace_data(s.replaced_term)
+    )
+    return max([confirmed_epoch, *restored_epochs])
 
 
 def find_peer_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> str | None:

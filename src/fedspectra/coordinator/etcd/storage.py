@@ -7,13 +7,13 @@ import shutil
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from fedspectra.coordinator.etcd.wal import LogSummary, read_log_summary
 from fedspectra.protocol.base import Message, compute_digest
-from fedspectra.protocol.errors import ConfigurationError, StorageError
+from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.files import sync_directory, try_lock_file, write_atomically
 
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
@@ -21,8 +21,11 @@ SOCKET_NAME = "client.sock:0"
 LOCK_TIMEOUT = 5.0
 
 
-class InvalidDataError(StorageError):
-    """The member's data is damaged, differs from the majority's, or predates a restore."""
+class EpochTerm(NamedTuple):
+    """A raft term. Each restore starts the terms again, so the epoch orders them first."""
+
+    epoch: int
+    term: int
 
 
 class MemberState(Message, frozen=True, kw_only=True):
@@ -34,10 +37,9 @@ class MemberState(Message, frozen=True, kw_only=True):
     """Whether the data is an unfinished copy, which a restart discards."""
     is_founder: bool = False
     """Whether a restore created the data, and no other replica has joined yet."""
-    is_tentative: bool = False
-    """Whether `epoch` is that of a restore which this member has not seen a majority confirm."""
-    may_postdate_restore: bool = False
-    """Whether the member started while a restore could not be excluded, and it still cannot."""
+    replaced_term: EpochTerm | None = None
+    """Where the log ended that the restore of `epoch` replaced. The restore is tentative, and this
+    is set, until the member has seen a majority confirm it."""
 
 
 class MemberStorage:
@@ -67,7 +69,7 @@ class MemberStorage:
         sync_directory(self.directory)
         write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
 
-    def update_state(self, **changes: bool) -> None:
+    def update_state(self, **changes: object) -> None:
         """Record new values of the state's fields durably, if any of them differs."""
         state = self.read_state()
         if (updated := msgspec.structs.replace(state, **changes)) != state:
