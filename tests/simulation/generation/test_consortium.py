@@ -98,3 +98,8 @@ def test_added_rows_leave_an_id_sequence_without_gaps_or_repeats(append):
 def test_consortium_past_the_memory_limit_is_refused():
     with pytest.raises(InputError, match="exceed the in-memory limit"):
         generate_banks(bank_count=1000, min_account_count=1_000_000)
+
+
+def test_smallest_banks_can_acquire_a_smaller_business():
+    banks = generate_banks(bank_count=30, min_account_count=50, size_ratio=1, event_share=1)
+    assert all(len(snapshot.transfers) for bank in banks for snapshot in bank.snapshots)

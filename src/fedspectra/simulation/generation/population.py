@@ -17,6 +17,9 @@ from fedspectra.simulation.generation.settings import WINDOW_SECONDS, Generation
 Indices = NDArray[np.int64]
 Values = NDArray[np.float64]
 
+_MAX_DISTANCE = 0.12
+"""The scale of the largest community, as a share of the circle."""
+
 
 @dataclass(frozen=True)
 class Population:
@@ -51,7 +54,8 @@ class Population:
             business_index,
         )
         # Log-uniform distances give communities at every scale, down to a few accounts.
-        distances = np.exp(rng.uniform(np.log(2 / business.account_count), np.log(0.12), count))
+        min_distance = min(2 / business.account_count, _MAX_DISTANCE)
+        distances = np.exp(rng.uniform(np.log(min_distance), np.log(_MAX_DISTANCE), count))
         distances = np.where(rng.random(count) < business.locality, distances, 10)
         targets = (
             payee_businesses + (self.positions[payers] + distances * rng.normal(size=count)) % 1
