@@ -63,6 +63,11 @@ to 18 ms at 1M on a quieter one). At 40M it went from 160 to 200 ms to about 65 
 About 17 files are still synced, in parallel, in 4 to 6 ms. Packing a segment's six arrays into one
 file would change the format for a part of that, and was not built.
 
+A client's memory had risen from 102 to 121 MB over 600 appends, so a longer run followed: a sliding
+window of 100 parts, with ingest, signature, training and compaction after each append. Anonymous
+memory was 267 MiB after 250 appends and between 271 and 276 MiB from 500 to 2,250. Descriptors, mappings
+and the store's size were flat. Objects that the cycle collector tracks still grow by about one per append.
+
 ## Compaction beside ingests
 
 A compaction held the write lock, so a round at 40M could take 19 s. Splitting it into short steps

@@ -119,3 +119,27 @@ so the commands set that variable for themselves and their children.
 Keeping freed memory (`M_TRIM_THRESHOLD`) and using 4 threads made no difference beyond the noise. One
 thread needs 0.25 s and eight need 0.11 s, so the rest is bound by the GIL's handovers and by the
 chain of sample, endpoints, classifier and summary.
+
+### Fewer handovers of the GIL
+
+Each NumPy operation on more than 500 elements releases the GIL, and waking a thread takes about 46 µs
+on this virtual machine. Alone, the whole-graph rows took 101 ms and the appended rows 99 ms, but the
+signature, which runs them side by side, took 213 ms with 3,700 context switches. The two largest
+clusters of small operations were the 32 tests of id classes and the 47 errors of means. Each is now
+one kernel call. At 1M accounts, alternating medians of 20 calls on a machine at a load of about 45:
+
+| | Wall | Context switches |
+|---|---|---|
+| Before | 180, 173, 198 ms | 3,200 to 3,500 |
+| Both kernels (not measured separately) | 145, 174, 161 ms | 2,500 to 2,600 |
+
+All 37,090 values of 540 signatures are unchanged. The remaining operations are spread over the whole
+package, and were left as NumPy.
+
+| Also tried | Result |
+|---|---|
+| 24 pool threads in place of 8 | 156 ms, within the noise |
+| A malloc arena per thread | The same number of context switches |
+| Training beside the signature, again | 384 ms, against 402 ms one after the other |
+| Training's node inputs in chunks of 1,024 or 512 in place of 2,048 | 166 and 198 ms against 158 ms |
+| The encoder's chunks halved, doubled or unsplit | 152, 163 and 174 ms against 158 ms |
