@@ -133,7 +133,8 @@ one kernel call. At 1M accounts, alternating medians of 20 calls on a machine at
 | Before | 180, 173, 198 ms | 3,200 to 3,500 |
 | Both kernels (not measured separately) | 145, 174, 161 ms | 2,500 to 2,600 |
 
-All 37,090 values of 540 signatures are unchanged. The remaining operations are spread over the whole
+The first version of the kernels called `sum`, and loading it imported SciPy, which added 0.2 s to the
+first update. A test now checks a round's imports. All 37,090 values of 540 signatures are unchanged. The remaining operations are spread over the whole
 package, and were left as NumPy.
 
 | Also tried | Result |

@@ -44,7 +44,10 @@ _thread_state = threading.local()
 
 
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
-    """Compile `function` on its first call, cache it on disk and run it without the GIL."""
+    """Compile `function` on its first call, cache it on disk and run it without the GIL.
+
+    Write reductions as loops: loading a kernel that calls NumPy's imports SciPy, which takes 0.2 s.
+    """
     kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
     try:
         kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]

@@ -73,7 +73,7 @@ def _sort_into_groups(
         is_held_out = node_keys[account_nodes[row]] % np.uint64(100) < HELD_OUT_PERCENT
         groups[index] = labels[row] + is_held_out * class_count
         positions[groups[index] + 1] += 1
-    for index in range(1, len(positions)):  # Loading a kernel that calls cumsum imports SciPy.
+    for index in range(1, len(positions)):
         positions[index] += positions[index - 1]
     sorted_rows = np.empty_like(rows)
     for index, group in enumerate(groups):

@@ -57,18 +57,22 @@ def measure_silence(graph: Graph) -> Signature:
 def _measure_classes(classes: NDArray[np.int64], degrees: NDArray[np.uint32]) -> float:
     """Return a lower confidence bound on the share of accounts in wholly inactive `classes`."""
     sizes, active_counts = np.zeros(_MAX_CLASS_COUNT), np.zeros(_MAX_CLASS_COUNT)
-    for index in range(len(classes)):
-        sizes[classes[index]] += 1
-        active_counts[classes[index]] += degrees[index] > 0
-    if active_counts.sum() < MIN_ACCOUNT_COUNT:
+    class_count = active_count = 0
+    for account, index in enumerate(classes):
+        sizes[index] += 1
+        active_counts[index] += degrees[account] > 0
+        active_count += degrees[account] > 0
+        class_count = max(class_count, index + 1)
+    if active_count < MIN_ACCOUNT_COUNT:
         return 0.0
-    chances = (1 - active_counts.sum() / len(classes)) ** sizes[: classes.max() + 1]
-    excess = variance = 0.0
-    for index, chance in enumerate(chances):
-        excess += sizes[index] * ((active_counts[index] == 0) - chance)
-        variance += sizes[index] ** 2 * chance * (1 - chance)
+    excess = variance = total_chance = max_size = 0.0
+    for index, size in enumerate(sizes[:class_count]):
+        chance = (1 - active_count / len(classes)) ** size
+        excess += size * ((active_counts[index] == 0) - chance)
+        variance += size * size * chance * (1 - chance)
+        total_chance, max_size = total_chance + chance, max(max_size, size)
     excess -= CHANCE_DEVIATIONS * math.sqrt(variance)
-    excess -= sizes.max() * min(chances.sum() / NEGLIGIBLE_CHANCE, 1)
+    excess -= max_size * min(total_chance / NEGLIGIBLE_CHANCE, 1)
     return max(excess / len(classes), 0.0)
 
 

@@ -106,7 +106,7 @@ def _average_scored_rows(
     offsets: NDArray[np.int64], weights: Floats, values: Floats, is_included: Mask
 ) -> _Estimate:
     sender_weights, sums = np.empty(len(weights)), np.empty(len(weights))
-    row_count = 0
+    row_count, total_weight, total_sum = 0, 0.0, 0.0
     for sender, weight in enumerate(weights):
         count, total = 0, 0.0
         for row in range(np.uint64(offsets[sender]), np.uint64(offsets[sender + 1])):
@@ -115,10 +115,13 @@ def _average_scored_rows(
             total += values[row] if is_scored else 0.0
         sender_weights[sender], sums[sender] = weight * count, weight * total
         row_count += count
-    total_weight = sender_weights.sum()
-    mean = sums.sum() / total_weight
-    influences = (sums - mean * sender_weights) / total_weight
-    return _Estimate(row_count, mean, math.sqrt(np.square(influences).sum()), influences)
+        total_weight += sender_weights[sender]
+        total_sum += sums[sender]
+    mean, variance, influences = total_sum / total_weight, 0.0, np.empty(len(weights))
+    for sender in range(len(weights)):
+        influences[sender] = (sums[sender] - mean * sender_weights[sender]) / total_weight
+        variance += influences[sender] ** 2
+    return _Estimate(row_count, mean, math.sqrt(variance), influences)
 
 
 def _estimate_affinity(
