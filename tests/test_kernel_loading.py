@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 
@@ -19,11 +20,13 @@ graph = build_graph(
 compute_signature(graph)
 model = ModelSpec(feature_names=("x",))
 train_update(graph, create_initial_parameters(model, 0), model, TrainingSpec(local_steps=1), 0)
-print("numba.np.arraymath" in sys.modules)
+print("scipy.linalg" in sys.modules)
 """
 
 
-def test_round_with_cached_kernels_does_not_load_the_compiler():
+def test_round_with_cached_kernels_does_not_import_scipy(tmp_path):
+    # Other test processes may overwrite entries of the shared cache.
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
     command = [sys.executable, "-c", _PROGRAM]
-    subprocess.check_output(command)  # This run fills the cache.
-    assert subprocess.check_output(command, text=True) == "False\n"
+    subprocess.check_output(command, env=environment)  # This run fills the cache.
+    assert subprocess.check_output(command, env=environment, text=True) == "False\n"
