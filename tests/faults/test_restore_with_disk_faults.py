@@ -62,3 +62,48 @@ async def test_empty_disk_does_not_activate_a_restore_that_precedes_commits(tmp_
         await voters[0].destroy()
         await kill_all(cluster.replicas)
         await assert_no_version_is_lost(cluster)
+
+
+async def commit_on_three_replicas(cluster: Cluster) -> None:
+    """Restore on the first of five replicas, and let only the last three resume and commit."""
+    restored, non_voter, *voters = cluster.replicas
+    # With the shortest log, `non_voter` is not needed for a quorum.
+    await non_voter.kill()
+    await cluster.wait_for_commits()
+    await stop_all_and_restore(cluster, restored)
+    await voters[0].copy_disk()
+    log_size = non_voter.log_path.stat().st_size
+    await non_voter.start()
+    await cluster.wait_until(
+        f"{non_voter.name} waits for a quorum",
+        lambda: b"no quorum" in non_voter.log_path.read_bytes()[log_size:],
+    )
+    # It answers status requests, but cannot start etcd.
+    non_voter.set_disk_full(True)
+    for replica in voters:
+        await replica.start()
+    await cluster.wait_for_commits()
+
+
+async def test_rolled_back_voter_does_not_activate_a_restore_that_precedes_commits(tmp_path):
+    async with run_cluster(tmp_path, ClusterSettings(replica_count=5)) as cluster:
+        restored, non_voter, rolled_back, *silent = cluster.replicas
+        await cluster.start_load(Workload())
+        await commit_on_three_replicas(cluster)
+        await kill_all(cluster.replicas)
+        await rolled_back.roll_back_disk()
+        log_size = non_voter.log_path.stat().st_size
+        for replica in (restored, non_voter, rolled_back):
+            await replica.start()
+        silent_names = ", ".join(replica.name for replica in silent)
+        reason = f"a restore is pending; no quorum, and no answer from {silent_names}"
+
+        def read_new_log() -> str:
+            return non_voter.log_path.read_bytes()[log_size:].decode()
+
+        await cluster.wait_until(
+            f"{non_voter.name} has the statuses of three replicas",
+            lambda: reason in read_new_log() or "rejoining" in read_new_log(),
+        )
+        assert "rejoining" not in read_new_log()
+        await assert_no_version_is_lost(cluster)
