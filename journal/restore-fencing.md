@@ -66,3 +66,20 @@ With these rules alone, starting five replicas at once would restore or cancel d
 listens first. A new process therefore waits 10 s for a silent replica, unless another one already
 votes. That costs 10 s, once, when 4 of 5 replicas return from a total outage. No committed write
 depends on it.
+
+## The second review
+
+Another independent review ran 236 restores in 62 clusters without a failure, and searched an
+explicit-state model that calls `select_epoch` and `can_start`. It reproduced these with real processes:
+
+| Finding | Change |
+|---|---|
+| With 5 replicas, the restored one, a lagging one and a rolled-back one were a majority of logs without a later term: version 67 became 49 | All replicas but one must answer, as in `can_start`. The model's 36 losing transitions fell to 0 of 451,908 states |
+| The restored disk was lost while another replica was joining, and the joining one kept the epoch alive for good | An epoch of which nobody has a log is ignored. If the second replica already votes, the cluster still halts, and the manual has the recovery |
+| Two restores on one replica had the same etcd cluster id, so a resumed leader replicated into the unrelated log, and etcd panicked | The epoch is the cluster token |
+| A restore was left on a silent replica, the others committed, and two of their disks were lost: version 53 became 45 | None. Three of five disks are then lost, and the manual lists it. Letting survivors veto would block the restore from a backup on a new machine, and survivors that run without a quorum would veto for good |
+
+After simultaneous stops in a crash loop, 10 of 40 logs had a term below the highest. The guide
+therefore gives the certain procedure for that case, and no advice on which replica to choose.
+
+On 2 cores with two clusters, the longest wait for a silent replica was 4.6 s of the 10 s.

@@ -153,6 +153,17 @@ def test_data_from_before_a_confirmed_restore_counts_as_lost():
     assert select_among([restored, confirmed, RESUMED], 3) == 2
 
 
+def test_rolled_back_disk_does_not_hide_a_majority_that_has_resumed():
+    statuses = [RESTORED, STOPPED, STOPPED, RESUMED, RESUMED]
+    for answering in iter_subsets(range(5)):
+        assert select_among([statuses[index] for index in answering], 5) == 0
+
+
+def test_restore_without_a_remaining_log_gives_way():
+    joining = MemberStatus(epoch=1, replaced_term=EpochTerm(0, TERM))
+    assert select_among([EMPTY, joining, STOPPED, STOPPED, STOPPED], 5) == 0
+
+
 def test_later_of_two_restores_takes_effect():
     later = MemberStatus(epoch=2, replaced_term=EpochTerm(0, TERM), position=LogPosition(TERM, 1))
     assert select_among([RESTORED, later, STOPPED], 3) == 2

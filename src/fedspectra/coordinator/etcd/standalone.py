@@ -22,6 +22,9 @@ async def run_standalone_member(
     flags = create_cluster_flags({config.name: config.address.peer_url}, "new")
     if storage.data_directory.exists():
         flags.append("--force-new-cluster")
+    else:
+        # etcd derives its ids from the token. Equal ids would let two epochs exchange messages.
+        flags.append(f"--initial-cluster-token={storage.read_state().epoch}")
     gateway = EtcdGateway()
     async with create_session(storage) as session, run_etcd(config, storage, flags):
         gateway.enable(session)

@@ -33,6 +33,10 @@ class MemberStatus(
     position: LogPosition = NO_LOG
     """NO_LOG if the data is absent or unusable. Not read while the member has a leader."""
 
+    @property
+    def has_log(self) -> bool:
+        return self.is_voting or self.position != NO_LOG
+
 
 def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> int:
     """Return the latest epoch that is confirmed, or whose tentative restore may take effect.
@@ -40,27 +44,21 @@ def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> in
     A restore cannot fence the stopped replicas, so they may have resumed without it. They then
     elected a leader, which leaves a later term in the logs of a majority.
     """
-    members = statuses.values()
-    confirmed_epoch = max((s.epoch for s in members if s.replaced_term is None), default=0)
-    intact = [
-        s
-        for s in members
-        if s.epoch == confirmed_epoch
-        and s.replaced_term is None
-        and (s.is_voting or s.position != NO_LOG)
-    ]
-    is_majority_lost = len(members) - len(intact) > replica_count // 2
-    # An empty replica may have had any term, so it is no evidence that there was no election.
-    has_majority_of_logs = (
-        len(intact) + sum(s.replaced_term is not None for s in members) > replica_count // 2
-    )
+    confirmed = [s for s in statuses.values() if s.replaced_term is None]
+    confirmed_epoch = max((s.epoch for s in confirmed), default=0)
+    intact = [s for s in confirmed if s.epoch == confirmed_epoch and s.has_log]
+    is_majority_lost = len(statuses) - len(intact) > replica_count // 2
+    # An empty replica may have had any term, and so may one whose disk was rolled back.
+    has_enough_logs = len(statuses) - len(confirmed) + len(intact) >= replica_count - 1
 
     def can_replace_data(replaced_term: EpochTerm) -> bool:
         has_resumed = any(s.is_voting or (s.epoch, s.position.term) > replaced_term for s in intact)
-        return is_majority_lost or (has_majority_of_logs and not has_resumed)
+        return is_majority_lost or (has_enough_logs and not has_resumed)
 
     restored_epochs = (
-        s.epoch for s in members if s.replaced_term and can_replace_data(s.replaced_term)
+        s.epoch
+        for s in statuses.values()
+        if s.replaced_term and s.has_log and can_replace_data(s.replaced_term)
     )
     return max([confirmed_epoch, *restored_epochs])
 
