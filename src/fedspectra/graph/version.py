@@ -13,6 +13,7 @@ from fedspectra.graph.gather import gather_columns
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
+from fedspectra.graph.storage.mappings import evict_pages, is_resident
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
     ALL_COLUMNS,
@@ -129,6 +130,22 @@ class Graph:
         names = self._select_column_names(columns)
         rows = np.arange(start, min(stop, self.snapshot_row_count), dtype=np.uint32)
         return Transfers(rows, **{name: self.storage.columns[name][start:stop] for name in names})
+
+    def has_resident_rows(self) -> bool:
+        """Return whether all columns of the snapshot are in memory."""
+        return all(map(is_resident, self.storage.columns.values()))
+
+    def evict_rows(self, stop: int) -> None:
+        """Drop the snapshot's rows before `stop` from the page cache. They stay readable."""
+        for column in self.storage.columns.values():
+            evict_pages(column[:stop])
+
+    def evict_arrays(self, retained: "Graph") -> None:
+        """Drop the snapshot from the page cache, except the arrays that `retained` uses too."""
+        retained_names = {array.name for array in retained.storage.arrays}
+        for array, values in self.storage.arrays.items():
+            if array.name not in retained_names:
+                evict_pages(values)
 
     def count_shared_rows(self, earlier: "Graph") -> int:
         """Return how many of this snapshot's first rows are stored as the last rows of `earlier`.

@@ -1,4 +1,4 @@
-"""Memory mappings of array files, which the snapshots of a store share."""
+"""Memory mappings of array files, which the snapshots of a store share, and their page cache."""
 
 import ctypes
 import mmap
@@ -6,6 +6,7 @@ import os
 import sys
 import weakref
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,10 @@ _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64]
 _libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 _libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+_libc.mincore.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p]
+
+_MADV_PAGEOUT = 21
+_HUGE_PAGE_BYTES = 1 << 21
 
 
 class FileMappings:
@@ -55,3 +60,24 @@ def map_file(descriptor: int, offset: int, size: int, flags: int) -> NDArray[np.
         if flags == mmap.MAP_SHARED:
             _libc.madvise(address, size, mmap.MADV_RANDOM)  # Each writer takes its own faults.
     return np.frombuffer(memoryview(memory), np.uint8)
+
+
+def is_resident(values: NDArray[Any]) -> bool:
+    """Return whether the contiguous `values` are in memory, so that no read waits for the disk."""
+    address, size = _align_range(values)
+    flags = np.ones(size // mmap.PAGESIZE, np.uint8)
+    _libc.mincore(address, size, flags.ctypes.data)
+    return bool(np.all(flags & 1))
+
+
+def evict_pages(values: NDArray[Any]) -> None:
+    """Drop the pages of the contiguous `values` from the page cache. Their content stays valid."""
+    if sys.platform == "linux":
+        _libc.madvise(*_align_range(values), _MADV_PAGEOUT)  # It fails before Linux 5.4.
+
+
+def _align_range(values: NDArray[Any]) -> tuple[int, int]:
+    """Return the address and size of the huge pages inside `values`. A partial one would split."""
+    padding = -values.ctypes.data % _HUGE_PAGE_BYTES
+    size = max(values.nbytes - padding, 0)
+    return values.ctypes.data + padding, size - size % _HUGE_PAGE_BYTES

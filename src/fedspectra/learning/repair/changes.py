@@ -66,15 +66,17 @@ class RepairResult:
 def create_overlay(snapshot: Graph, history: History | None, changes: Sequence[Change]) -> Overlay:
     """Return the overlay that applies `changes`, whose removed rows are disjoint."""
     removed = [change.rows for change in changes if not change.is_addition]
-    removed_rows = np.concatenate([np.empty(0, np.uint32), *removed])
+    removed_rows = _concatenate_rows(removed)
     if len(removed) > 1:
         removed_rows.sort(kind="stable")
     additions = [change for change in changes if change.is_addition]
     if history is None or not additions:
         return Overlay(removed_rows)
 
-    rows = np.concatenate([change.rows for change in additions])
-    added = history.translate_endpoints(history.graph.read_transfers(rows, snapshot.columns))
+    rows = _concatenate_rows([change.rows for change in additions])
+    added = history.translate_endpoints(
+        history.select_rows(rows, snapshot.columns).copy_transfers()
+    )
     start = 0
     for change in additions:
         if added.timestamp is not None and change.time_shift:
@@ -82,3 +84,8 @@ def create_overlay(snapshot: Graph, history: History | None, changes: Sequence[C
         start += len(change.rows)
     # A dropped row often takes its external endpoint with it. An unused node has no effect.
     return Overlay(removed_rows, added, history.graph.node_keys[history.absent_nodes])
+
+
+def _concatenate_rows(arrays: list[Rows]) -> Rows:
+    """A single array is shared, because it can have a third of the snapshot's rows."""
+    return arrays[0] if len(arrays) == 1 else np.concatenate([np.empty(0, np.uint32), *arrays])

@@ -14,6 +14,7 @@ from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys
 from fedspectra.learning.repair.overlap import Interval, find_overlap
 from fedspectra.learning.repair.partitions import Comparison, KeyedRows, compare_rows
 from fedspectra.learning.repair.rows import (
+    Rows,
     RowSelection,
     RowStatus,
     RowStatuses,
@@ -38,6 +39,8 @@ class History:
         """After appends, the snapshot's first rows are the last trusted ones, and are matched."""
         self.statuses = np.empty(trusted.transfer_count - self.shared_row_count, np.uint8)
         """Those of the other trusted rows, once `match_rows` has run."""
+        self._is_streamed = not (self.shared_row_count or trusted.has_resident_rows())
+        """A second store that has lost pages does not fit the memory beside the first."""
         self._align_nodes()
 
         # An export can renumber its rows, so ids identify a row only if there are no timestamps.
@@ -45,7 +48,9 @@ class History:
         self._identity_columns: tuple[Column, ...] = tuple(
             name for name in shared if name != "transfer_key" or "timestamp" not in shared
         )
-        self.sample = sample_senders(trusted, snapshot)
+        self.sample = sample_senders(trusted, snapshot, is_streamed=self._is_streamed)
+        if self._is_streamed:
+            trusted.evict_arrays(retained=snapshot)
         sample = sample_senders(snapshot, snapshot)
         keys = hash_rows(sample, self._identity_columns)
         trusted_keys = hash_rows(self.translate_endpoints(self.sample), self._identity_columns)
@@ -56,6 +61,10 @@ class History:
         )
         """The estimated share of the snapshot's rows that are `RowStatus.CONFLICTING`."""
 
+    def select_rows(self, rows: Rows | range, columns: tuple[Column, ...] = ()) -> RowSelection:
+        """Return trusted `rows`, for a scan that leaves the snapshot in the page cache."""
+        return RowSelection(self.graph, rows, columns, self._is_streamed)
+
     def translate_endpoints(self, transfers: Transfers) -> Transfers:
         """Return trusted `transfers` with the snapshot's node indices."""
         src, dst = (gather_values(self.snapshot_nodes, n) for n in (transfers.src, transfers.dst))
@@ -65,7 +74,7 @@ class History:
         """Return the statuses of the snapshot's rows, and record those of the trusted rows."""
         snapshot, columns, overlap = self._snapshot, self._identity_columns, self.overlap
         statuses = np.empty(snapshot.transfer_count, np.uint8)
-        trusted = RowSelection(self.graph, range(len(self.statuses)), columns)
+        trusted = self.select_rows(range(len(self.statuses)), columns)
         current = RowSelection(snapshot, range(self.shared_row_count, len(statuses)), columns)
         current_statuses = statuses[self.shared_row_count :]
 

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Floats
-from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.learning.repair.changes import Change
 from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.keys import draw_uniform
@@ -25,6 +25,7 @@ _LOSS_EXPONENT = 3
 """Any node can lose a few rows by chance, so only a large loss counts fully."""
 _MIN_LOSS = 0.02
 _CHUNK_SIZE = 1 << 18
+_COLUMNS: tuple[Column, ...] = ("timestamp",)
 
 
 def select_imputed_rows(analysis: RowAnalysis, history: History, row_count: float) -> Change:
@@ -38,11 +39,13 @@ def select_imputed_rows(analysis: RowAnalysis, history: History, row_count: floa
         return Change("imputed", rows)
     time_shift = _measure_time_shift(analysis.sample, history.sample)
     model = _LossModel(analysis, history, time_shift)
-    sample = history.graph.read_transfers(rows[:: len(rows) // SAMPLE_ROW_COUNT + 1])
+    sample_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
+    sample = history.select_rows(sample_rows, _COLUMNS).copy_transfers()
     factor = _solve_factor(model.estimate_losses(sample), row_count / len(rows))
+    candidates = history.select_rows(rows, _COLUMNS)
 
     def select_chunk(start: int, stop: int) -> Rows:
-        transfers = history.graph.read_transfers(rows[start:stop], ("timestamp",))
+        transfers = candidates.read_transfers(start, stop)
         limits = factor * model.estimate_losses(transfers)
         return transfers.row[draw_uniform(transfers.row) < limits]
 

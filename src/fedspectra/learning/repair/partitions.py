@@ -2,7 +2,8 @@
 
 Blocks of rows are read in order and grouped by bucket, which is a range of keys. Each bucket is
 then compared within a core's cache, and each block collects its results. A pass covers as many
-buckets as fit the buffer, so memory is bounded and the columns are read a few times.
+buckets as fit the buffer, so memory is bounded and the columns are read a few times. Streamed
+rows come from the disk, so they are read once, and their entries are kept for all passes.
 
 Within its bucket a key has 46 bits, so about one row in a billion gets a false match.
 """
@@ -62,6 +63,7 @@ class KeyedRows:
 
     rows: RowSelection
     compute_keys: Callable[[Transfers], Keys]
+    """It may omit rows, which leaves the results of this table undefined."""
     get_values: Callable[[Transfers], NDArray[np.generic] | None] = lambda _: None
 
 
@@ -87,42 +89,50 @@ def compare_rows(
     # Only the pages that a pass fills take memory, and a single key may have all rows.
     entries = np.empty(row_count, np.uint64)
     values = np.empty(row_count * has_values, np.uint64)
-    bounds = np.empty((len(blocks), bucket_count + 1), np.uint32)
+    bounds = np.empty((pass_count, len(blocks), bucket_count + 1), np.uint32)
     progress, lock, entry_count = ProgressLog(step, row_count), threading.Lock(), 0
 
-    def group_block(block: int, _: int, first_bucket: int) -> None:
+    def group_block(block: int, _: int, passes: range, is_streamed: bool) -> None:
         nonlocal entry_count
         table, start, block_results = blocks[block]
+        if table.rows.is_streamed != is_streamed:
+            return
         transfers = table.rows.read_transfers(start, start + len(block_results))
         keys, row_values = table.compute_keys(transfers), table.get_values(transfers)
-        buckets = _select_keys(keys, first_bucket, bucket_count, pass_count * bucket_count)
-        with lock:
-            first_entry, entry_count = entry_count, entry_count + len(buckets)
         bits = _NO_VALUES if row_values is None else row_values.view(np.uint64)
-        _group_entries(keys, buckets, bits, first_entry, bounds[block], entries, values)
+        for index in passes:
+            selected = keys if index == passes[-1] else keys.copy()
+            buckets = _select_keys(selected, index, pass_count, bucket_count)
+            with lock:
+                first_entry, entry_count = entry_count, entry_count + len(buckets)
+            block_bounds = bounds[index, block]
+            _group_entries(selected, buckets, bits, first_entry, block_bounds, entries, values)
 
-    def compare_buckets(start: int, stop: int) -> None:
-        arguments = (comparison.value, first_table_block_count, span, bounds, entries, values)
+    def compare_buckets(start: int, stop: int, pass_bounds: Indices) -> None:
+        arguments = (comparison.value, first_table_block_count, span, pass_bounds, entries, values)
         progress.add_items(_compare_buckets(start, stop, *arguments))
 
-    def collect_block(block: int, _: int) -> None:
-        _collect_results(entries[bounds[block, 0] : bounds[block, -1]], blocks[block][2])
+    def collect_block(block: int, _: int, pass_bounds: Indices) -> None:
+        _collect_results(entries[pass_bounds[block, 0] : pass_bounds[block, -1]], blocks[block][2])
 
-    for first_bucket in range(0, pass_count * bucket_count, bucket_count):
-        entry_count = 0
-        run_in_parallel(group_block, len(blocks), first_bucket, chunk_size=1)
+    run_in_parallel(group_block, len(blocks), range(pass_count), True, chunk_size=1)
+    retained_count = entry_count
+    for index, pass_bounds in enumerate(bounds):
+        entry_count = retained_count
+        run_in_parallel(group_block, len(blocks), range(index, index + 1), False, chunk_size=1)
         task_size = min(bucket_count // _TASK_BUCKET_COUNT + 1, _TASK_BUCKET_COUNT)
-        run_in_parallel(compare_buckets, bucket_count, chunk_size=task_size)
-        run_in_parallel(collect_block, len(blocks), chunk_size=1)
+        run_in_parallel(compare_buckets, bucket_count, pass_bounds, chunk_size=task_size)
+        run_in_parallel(collect_block, len(blocks), pass_bounds, chunk_size=1)
 
 
 @compile_kernel
-def _select_keys(keys: Keys, first_bucket: int, bucket_count: int, total_count: int) -> Indices:
+def _select_keys(keys: Keys, pass_index: int, pass_count: int, bucket_count: int) -> Indices:
     """Return the buckets of this pass's rows, and move their entries to the front of `keys`.
 
     An entry has the low bits of the key, and the row's index in its block.
     """
     buckets, count, shift = np.empty(len(keys), np.uint32), np.uint64(0), np.uint64(32)
+    first_bucket, total_count = pass_index * bucket_count, pass_count * bucket_count
     for index in range(len(keys)):
         key = keys[index]
         bucket = ((key >> shift) * np.uint64(total_count) >> shift) - np.uint64(first_bucket)

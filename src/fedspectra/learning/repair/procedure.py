@@ -17,7 +17,7 @@ from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.imputation import select_imputed_rows
 from fedspectra.learning.repair.phantoms import select_phantoms
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import RowStatus, find_rows
+from fedspectra.learning.repair.rows import RowStatus, count_statuses, find_rows
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import NEW_PREFIX, Diagnosis, FaultKind
 from fedspectra.protocol.tensors import Tensors
@@ -100,7 +100,7 @@ def repair_graph(
         row_count = min(row_count, capacity)
         if (
             repair.is_significant(row_count)
-            and len(row_source.statuses)
+            and repair.is_significant(count_statuses(row_source.statuses, RowStatus.UNMATCHED))
             and repair.guard.measure_persistence(row_source) > MIN_PERSISTENCE
         ):
             repair.try_change(select_imputed_rows(analysis, row_source, row_count))

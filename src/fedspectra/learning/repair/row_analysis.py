@@ -18,6 +18,7 @@ from fedspectra.learning.repair.rows import (
     Rows,
     RowSelection,
     RowStatus,
+    list_rows,
     sample_senders,
     select_rows,
 )
@@ -60,12 +61,8 @@ class RowAnalysis:
         rows = RowSelection(snapshot, find_related_rows(snapshot, is_unmatched))
         table, other_tables = KeyedRows(rows, _hash_pairs), []
         if history and len(rows):
-            other_tables.append(
-                KeyedRows(
-                    RowSelection(history.graph, range(len(history.statuses))),
-                    lambda transfers: _hash_pairs(history.translate_endpoints(transfers)),
-                )
-            )
+            trusted_rows = history.select_rows(range(len(history.statuses)))
+            other_tables.append(KeyedRows(trusted_rows, partial(_hash_missing_pairs, history)))
         step = "Repair: finding one-off transfers"
         is_one_off = _compare_rows(step, Comparison.UNIQUE, table, *other_tables).view(np.bool_)
 
@@ -110,6 +107,13 @@ def _find_repeated_ids(graph: Graph, rows: Rows | range) -> Rows:
 
 def _hash_pairs(transfers: Transfers) -> Keys:
     return hash_undirected_pairs(transfers.src, transfers.dst)
+
+
+def _hash_missing_pairs(history: History, transfers: Transfers) -> Keys:
+    """Return the keys of the trusted `transfers` that have no equal row in the snapshot."""
+    statuses = history.statuses[transfers.row[0] : transfers.row[-1] + 1]
+    missing = transfers.select_rows(list_rows(statuses != RowStatus.MATCHED.value, 0))
+    return _hash_pairs(history.translate_endpoints(missing))
 
 
 def _compare_rows(

@@ -7,12 +7,12 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
+from fedspectra.graph.compute import compile_kernel, get_thread_count, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.signature.coverage import find_plausible_times
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_nodes
-from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
 from fedspectra.graph.version import Graph
 
 Rows = NDArray[np.uint32]
@@ -44,16 +44,39 @@ class RowSelection:
     graph: Graph
     rows: Rows | range
     columns: tuple[Column, ...] = ()
+    is_streamed: bool = False
+    """Whether rows leave the page cache once they are read, so that they displace nothing."""
 
     def __len__(self) -> int:
         return len(self.rows)
 
     def read_transfers(self, start: int, stop: int) -> Transfers:
-        """Return the transfers at `rows[start:stop]`."""
+        """Return the transfers at `rows[start:stop]`, a chunk of an ascending parallel scan."""
         rows = self.rows[start:stop]
+        # The other threads are still reading the preceding chunks.
+        if self.is_streamed and (finished := start - 2 * get_thread_count() * len(rows)) > 0:
+            self.graph.evict_rows(self.rows[finished])
         if isinstance(rows, range):
             return self.graph.slice_transfers(rows.start, rows.stop, self.columns)
         return self.graph.read_transfers(rows, self.columns)
+
+    def copy_transfers(self) -> Transfers:
+        """Return the transfers at all `rows`, which are read in one scan."""
+        empty = self.graph.slice_transfers(0, 0, self.columns)
+        columns = {
+            name: np.empty(len(self), values.dtype)
+            for name, values in vars(empty).items()
+            if name != "row" and values is not None
+        }
+
+        def copy_chunk(start: int, stop: int) -> None:
+            chunk = self.read_transfers(start, stop)
+            for name, values in columns.items():
+                values[start:stop] = getattr(chunk, name)
+
+        chunk_count = self.graph.transfer_count // _SCAN_ROW_COUNT + 1
+        run_in_parallel(copy_chunk, len(self), chunk_size=len(self) // chunk_count + 1)
+        return Transfers(np.asarray(self.rows, np.uint32), **columns)
 
     def expand_values(self, values: NDArray[np.uint8]) -> NDArray[np.uint8]:
         """Return the selected rows' `values` by row of the snapshot, with 0 for the other rows."""
@@ -86,6 +109,11 @@ def count_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> int:
     return sum(run_in_parallel(count_chunk, row_count, chunk_size=_SCAN_ROW_COUNT))
 
 
+def count_statuses(statuses: RowStatuses, status: RowStatus) -> int:
+    """Return the number of rows that have `status`."""
+    return count_rows(len(statuses), lambda rows: statuses[rows] == status.value)
+
+
 def find_rows(statuses: RowStatuses, status: RowStatus) -> Rows:
     """Return the ascending rows that have `status`."""
     return select_rows(len(statuses), lambda rows: statuses[rows] == status.value)
@@ -104,12 +132,17 @@ def list_rows(is_selected: Mask, first_row: int) -> Rows:
     return rows[:count]
 
 
-def sample_senders(graph: Graph, snapshot: Graph) -> Transfers:
+def sample_senders(graph: Graph, snapshot: Graph, *, is_streamed: bool = False) -> Transfers:
     """Return all rows in `graph` of the senders that have `SAMPLE_ROW_COUNT` in `snapshot`."""
     share = SAMPLE_ROW_COUNT / snapshot.transfer_count
     nodes = choose_nodes(graph, share)
     senders = nodes[graph.out_degree[nodes] <= SAMPLE_ROW_COUNT]
-    return graph.gather_transfers(senders, "outgoing").transfers
+    _, rows = graph.gather_rows(senders.astype(np.uint32), "outgoing")
+    order = np.argsort(rows)
+    ranks = np.empty_like(order)
+    ranks[order] = np.arange(len(order))
+    selection = RowSelection(graph, rows[order], ALL_COLUMNS, is_streamed)
+    return selection.copy_transfers().select_rows(ranks)
 
 
 def measure_time_range(transfers: Transfers) -> tuple[float, float] | None:
