@@ -9,14 +9,16 @@ import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.graph import version
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair import partitions, phantoms, procedure, related_rows, repair_graph
 from fedspectra.learning.repair.history import History
+from fedspectra.learning.repair.keys import hash_rows
 from fedspectra.learning.repair.node_records import _write_totals
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import RowStatus, measure_time_range
+from fedspectra.learning.repair.rows import RowSelection, RowStatus, measure_time_range
 from fedspectra.protocol.signature import NEW_PREFIX, Diagnosis
 from fedspectra.simulation.injection import Fault, inject_fault
 from tests.learning.repair.exports import (
@@ -27,6 +29,7 @@ from tests.learning.repair.exports import (
     export_days,
     get_changed_rows,
     read_rows,
+    repair_snapshot,
 )
 
 pytestmark = pytest.mark.usefixtures("accept_every_change")
@@ -102,6 +105,63 @@ def test_pair_whose_reverse_is_trusted_is_not_a_one_off():
     trusted = create_graph(pl.DataFrame({"src": [1], "dst": [2]}))
     snapshot = create_graph(pl.DataFrame({"src": [2, 3], "dst": [1, 4]}))
     assert RowAnalysis(snapshot, History(snapshot, trusted)).find_one_offs().tolist() == [0, 1]
+
+
+@pytest.mark.usefixtures("partitioning")
+def test_one_offs_with_history_agree_with_counting_all_rows_of_both():
+    trusted_rows, rows = export_days(0, 30), corrupt_rows(export_days(20, 50), "wrong_join")
+    snapshot = create_graph(rows)
+    analysis = RowAnalysis(snapshot, History(snapshot, create_graph(trusted_rows)))
+    pairs, trusted_pairs = (
+        [frozenset(pair) for pair in each.select("src", "dst").iter_rows()]
+        for each in (rows, trusted_rows)
+    )
+    counts = Counter(pairs + trusted_pairs)
+    is_unique = np.array([counts[pair] == 1 and len(pair) == 2 for pair in pairs])
+    expected = is_unique & (analysis.statuses == RowStatus.UNMATCHED)
+    assert expected.any()
+    assert np.array_equal(analysis.find_one_offs(), expected)
+
+
+@pytest.mark.usefixtures("partitioning")
+def test_streaming_gives_the_same_repair_and_evicts_only_the_trusted_export(monkeypatch):
+    monkeypatch.setattr("fedspectra.learning.repair.rows._SCAN_ROW_COUNT", 64)
+    monkeypatch.setattr(version, "evict_pages", evict_pages := mock.Mock())
+    trusted = create_graph(export_days(0, 40))
+    snapshot = create_graph(corrupt_rows(export_days(20, 60), "wrong_join"), previous=trusted)
+    expected = repair_snapshot(snapshot, trusted, "phantom", 0.5)
+    assert {"restored", "backdated", "imputed"} <= {change.reason for change in expected.changes}
+    evict_pages.assert_not_called()
+
+    monkeypatch.setattr(Graph, "has_resident_rows", lambda graph: graph is trusted)
+    assert (
+        repair_snapshot(snapshot, trusted, "phantom", 0.5).graph.version == expected.graph.version
+    )
+    evicted = [call.args[0] for call in evict_pages.call_args_list]
+    assert any(0 < len(values) < len(values.base) for values in evicted if values.base is not None)
+    for retained in snapshot.storage.arrays.values():
+        assert not any(np.may_share_memory(retained, values) for values in evicted)
+
+
+def test_streamed_rows_are_read_once_for_all_passes(monkeypatch):
+    monkeypatch.setattr(partitions, "_MIN_BUFFER_WORD_COUNT", 1000)
+    graph = create_graph(draw_rows(0))
+    hash_functions = [mock.Mock(wraps=lambda rows: hash_rows(rows, ())) for _ in range(2)]
+    tables = [
+        partitions.KeyedRows(RowSelection(graph, range(3000), (), is_streamed), hash_function)
+        for is_streamed, hash_function in zip((True, False), hash_functions, strict=True)
+    ]
+    results = np.zeros((2, 3000), np.uint8)
+    partitions.compare_rows("test", partitions.Comparison.MATCH, tables, list(results))
+    assert [each.call_count for each in hash_functions] == [1, 4]
+    assert results.all()
+
+
+def test_trusted_rows_that_the_snapshot_shares_are_never_streamed(monkeypatch):
+    monkeypatch.setattr(Graph, "has_resident_rows", lambda _: False)
+    trusted = create_graph(export_days(0, 10))
+    snapshot = create_graph(export_days(10, 15), previous=trusted, append=True)
+    assert not History(snapshot, trusted).select_rows(range(1)).is_streamed
 
 
 def test_totals_of_hub_exceed_the_integer_range_of_float32():

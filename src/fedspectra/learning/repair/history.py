@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Keys, Mask
-from fedspectra.graph.transfers import Column, Overlay, Transfers
+from fedspectra.graph.transfers import ALL_COLUMNS, Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys
 from fedspectra.learning.repair.overlap import Interval, find_overlap
@@ -18,6 +18,7 @@ from fedspectra.learning.repair.rows import (
     RowSelection,
     RowStatus,
     RowStatuses,
+    choose_senders,
     list_rows,
     sample_senders,
     select_rows,
@@ -39,8 +40,6 @@ class History:
         """After appends, the snapshot's first rows are the last trusted ones, and are matched."""
         self.statuses = np.empty(trusted.transfer_count - self.shared_row_count, np.uint8)
         """Those of the other trusted rows, once `match_rows` has run."""
-        self._is_streamed = not (self.shared_row_count or trusted.has_resident_rows())
-        """A second store that has lost pages does not fit the memory beside the first."""
         self._align_nodes()
 
         # An export can renumber its rows, so ids identify a row only if there are no timestamps.
@@ -48,10 +47,8 @@ class History:
         self._identity_columns: tuple[Column, ...] = tuple(
             name for name in shared if name != "transfer_key" or "timestamp" not in shared
         )
-        self.sample = sample_senders(trusted, snapshot, is_streamed=self._is_streamed)
-        if self._is_streamed:
-            trusted.evict_arrays(retained=snapshot)
-        sample = sample_senders(snapshot, snapshot)
+        self.sample = self._sample_senders()
+        sample = sample_senders(snapshot)
         keys = hash_rows(sample, self._identity_columns)
         trusted_keys = hash_rows(self.translate_endpoints(self.sample), self._identity_columns)
         self.overlap = find_overlap(sample, keys, self.sample, trusted_keys)
@@ -62,8 +59,18 @@ class History:
         """The estimated share of the snapshot's rows that are `RowStatus.CONFLICTING`."""
 
     def select_rows(self, rows: Rows | range, columns: tuple[Column, ...] = ()) -> RowSelection:
-        """Return trusted `rows`, for a scan that leaves the snapshot in the page cache."""
-        return RowSelection(self.graph, rows, columns, self._is_streamed)
+        """Return trusted `rows`, for a scan that leaves the snapshot in the page cache.
+
+        The guard and the rounds read the snapshot at random. So if `trusted` is a second store, and
+        the two do not fit the memory, it is evicted and streamed from the disk.
+        """
+        graphs = self.graph, self._snapshot
+        is_streamed = not (self.shared_row_count or all(map(Graph.has_resident_rows, graphs)))
+        if is_streamed:
+            self.graph.evict_arrays(retained=self._snapshot)
+            for graph in graphs:
+                graph.force_large_reads()
+        return RowSelection(self.graph, rows, columns, is_streamed)
 
     def translate_endpoints(self, transfers: Transfers) -> Transfers:
         """Return trusted `transfers` with the snapshot's node indices."""
@@ -127,6 +134,14 @@ class History:
         run_in_parallel(invert_nodes, len(nodes), chunk_size=_CHUNK_SIZE)
         self.trusted_nodes = inverse[: snapshot.node_count]
         """Each snapshot node's index in the trusted snapshot, or -1."""
+
+    def _sample_senders(self) -> Transfers:
+        """Return the trusted rows of the sampled senders, by sender. They are read in one scan."""
+        _, rows = self.graph.gather_rows(choose_senders(self.graph, self._snapshot), "outgoing")
+        order = np.argsort(rows)
+        ranks = np.empty_like(order)
+        ranks[order] = np.arange(len(order))
+        return self.select_rows(rows[order], ALL_COLUMNS).copy_transfers().select_rows(ranks)
 
     def _hash_rows(self, transfers: Transfers, interval: Interval) -> Keys:
         keys = hash_rows(transfers, self._identity_columns)

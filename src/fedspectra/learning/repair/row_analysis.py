@@ -34,7 +34,7 @@ class RowAnalysis:
 
     def __init__(self, snapshot: Graph, history: History | None) -> None:
         self.snapshot, self.history = snapshot, history
-        self.sample = sample_senders(snapshot, snapshot)
+        self.sample = sample_senders(snapshot)
         self._delay_scale = DelayScale(self.sample, snapshot.transfer_count)
         self.sample_delay_classes = self._delay_scale.classify_rows(self.sample)
         self.statuses = (

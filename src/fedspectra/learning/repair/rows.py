@@ -12,7 +12,7 @@ from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.signature.coverage import find_plausible_times
 from fedspectra.graph.signature.grouping import Mask
 from fedspectra.graph.signature.sampling import choose_nodes
-from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
+from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.graph.version import Graph
 
 Rows = NDArray[np.uint32]
@@ -39,7 +39,7 @@ class RowStatus(enum.IntEnum):
 
 @dataclass(frozen=True)
 class RowSelection:
-    """Ascending `rows` of a snapshot, and the optional `columns` to read for them."""
+    """`rows` of a snapshot in one or two ascending runs, and the optional `columns` to read."""
 
     graph: Graph
     rows: Rows | range
@@ -132,17 +132,15 @@ def list_rows(is_selected: Mask, first_row: int) -> Rows:
     return rows[:count]
 
 
-def sample_senders(graph: Graph, snapshot: Graph, *, is_streamed: bool = False) -> Transfers:
-    """Return all rows in `graph` of the senders that have `SAMPLE_ROW_COUNT` in `snapshot`."""
-    share = SAMPLE_ROW_COUNT / snapshot.transfer_count
-    nodes = choose_nodes(graph, share)
-    senders = nodes[graph.out_degree[nodes] <= SAMPLE_ROW_COUNT]
-    _, rows = graph.gather_rows(senders.astype(np.uint32), "outgoing")
-    order = np.argsort(rows)
-    ranks = np.empty_like(order)
-    ranks[order] = np.arange(len(order))
-    selection = RowSelection(graph, rows[order], ALL_COLUMNS, is_streamed)
-    return selection.copy_transfers().select_rows(ranks)
+def choose_senders(graph: Graph, snapshot: Graph) -> NDArray[np.uint32]:
+    """Return the nodes in `graph` of the senders that have `SAMPLE_ROW_COUNT` in `snapshot`."""
+    nodes = choose_nodes(graph, SAMPLE_ROW_COUNT / snapshot.transfer_count)
+    return nodes[graph.out_degree[nodes] <= SAMPLE_ROW_COUNT].astype(np.uint32)
+
+
+def sample_senders(snapshot: Graph) -> Transfers:
+    """Return all rows of the senders of `choose_senders`."""
+    return snapshot.gather_transfers(choose_senders(snapshot, snapshot), "outgoing").transfers
 
 
 def measure_time_range(transfers: Transfers) -> tuple[float, float] | None:

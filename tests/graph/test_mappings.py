@@ -1,0 +1,42 @@
+"""Mapped files and their page cache."""
+
+import os
+import sys
+
+import numpy as np
+import pytest
+
+from fedspectra.graph.storage.mappings import (
+    FileMappings,
+    evict_pages,
+    force_large_reads,
+    is_resident,
+)
+
+VALUES = np.arange(1 << 22, dtype=np.uint32)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux evicts pages")
+def test_evicted_pages_are_not_resident_and_are_read_again(tmp_path):
+    with (tmp_path / "array").open("wb", buffering=0) as file:
+        file.write(VALUES.data)
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    mapped = FileMappings().map_prefix(tmp_path / "array", VALUES.nbytes).view(np.uint32)
+    if is_resident(mapped):
+        pytest.skip("the temporary directory is in memory")
+    assert np.array_equal(mapped, VALUES)
+    assert is_resident(mapped)
+    head, tail = np.split(mapped, 2)
+    evict_pages(head)
+    assert (is_resident(head), is_resident(tail)) == (False, True)
+    force_large_reads(mapped)
+    assert np.array_equal(mapped, VALUES)
+
+
+@pytest.mark.parametrize("length", [0, 5, len(VALUES)])
+def test_eviction_keeps_the_content_of_anonymous_memory(length):
+    values = VALUES[:length].copy()
+    assert is_resident(values)
+    evict_pages(values)
+    assert np.array_equal(values, VALUES[:length])
