@@ -6,12 +6,7 @@ import sys
 import numpy as np
 import pytest
 
-from fedspectra.graph.storage.mappings import (
-    FileMappings,
-    evict_pages,
-    force_large_reads,
-    is_resident,
-)
+from fedspectra.graph.storage.mappings import FileMappings, evict_pages, is_resident
 
 VALUES = np.arange(1 << 22, dtype=np.uint32)
 
@@ -30,7 +25,6 @@ def test_evicted_pages_are_not_resident_and_are_read_again(tmp_path):
     head, tail = np.split(mapped, 2)
     evict_pages(head)
     assert (is_resident(head), is_resident(tail)) == (False, True)
-    force_large_reads(mapped)
     assert np.array_equal(mapped, VALUES)
 
 

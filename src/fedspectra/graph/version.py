@@ -13,7 +13,7 @@ from fedspectra.graph.gather import gather_columns
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
-from fedspectra.graph.storage.mappings import evict_pages, force_large_reads, is_resident
+from fedspectra.graph.storage.mappings import evict_pages, is_resident
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
     ALL_COLUMNS,
@@ -146,11 +146,6 @@ class Graph:
         for array, values in self.storage.arrays.items():
             if array.name not in retained_names:
                 evict_pages(values)
-
-    def force_large_reads(self) -> None:
-        """Prepare for a page cache that is too small for the snapshot."""
-        for values in self.storage.arrays.values():
-            force_large_reads(values)
 
     def count_shared_rows(self, earlier: "Graph") -> int:
         """Return how many of this snapshot's first rows are stored as the last rows of `earlier`.

@@ -76,16 +76,6 @@ def evict_pages(values: NDArray[Any]) -> None:
         _libc.madvise(*_align_range(values), _MADV_PAGEOUT)  # It fails before Linux 5.4.
 
 
-def force_large_reads(values: NDArray[Any]) -> None:
-    """Make every page fault in the mapped `values` read huge pages.
-
-    After 100 faults in random order, recent kernels read 4 KB at a time, which made a round up to
-    four times as long. The advice also stops the kernel from tracking which pages are in use, so
-    it is only for a store that does not fit the memory (journal/trusted-export.md).
-    """
-    _libc.madvise(*_align_range(values), mmap.MADV_SEQUENTIAL)
-
-
 def _align_range(values: NDArray[Any]) -> tuple[int, int]:
     """Return the address and size of the huge pages inside `values`. A partial one would split."""
     padding = -values.ctypes.data % _HUGE_PAGE_BYTES

@@ -68,8 +68,6 @@ class History:
         is_streamed = not (self.shared_row_count or all(map(Graph.has_resident_rows, graphs)))
         if is_streamed:
             self.graph.evict_arrays(retained=self._snapshot)
-            for graph in graphs:
-                graph.force_large_reads()
         return RowSelection(self.graph, rows, columns, is_streamed)
 
     def translate_endpoints(self, transfers: Transfers) -> Transfers:

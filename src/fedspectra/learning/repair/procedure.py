@@ -91,6 +91,7 @@ def repair_graph(
     if repair.is_significant(phantom_count):
         repair.release_version()
         rows = select_phantoms(analysis, phantom_count, parameters, model)
+        del analysis.statuses  # No later step reads them, and the peak of memory follows.
         repair.try_change(Change("phantom", rows))
     if row_source is not None:
         # A wrong join replaces real rows, so each phantom can stand for a missing row too.
