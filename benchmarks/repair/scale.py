@@ -6,6 +6,7 @@ a client does, while another scores all accounts, as `predict` does.
 
 import argparse
 import json
+import resource
 import statistics
 import sys
 import tempfile
@@ -138,13 +139,18 @@ def time_repair(
         use_background_pool(),
         mock.patch.dict(procedure.REQUIRED_Z_SCORES, required_scores),
     ):
-        started_at = time.monotonic()
+        started_at, initial_gb = time.monotonic(), _measure_read_gb()
         result = repair_graph(snapshot, trusted, diagnosis, parameters, MODEL)
         repaired = store.publish_graph(result.graph)
         compute_signature(repaired)
         write_repair_report(directory / "report.parquet", snapshot, result)
     rows = {change.reason: len(change.rows) for change in result.changes}
-    emit_event("repair", figures={"repair_s": round(time.monotonic() - started_at, 1), **rows})
+    figures = {
+        "repair_s": round(time.monotonic() - started_at, 1),
+        "repair_read_gb": round(_measure_read_gb() - initial_gb, 1),
+        "repaired_version": repaired.version,
+    }
+    emit_event("repair", figures=figures | rows)
     (directory / "report.parquet").unlink()
     return repaired
 
@@ -158,6 +164,11 @@ def time_inference(directory: Path) -> None:
         adapted = adapt_parameters(snapshot, parameters, MODEL, TrainingSpec())
         predict_scores(snapshot, adapted, MODEL, directory)
     emit_event("inference", figures={"inference_s": round(time.monotonic() - started_at, 1)})
+
+
+def _measure_read_gb() -> float:
+    """Return what this process, including its rounds, has read from the disk so far."""
+    return resource.getrusage(resource.RUSAGE_SELF).ru_inblock * 512 / 1e9
 
 
 def _open_bank(directory: Path) -> tuple[GraphStore, Tensors]:
