@@ -105,7 +105,7 @@ With 60 GB/s, 2,000M random accesses per second and 1.8 TFLOPS, in seconds:
   estimated that the index would find the related rows no faster than the filter, because the senders
   and payees of 0.1% of the rows have about a fifth of all rows. That was not measured.
 - A compaction that drops expired rows ends the sharing, and the repair compares two stores again.
-- With an export, every pass translates the trusted endpoints again, about 22 of 200 CPU-seconds.
+- With an export that is in memory, every pass translates the trusted endpoints again, about 22 of 200 CPU-seconds.
 - Fusing the row inputs with the classifier would save an estimated 1 s.
 
 ## A trusted export in 32 GiB
@@ -114,5 +114,5 @@ One run of `phantom_export` at 40M under the memory limit, at commit 7414144, wi
 and `predict` waiting for the repair: the repair took 171 s and 10.7 GiB, inference 71 s, and rounds
 26 s at the median and 48 s at most, against 0.7 s when idle. Before the sequential passes, the repair
 took about 245 s, inference was stopped after 200 s, and the slowest round took 80 s. With both stores
-in memory the repair takes 38 to 41 s, so the rest is reading from disk. The target of 120 s is still
-missed in this case. Not tried: keeping only the trusted snapshot's row hashes in place of its store.
+in memory the repair takes 38 to 41 s, so the rest is reading from disk. [trusted-export.md](trusted-export.md)
+has what followed.
