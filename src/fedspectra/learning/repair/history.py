@@ -8,15 +8,17 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.signature.grouping import Keys, Mask
-from fedspectra.graph.transfers import Column, Overlay, Transfers
+from fedspectra.graph.transfers import ALL_COLUMNS, Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys
 from fedspectra.learning.repair.overlap import Interval, find_overlap
 from fedspectra.learning.repair.partitions import Comparison, KeyedRows, compare_rows
 from fedspectra.learning.repair.rows import (
+    Rows,
     RowSelection,
     RowStatus,
     RowStatuses,
+    choose_senders,
     list_rows,
     sample_senders,
     select_rows,
@@ -45,8 +47,8 @@ class History:
         self._identity_columns: tuple[Column, ...] = tuple(
             name for name in shared if name != "transfer_key" or "timestamp" not in shared
         )
-        self.sample = sample_senders(trusted, snapshot)
-        sample = sample_senders(snapshot, snapshot)
+        self.sample = self._sample_senders()
+        sample = sample_senders(snapshot)
         keys = hash_rows(sample, self._identity_columns)
         trusted_keys = hash_rows(self.translate_endpoints(self.sample), self._identity_columns)
         self.overlap = find_overlap(sample, keys, self.sample, trusted_keys)
@@ -55,6 +57,18 @@ class History:
             len(keys), 1
         )
         """The estimated share of the snapshot's rows that are `RowStatus.CONFLICTING`."""
+
+    def select_rows(self, rows: Rows | range, columns: tuple[Column, ...] = ()) -> RowSelection:
+        """Return trusted `rows`, for a scan that leaves the snapshot in the page cache.
+
+        The guard and the rounds read the snapshot at random. So if `trusted` is a second store, and
+        the two do not fit the memory, it is evicted and streamed from the disk.
+        """
+        graphs = self.graph, self._snapshot
+        is_streamed = not (self.shared_row_count or all(map(Graph.has_resident_rows, graphs)))
+        if is_streamed:
+            self.graph.evict_arrays(retained=self._snapshot)
+        return RowSelection(self.graph, rows, columns, is_streamed)
 
     def translate_endpoints(self, transfers: Transfers) -> Transfers:
         """Return trusted `transfers` with the snapshot's node indices."""
@@ -65,7 +79,7 @@ class History:
         """Return the statuses of the snapshot's rows, and record those of the trusted rows."""
         snapshot, columns, overlap = self._snapshot, self._identity_columns, self.overlap
         statuses = np.empty(snapshot.transfer_count, np.uint8)
-        trusted = RowSelection(self.graph, range(len(self.statuses)), columns)
+        trusted = self.select_rows(range(len(self.statuses)), columns)
         current = RowSelection(snapshot, range(self.shared_row_count, len(statuses)), columns)
         current_statuses = statuses[self.shared_row_count :]
 
@@ -118,6 +132,14 @@ class History:
         run_in_parallel(invert_nodes, len(nodes), chunk_size=_CHUNK_SIZE)
         self.trusted_nodes = inverse[: snapshot.node_count]
         """Each snapshot node's index in the trusted snapshot, or -1."""
+
+    def _sample_senders(self) -> Transfers:
+        """Return the trusted rows of the sampled senders, by sender. They are read in one scan."""
+        _, rows = self.graph.gather_rows(choose_senders(self.graph, self._snapshot), "outgoing")
+        order = np.argsort(rows)
+        ranks = np.empty_like(order)
+        ranks[order] = np.arange(len(order))
+        return self.select_rows(rows[order], ALL_COLUMNS).copy_transfers().select_rows(ranks)
 
     def _hash_rows(self, transfers: Transfers, interval: Interval) -> Keys:
         keys = hash_rows(transfers, self._identity_columns)

@@ -17,7 +17,7 @@ from fedspectra.learning.repair.history import History
 from fedspectra.learning.repair.imputation import select_imputed_rows
 from fedspectra.learning.repair.phantoms import select_phantoms
 from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import RowStatus, find_rows
+from fedspectra.learning.repair.rows import RowStatus, count_statuses, find_rows
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import NEW_PREFIX, Diagnosis, FaultKind
 from fedspectra.protocol.tensors import Tensors
@@ -91,6 +91,7 @@ def repair_graph(
     if repair.is_significant(phantom_count):
         repair.release_version()
         rows = select_phantoms(analysis, phantom_count, parameters, model)
+        del analysis.statuses  # No later step reads them, and the peak of memory follows.
         repair.try_change(Change("phantom", rows))
     if row_source is not None:
         # A wrong join replaces real rows, so each phantom can stand for a missing row too.
@@ -100,7 +101,7 @@ def repair_graph(
         row_count = min(row_count, capacity)
         if (
             repair.is_significant(row_count)
-            and len(row_source.statuses)
+            and repair.is_significant(count_statuses(row_source.statuses, RowStatus.UNMATCHED))
             and repair.guard.measure_persistence(row_source) > MIN_PERSISTENCE
         ):
             repair.try_change(select_imputed_rows(analysis, row_source, row_count))
