@@ -139,7 +139,7 @@ partitions and resets, a collection after 30 s freed 7 to 37 MiB in 2,200 to 3,6
 
 ## The check after the speed work on the bank's side
 
-The manual's soak and its run on separate machines are from `7414144`, after ingest, inference and repair
+This soak and run on separate machines are from `7414144`, after ingest, inference and repair
 were reworked. Each ran once. Of the code that replicas share with banks, `write_atomically` had changed:
 it now fsyncs through a second descriptor, which only a real power loss exercises. Both runs send
 synthetic updates, so the reworked code itself is covered by the test suite: the directed tests with real
@@ -198,3 +198,48 @@ survive. Checking the epochs again just before a member serves would have preven
 shortens the window. A complete fix belongs on the restored side: it must not replace a cluster that has
 committed since the restore, for example by comparing its version floor with the old members' heads
 before any of them discards its data. [restore-fencing.md](restore-fencing.md) has the fix.
+
+## The check after the restore fencing
+
+The manual's soak is from `ad2e821`, and its runs on separate machines are from `74a0d97`. The source of
+the two differs only in the bank's graph store and repair. Each ran once.
+
+| Run | Result |
+|---|---|
+| The soak, seed 0, 17 minutes, at a load average of about 60 on 32 cores | No violation in 18,495 rounds, 550 faults and 766,451 replies. The largest growth from the second quarter to the last was 5.2% in the replicas' file descriptors, and 5.9% in the load's (80, 85, 83, 90) |
+| 5 separate replicas, `load --duration 450`: 9 power losses (3 of one replica, 1 of two, 1 of three, 4 of all), 6 partitions (2 one-way), a pause, a destroyed and replaced replica | No violation in 267 rounds and 304,685 replies. Median round 1.35 s; the longest took 23.9, 18.1, 12.7, 11.5, 10.8 and 8.1 s, each in a loss of the majority. The empty replacement was ready 9 s after it began to rejoin, and `verify` passed on it |
+| The same machines, a new consortium, `load --duration 360`: 3 restores of a backup beside intact disks, and 9 power losses of all replicas | No violation in 201 rounds and 305,505 replies. `verify` passed on all 5 replicas with one head digest, and `audit` listed only the first restore |
+
+The restores were made with the operator's commands, and each was followed at once by a power loss of all
+replicas. `tests.faults.remote` does not record restores, so the `Restore` event of the first was added to
+the history with `HistoryWriter`. The others have no event, so the checker required every version.
+
+| After the restore | Outcome |
+|---|---|
+| The restored replica starts first. All lose power while the first learner catches up, and again just after the last has joined | It took effect: version 12 became 1001 |
+| The other four resume and commit 7 versions. The restored replica starts, and all lose power as it begins to rejoin | Cancelled, and nothing lost |
+| The other four resume and commit 4 versions, and all lose power. The restored replica starts first, three others 3 s later, and the last 20 s later | Pending until the last one answered, which is the documented halt with 2 of 5 gone or empty. Then cancelled, and nothing lost |
+
+With 4 of 5 replicas started after a total outage, the first commit came 14.8, 15.0, 15.9 and 20.1 s after
+the start. The processes needed 2 to 3 s to load before their wait of 10 s began. In the slowest case two
+of the four had been cut off before the outage, and packets to the fifth were dropped. With all 5 started,
+the first commit came after 7.2 and 9.9 s.
+
+A replica that woke from a pause of 10 s logged `no replica has an intact copy` 11 times as an error, for
+segments of a round that had committed as the pause began. Another logged it once as a warning after a
+partition, also for a committed round. Nothing was lost, but the message reads like a loss of data.
+
+Not run on separate machines: 3 replicas, a restore on empty disks or from a survivor, rolled-back and
+full disks, and clock steps.
+
+The manual's previous resource figures, by quarter, were from the soak at `7414144`:
+
+| Resource | Memory or size, MiB | File descriptors |
+|---|---|---|
+| Replicas | 221, 222, 224, 226 | 216, 223, 223, 225 |
+| Weighing processes | 127, 128, 129, 130 | 33, 33, 33, 33 |
+| etcd | 242, 251, 255, 259 | 106, 107, 106, 105 |
+| etcd database | 8.2, 8.2, 8.3, 8.3 | |
+
+Its peak was 698 rounds a minute (624 in the first quarter), against 431 now, and it took 12 minutes. The
+two ran on different occasions on a shared machine, so whether the code contributes was not determined.
