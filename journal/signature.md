@@ -125,8 +125,8 @@ chain of sample, endpoints, classifier and summary.
 Each NumPy operation on more than 500 elements releases the GIL, and waking a thread takes about 46 µs
 on this virtual machine. Alone, the whole-graph rows took 101 ms and the appended rows 99 ms, but the
 signature, which runs them side by side, took 213 ms with 3,700 context switches. The two largest
-clusters of small operations were the 32 tests of id classes and the 47 errors of means. Each is now
-one kernel call. At 1M accounts, alternating medians of 20 calls on a machine at a load of about 45:
+clusters of small operations were the 32 tests of id classes and the 47 errors of means. Commit bb345f1
+makes each of them one kernel call. At 1M accounts, alternating medians of 20 calls on a machine at a load of about 45:
 
 | | Wall | Context switches |
 |---|---|---|
@@ -134,8 +134,12 @@ one kernel call. At 1M accounts, alternating medians of 20 calls on a machine at
 | Both kernels (not measured separately) | 145, 174, 161 ms | 2,500 to 2,600 |
 
 The first version of the kernels called `sum`, and loading it imported SciPy, which added 0.2 s to the
-first update. A test now checks a round's imports. All 37,090 values of 540 signatures are unchanged. The remaining operations are spread over the whole
-package, and were left as NumPy.
+first update. A test now checks a round's imports. All 37,090 values of 540 signatures were unchanged.
+
+**The kernels were removed again**, because the gain did not show in the real client on an idle machine.
+In alternating runs at 1M accounts, a steady round took 0.417, 0.405 and 0.443 s without them, and 0.417,
+0.427 and 0.406 s with them. One `--quick` comparison with them gave 2.5x for the first update, 2.1x for
+the steady round and a memory ratio of 0.32. The NumPy form is easier to read.
 
 | Also tried | Result |
 |---|---|

@@ -90,6 +90,23 @@ Each has the same digest in both.
 | `phantom_appends` | 1.5 to 1.9 | 1.3 to 1.5 | 2.3 to 2.4 | 2.0 to 2.9 |
 | `duplicate_appends` | 1.0 to 1.1 | 0.9 to 1.0 | 1.5 to 1.7 | 1.5 to 2.1 |
 
+## On an idle machine
+
+`--memory-gib 32`, on the same stores, in the order of the runs. The old code is 39e435c, the new ad2e821.
+
+| Code | Repair | Inference | Rounds beside them, in order |
+|---|---|---|---|
+| Old | 140 s | 61 s | 11, 9.0, 11, 9.6, 17, 56 s |
+| New | 81 s | 66 s | 2.1, 4.5, 2.7, 14, 53 s |
+| Old | 171 s | 81 s | 31, 29, 37, 22, 64 s |
+| New | 104 s | 83 s | 2.7, 2.1, 4.2, 2.2, 18, 73 s |
+| Old | 156 s | 73 s | 28, 25, 29, 19, 58 s |
+| New | 89 s | 77 s | 3.2, 2.5, 2.4, 13, 44, 14 s |
+
+The repair is 1.75 times as fast at the median, and both targets are still missed. The process read 64 to
+75 GB during the repair, against 45 GB in the cgroup. This limit also counts the kernel's own memory, which
+is the likely reason.
+
 ## What did not work
 
 During inference the current store (21.6 GiB), the client with its overlay (7.9), inference (4.2) and its

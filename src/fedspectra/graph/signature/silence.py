@@ -5,7 +5,6 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.ids import recover_codes
 from fedspectra.graph.signature.features import SignalReader, Signals
 from fedspectra.graph.signature.grouping import Mask
@@ -19,7 +18,6 @@ ACTIVE_SHARE = 0.25
 RIDGE = 5.0
 MODULI = (8, 10, 12, 16, 20, 25, 32, 40, 50, 64, 100)
 RANGE_COUNTS = (8, 16, 32, 64, 128)
-_MAX_CLASS_COUNT = max(*MODULI, *RANGE_COUNTS)
 CHANCE_DEVIATIONS = 3
 NEGLIGIBLE_CHANCE = 1e-3
 """One inactive class is attributed to chance unless that is less likely than this."""
@@ -34,46 +32,34 @@ def measure_silence(graph: Graph) -> Signature:
     codes = recover_codes(graph.node_keys[nodes])
     scores: Signature = {}
     silent_shares = []
-    residues = [codes % modulus for modulus in MODULI]
     for name, degrees, reverse_degrees in (
         ("silent_sender_excess", sent, received),
         ("silent_receiver_excess", received, sent),
     ):
-        silent_shares += [_measure_classes(classes, degrees) for classes in residues]
+        silent_shares += [_measure_classes(codes % modulus, degrees > 0) for modulus in MODULI]
         # Dormant accounts are silent in both directions, and often have their own range of ids.
         used = np.flatnonzero(reverse_degrees)
         if len(used) * ACTIVE_SHARE < MIN_ACCOUNT_COUNT:
             continue
         degrees, ranks = degrees[used], np.argsort(np.argsort(codes[used]))
         silent_shares += [
-            _measure_classes(ranks * count // len(used), degrees) for count in RANGE_COUNTS
+            _measure_classes(ranks * count // len(used), degrees > 0) for count in RANGE_COUNTS
         ]
         is_active = _predict_active(degrees, reverse_degrees[used], signals[used])
         scores[name], scores[name + ERROR_SUFFIX] = _estimate_excess(degrees[is_active])
     return scores | {"silent_ids": -math.log1p(-min(max(silent_shares), 0.99))}
 
 
-@compile_kernel
-def _measure_classes(classes: NDArray[np.int64], degrees: NDArray[np.uint32]) -> float:
+def _measure_classes(classes: NDArray[np.int64], is_active: Mask) -> float:
     """Return a lower confidence bound on the share of accounts in wholly inactive `classes`."""
-    sizes, active_counts = np.zeros(_MAX_CLASS_COUNT), np.zeros(_MAX_CLASS_COUNT)
-    class_count = active_count = 0
-    for account, index in enumerate(classes):
-        sizes[index] += 1
-        active_counts[index] += degrees[account] > 0
-        active_count += degrees[account] > 0
-        class_count = max(class_count, index + 1)
-    if active_count < MIN_ACCOUNT_COUNT:
+    if np.count_nonzero(is_active) < MIN_ACCOUNT_COUNT:
         return 0.0
-    excess = variance = total_chance = max_size = 0.0
-    for index, size in enumerate(sizes[:class_count]):
-        chance = (1 - active_count / len(classes)) ** size
-        excess += size * ((active_counts[index] == 0) - chance)
-        variance += size * size * chance * (1 - chance)
-        total_chance, max_size = total_chance + chance, max(max_size, size)
-    excess -= CHANCE_DEVIATIONS * math.sqrt(variance)
-    excess -= max_size * min(total_chance / NEGLIGIBLE_CHANCE, 1)
-    return max(excess / len(classes), 0.0)
+    sizes = np.bincount(classes)
+    chances = (1 - is_active.mean()) ** sizes
+    excess = sizes @ ((np.bincount(classes, is_active) == 0) - chances)
+    excess -= CHANCE_DEVIATIONS * math.sqrt(np.square(sizes) @ (chances * (1 - chances)))
+    excess -= sizes.max() * min(chances.sum() / NEGLIGIBLE_CHANCE, 1)
+    return max(float(excess) / len(classes), 0.0)
 
 
 def _predict_active(

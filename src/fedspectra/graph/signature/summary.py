@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,18 +31,11 @@ AFFINITY_FLOOR = 0.005
 """The null models are approximate, so a smaller affinity is not evidence of structure."""
 
 
-class _Estimate(NamedTuple):
-    row_count: int
-    mean: float
-    error: float
-    influences: Floats
-    """Each sender's share in `error`."""
-
-
 @dataclass(frozen=True)
 class _LogAffinity:
-    estimate: _Estimate
-    level: float
+    value: float
+    influences: Floats
+    """Each sender's share in the error of `value`."""
     floor_error: float
 
 
@@ -69,44 +62,53 @@ def summarize_rows(
     for name, values in row_scores.items():
         if name in AFFINITY_NAMES:
             if affinity := _estimate_affinity(sample, values, is_included):
-                error = affinity.estimate.error / affinity.level
-                scores[name] = math.log(affinity.level)
-                scores[name + ERROR_SUFFIX] = math.hypot(error, affinity.floor_error)
+                scores |= _format_affinity(name, affinity)
         elif estimate := _estimate_mean(sample, values, is_included):
-            scores[name] = -math.log1p(-min(estimate.mean, 0.99))
-            scores[name + ERROR_SUFFIX] = estimate.error
+            mean, influences = estimate
+            scores[name] = -math.log1p(-min(mean, 0.99))
+            scores[name + ERROR_SUFFIX] = float(np.linalg.norm(influences))
     return scores
 
 
 def contrast_repeated_pairs(sample: WeightedSample, row_scores: dict[str, Floats]) -> Signature:
     """Return each affinity of all rows over that of repeated pairs, as a logarithm."""
     scores: Signature = {}
-    is_row, is_repeated = sample.multiplicity > 0, sample.multiplicity > 1
     for name in row_scores.keys() & CONTRASTED_NAMES:
-        overall = _estimate_affinity(sample, row_scores[name], is_row)
-        repeated = _estimate_affinity(sample, row_scores[name], is_repeated)
+        overall = _estimate_affinity(sample, row_scores[name], sample.multiplicity > 0)
+        repeated = _estimate_affinity(sample, row_scores[name], sample.multiplicity > 1)
         if overall and repeated:
-            influences = [each.estimate.influences / each.level for each in (overall, repeated)]
-            scores[name + CONTRAST_SUFFIX] = math.log(overall.level / repeated.level)
-            scores[name + CONTRAST_SUFFIX + ERROR_SUFFIX] = math.hypot(
-                np.linalg.norm(influences[0] - influences[1]),
+            contrast = _LogAffinity(
+                overall.value - repeated.value,
+                overall.influences - repeated.influences,
                 max(overall.floor_error, repeated.floor_error),
             )
+            scores |= _format_affinity(name + CONTRAST_SUFFIX, contrast)
     return scores
 
 
-def _estimate_mean(sample: WeightedSample, values: Floats, is_included: Mask) -> _Estimate | None:
-    """Return the weighted mean of the included, scored rows, or None if those are too few."""
-    estimate = _average_scored_rows(sample.offsets, sample.sender_weights, values, is_included)
-    return estimate if estimate.row_count >= MIN_ROW_COUNT else None
+def _estimate_mean(
+    sample: WeightedSample, values: Floats, is_included: Mask
+) -> tuple[float, Floats] | None:
+    """Return the weighted mean of the included, scored rows, and each sender's share in its error.
+
+    Return None if those rows are too few.
+    """
+    row_count, weights, sums = _sum_scored_rows(
+        sample.offsets, sample.sender_weights, values, is_included
+    )
+    if row_count < MIN_ROW_COUNT:
+        return None
+    mean = float(sums.sum() / weights.sum())
+    return mean, (sums - mean * weights) / weights.sum()
 
 
 @compile_kernel
-def _average_scored_rows(
+def _sum_scored_rows(
     offsets: NDArray[np.int64], weights: Floats, values: Floats, is_included: Mask
-) -> _Estimate:
+) -> tuple[int, Floats, Floats]:
+    """Return the number of rows, and their weight and weighted sum per sender."""
     sender_weights, sums = np.empty(len(weights)), np.empty(len(weights))
-    row_count, total_weight, total_sum = 0, 0.0, 0.0
+    row_count = 0
     for sender, weight in enumerate(weights):
         count, total = 0, 0.0
         for row in range(np.uint64(offsets[sender]), np.uint64(offsets[sender + 1])):
@@ -115,13 +117,7 @@ def _average_scored_rows(
             total += values[row] if is_scored else 0.0
         sender_weights[sender], sums[sender] = weight * count, weight * total
         row_count += count
-        total_weight += sender_weights[sender]
-        total_sum += sums[sender]
-    mean, variance, influences = total_sum / total_weight, 0.0, np.empty(len(weights))
-    for sender in range(len(weights)):
-        influences[sender] = (sums[sender] - mean * sender_weights[sender]) / total_weight
-        variance += influences[sender] ** 2
-    return _Estimate(row_count, mean, math.sqrt(variance), influences)
+    return row_count, sender_weights, sums
 
 
 def _estimate_affinity(
@@ -129,7 +125,13 @@ def _estimate_affinity(
 ) -> _LogAffinity | None:
     if (estimate := _estimate_mean(sample, values, is_included)) is None:
         return None
-    floor = math.hypot(estimate.error, AFFINITY_FLOOR)
+    mean, influences = estimate
+    floor = math.hypot(np.linalg.norm(influences), AFFINITY_FLOOR)
     # An affinity that noise hides gets a relative error near 1, and so no weight.
-    level = math.hypot(max(estimate.mean, 0), floor)
-    return _LogAffinity(estimate, level, (floor / level) ** 2)
+    level = math.hypot(max(mean, 0), floor)
+    return _LogAffinity(math.log(level), influences / level, (floor / level) ** 2)
+
+
+def _format_affinity(name: str, affinity: _LogAffinity) -> Signature:
+    error = math.hypot(np.linalg.norm(affinity.influences), affinity.floor_error)
+    return {name: affinity.value, name + ERROR_SUFFIX: error}
