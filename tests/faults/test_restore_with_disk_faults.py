@@ -16,6 +16,27 @@ async def stop_all_and_restore(cluster: Cluster, replica: Replica) -> None:
     await restores.restore_replica(replica, floor, backup_option)
 
 
+async def commit_on_three_replicas(cluster: Cluster) -> None:
+    """Restore on the first of five replicas, and let only the last three resume and commit."""
+    restored, non_voter, *voters = cluster.replicas
+    # With the shortest log, `non_voter` is not needed for a quorum.
+    await non_voter.kill()
+    await cluster.wait_for_commits()
+    await stop_all_and_restore(cluster, restored)
+    await voters[0].copy_disk()
+    log_size = non_voter.log_path.stat().st_size
+    await non_voter.start()
+    await cluster.wait_until(
+        f"{non_voter.name} waits for a quorum",
+        lambda: b"no quorum" in non_voter.log_path.read_bytes()[log_size:],
+    )
+    # It answers status requests, but cannot start etcd.
+    non_voter.set_disk_full(True)
+    for replica in voters:
+        await replica.start()
+    await cluster.wait_for_commits()
+
+
 async def assert_no_version_is_lost(cluster: Cluster) -> None:
     await cluster.recover_replicas()
     await cluster.wait_for_contributions()
@@ -42,47 +63,11 @@ async def test_rolled_back_disk_does_not_reactivate_a_cancelled_restore(tmp_path
 
 async def test_empty_disk_does_not_activate_a_restore_that_precedes_commits(tmp_path):
     async with run_cluster(tmp_path, ClusterSettings(replica_count=5)) as cluster:
-        restored, non_voter, *voters = cluster.replicas
         await cluster.start_load(Workload())
-        # With the shortest log, `non_voter` is not needed for a quorum.
-        await non_voter.kill()
-        await cluster.wait_for_commits()
-        await stop_all_and_restore(cluster, restored)
-        log_size = non_voter.log_path.stat().st_size
-        await non_voter.start()
-        await cluster.wait_until(
-            f"{non_voter.name} waits for a quorum",
-            lambda: b"no quorum" in non_voter.log_path.read_bytes()[log_size:],
-        )
-        # It answers status requests, but cannot start etcd.
-        non_voter.set_disk_full(True)
-        for replica in voters:
-            await replica.start()
-        await cluster.wait_for_commits()
-        await voters[0].destroy()
+        await commit_on_three_replicas(cluster)
+        await cluster.replicas[2].destroy()
         await kill_all(cluster.replicas)
         await assert_no_version_is_lost(cluster)
-
-
-async def commit_on_three_replicas(cluster: Cluster) -> None:
-    """Restore on the first of five replicas, and let only the last three resume and commit."""
-    restored, non_voter, *voters = cluster.replicas
-    # With the shortest log, `non_voter` is not needed for a quorum.
-    await non_voter.kill()
-    await cluster.wait_for_commits()
-    await stop_all_and_restore(cluster, restored)
-    await voters[0].copy_disk()
-    log_size = non_voter.log_path.stat().st_size
-    await non_voter.start()
-    await cluster.wait_until(
-        f"{non_voter.name} waits for a quorum",
-        lambda: b"no quorum" in non_voter.log_path.read_bytes()[log_size:],
-    )
-    # It answers status requests, but cannot start etcd.
-    non_voter.set_disk_full(True)
-    for replica in voters:
-        await replica.start()
-    await cluster.wait_for_commits()
 
 
 async def test_rolled_back_voter_does_not_activate_a_restore_that_precedes_commits(tmp_path):
