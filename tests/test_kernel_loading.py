@@ -7,7 +7,7 @@ import sys
 import numpy as np
 import polars as pl
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.learning import create_initial_parameters, train_update
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 

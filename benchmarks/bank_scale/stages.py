@@ -17,7 +17,7 @@ from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import list_parts
 from fedspectra.graph.tables.chunks import iter_chunks

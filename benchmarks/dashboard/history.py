@@ -18,7 +18,7 @@ from fedspectra.coordinator.pipeline.publication import (
 )
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ValidationMetrics

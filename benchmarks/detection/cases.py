@@ -8,7 +8,7 @@ import numpy as np
 from benchmarks.detection.baselines import compute_update
 from benchmarks.detection.generators.injection import inject_variant
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 
 RATES = (0.05, 0.1, 0.2, 0.5)

@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.quality.robust_rules import ROBUST_RULES
 from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_updates
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
     adapt_parameters,

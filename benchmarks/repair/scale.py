@@ -26,7 +26,7 @@ from benchmarks.bank_scale.processes import (
 from benchmarks.repair.cases import CASES, MODEL, Case, prepare_store
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import use_background_pool
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (

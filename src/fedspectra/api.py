@@ -13,7 +13,7 @@ from fedspectra.client.bank import Client, run_client
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.prediction import fetch_model, score_accounts
 from fedspectra.graph.build import build_graph as build_canonical_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.tables import BankSource, TableOptions, convert_accounts, convert_transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture

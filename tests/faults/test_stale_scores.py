@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.client import bank as bank_module
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.tensors import encode_tensors
 from tests.faults import real_banks

@@ -5,7 +5,7 @@ import pytest
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import reading
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.storage import arrays
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, read_tables

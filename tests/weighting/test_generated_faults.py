@@ -5,7 +5,7 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedspectra.graph.signature import compute_signature, find_suspect_rows
+from fedspectra.signature import compute_signature, find_suspect_rows
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import InputError

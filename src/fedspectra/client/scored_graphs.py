@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import use_background_pool
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph

@@ -2,7 +2,7 @@
 
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.graph.warm_up import compile_graph_kernels
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
 from fedspectra.learning.inputs.builder import InputBuilder

@@ -9,7 +9,7 @@ import polars as pl
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature
+from fedspectra.signature import compute_signature
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution, Manifest

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
-from fedspectra.graph.signature.grouping import Keys, Mask
+from fedspectra.signature.grouping import Keys, Mask
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
-from fedspectra.graph.signature.grouping import Floats
+from fedspectra.signature.grouping import Floats
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.learning.repair.changes import Change
 from fedspectra.learning.repair.history import History

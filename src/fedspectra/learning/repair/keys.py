@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, mix_bits
-from fedspectra.graph.signature.grouping import Floats, Keys, Mask
+from fedspectra.signature.grouping import Floats, Keys, Mask
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
 
 Nodes = NDArray[np.uint32]

@@ -11,7 +11,7 @@ from fedspectra.graph.compute import (
 )
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.signature.grouping import Mask
+from fedspectra.signature.grouping import Mask
 from fedspectra.graph.simd import Vector, absolute, floor, maximum, minimum, where
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_log2

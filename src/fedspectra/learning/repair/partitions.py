@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.signature.grouping import Keys
+from fedspectra.signature.grouping import Keys
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.repair.delays import classify_delays
 from fedspectra.learning.repair.keys import (

@@ -10,7 +10,7 @@ import numpy as np
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.signature.grouping import Mask
+from fedspectra.signature.grouping import Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import FANOUT

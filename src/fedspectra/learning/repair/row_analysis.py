@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.signature.grouping import Keys, Mask
+from fedspectra.signature.grouping import Keys, Mask
 from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.delays import DelayClasses, DelayScale

@@ -10,7 +10,7 @@ from fedspectra.graph.compute import (
     run_in_parallel,
 )
 from fedspectra.graph.gather import gather_values
-from fedspectra.graph.signature.grouping import Mask
+from fedspectra.signature.grouping import Mask
 from fedspectra.graph.simd import (
     LANE_COUNT,
     Vector,

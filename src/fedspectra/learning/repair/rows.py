@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, get_thread_count, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
-from fedspectra.graph.signature.coverage import find_plausible_times
-from fedspectra.graph.signature.grouping import Mask
-from fedspectra.graph.signature.sampling import choose_nodes
+from fedspectra.signature.coverage import find_plausible_times
+from fedspectra.signature.grouping import Mask
+from fedspectra.signature.sampling import choose_nodes
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.graph.version import Graph
 

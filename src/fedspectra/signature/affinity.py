@@ -7,8 +7,8 @@ A phantom row follows that null model, so a share p of phantoms multiplies each 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.grouping import Floats, Mask
-from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, Sample, WeightedSample
+from fedspectra.signature.grouping import Floats, Mask
+from fedspectra.signature.sampling import SAMPLE_ROW_COUNT, Sample, WeightedSample
 
 
 def score_structure(sample: WeightedSample) -> dict[str, Floats]:

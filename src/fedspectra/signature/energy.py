@@ -6,9 +6,9 @@ twice the sum over edges of x[src] * x[dst]. A row's score is its term of that s
 
 import numpy as np
 
-from fedspectra.graph.signature.features import SignalReader, Signals
-from fedspectra.graph.signature.grouping import Floats, Mask
-from fedspectra.graph.signature.sampling import WeightedSample
+from fedspectra.signature.features import SignalReader, Signals
+from fedspectra.signature.grouping import Floats, Mask
+from fedspectra.signature.sampling import WeightedSample
 
 PAIR_COUNT = 1 << 14
 

@@ -4,20 +4,20 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from fedspectra.graph.signature.appended import measure_appended
-from fedspectra.graph.signature.continuity import compare_windows
-from fedspectra.graph.signature.coverage import measure_coverage
-from fedspectra.graph.signature.degrees import (
+from fedspectra.signature.appended import measure_appended
+from fedspectra.signature.continuity import compare_windows
+from fedspectra.signature.coverage import measure_coverage
+from fedspectra.signature.degrees import (
     compute_degree_laplacian,
     measure_degrees,
 )
-from fedspectra.graph.signature.profile import measure_profile
-from fedspectra.graph.signature.redundancy import measure_double_pairs
-from fedspectra.graph.signature.sampling import (
+from fedspectra.signature.profile import measure_profile
+from fedspectra.signature.redundancy import measure_double_pairs
+from fedspectra.signature.sampling import (
     draw_graph_sample,
 )
-from fedspectra.graph.signature.silence import measure_silence
-from fedspectra.graph.signature.summary import (
+from fedspectra.signature.silence import measure_silence
+from fedspectra.signature.summary import (
     MIN_ROW_COUNT,
     contrast_repeated_pairs,
     merge_concurrently,

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_concurrently, run_in_parallel
-from fedspectra.graph.signature.grouping import (
+from fedspectra.signature.grouping import (
     Floats,
     Groups,
     Indices,

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedspectra.graph.signature.sampling import WeightedSample
+from fedspectra.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import Signature
 
 ONE_OFF_WEIGHT = 0.05

@@ -5,15 +5,15 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.coverage import find_plausible_times
-from fedspectra.graph.signature.grouping import (
+from fedspectra.signature.coverage import find_plausible_times
+from fedspectra.signature.grouping import (
     Floats,
     Keys,
     compute_delays,
     group_rows,
     hash_columns,
 )
-from fedspectra.graph.signature.sampling import Sample
+from fedspectra.signature.sampling import Sample
 from fedspectra.protocol.signature import Signature
 
 COPY_WINDOWS = {"identical_rows": 0.0, "near_copies": 1 / 500, "far_copies": 1 / 20}

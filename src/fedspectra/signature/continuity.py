@@ -6,10 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.coverage import find_plausible_times
-from fedspectra.graph.signature.grouping import group_rows
-from fedspectra.graph.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, hash_pairs
-from fedspectra.graph.signature.summary import MIN_ROW_COUNT
+from fedspectra.signature.coverage import find_plausible_times
+from fedspectra.signature.grouping import group_rows
+from fedspectra.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, hash_pairs
+from fedspectra.signature.summary import MIN_ROW_COUNT
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature

@@ -10,16 +10,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_concurrently
-from fedspectra.graph.signature.classifier import compute_energies, fit_logistic
-from fedspectra.graph.signature.endpoints import (
+from fedspectra.signature.classifier import compute_energies, fit_logistic
+from fedspectra.signature.endpoints import (
     ACTIVITY_WIDTH,
     NO_ROW,
     describe_endpoints,
     scale_amounts,
 )
-from fedspectra.graph.signature.features import Signals
-from fedspectra.graph.signature.grouping import Floats, Indices, Mask, find_members
-from fedspectra.graph.signature.sampling import WeightedSample, choose_accounts, hash_pairs
+from fedspectra.signature.features import Signals
+from fedspectra.signature.grouping import Floats, Indices, Mask, find_members
+from fedspectra.signature.sampling import WeightedSample, choose_accounts, hash_pairs
 
 NAMES = ("partner_affinity", "account_affinity")
 """The null models: the endpoints of two random rows, and two uniform accounts."""

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fedspectra.graph.signature.features import Signals
-from fedspectra.graph.signature.grouping import Mask
+from fedspectra.signature.features import Signals
+from fedspectra.signature.grouping import Mask
 
 VARIANCE_FLOOR = np.float32(0.01)
 NOISE_MULTIPLE = 1.5

@@ -6,9 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.ids import recover_codes
-from fedspectra.graph.signature.features import SignalReader, Signals
-from fedspectra.graph.signature.grouping import Mask
-from fedspectra.graph.signature.sampling import choose_accounts
+from fedspectra.signature.features import SignalReader, Signals
+from fedspectra.signature.grouping import Mask
+from fedspectra.signature.sampling import choose_accounts
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import ERROR_SUFFIX, MIN_ACCOUNT_COUNT, Signature
 

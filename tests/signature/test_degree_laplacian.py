@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from scipy.sparse.csgraph import laplacian
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature, degrees
+from fedspectra.signature import compute_signature, degrees
 from fedspectra.protocol.signature import validate_signature
 
 GRAPH_SIZE = 12

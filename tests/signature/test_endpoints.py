@@ -5,8 +5,8 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
-from fedspectra.graph.signature.features import SIGNAL_WIDTH, SignalReader
+from fedspectra.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
+from fedspectra.signature.features import SIGNAL_WIDTH, SignalReader
 
 ACCOUNT_COUNT = 200
 

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from fedspectra.graph.signature.grouping import Floats, Mask
+from fedspectra.signature.grouping import Floats, Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.protocol.signature import Signature
 

@@ -7,8 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.signature import compute_signature, find_suspect_rows, sampling
-from fedspectra.graph.signature.grouping import compute_delays, find_members, group_rows
+from fedspectra.signature import compute_signature, find_suspect_rows, sampling
+from fedspectra.signature.grouping import compute_delays, find_members, group_rows
 from fedspectra.graph.transfers import Overlay
 from fedspectra.protocol.errors import InputError, ProtocolError
 from fedspectra.protocol.signature import check_reportable, validate_signature
@@ -232,7 +232,7 @@ def test_sample_estimates_agree_with_the_whole_graph(accounts, transfers, monkey
 def test_removing_the_suspect_rows_removes_the_copies(
     accounts, transfers, monkeypatch, group_row_count
 ):
-    monkeypatch.setattr("fedspectra.graph.signature.suspects._GROUP_ROW_COUNT", group_row_count)
+    monkeypatch.setattr("fedspectra.signature.suspects._GROUP_ROW_COUNT", group_row_count)
     graph = build_graph(accounts, pl.concat([transfers, transfers[:500]]))
     suspects = find_suspect_rows(graph)["repeated_ids"]
     assert suspects.tolist() == list(range(ROW_COUNT, ROW_COUNT + 500))

@@ -5,17 +5,17 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.signature.continuity import measure_silenced
-from fedspectra.graph.signature.coverage import measure_id_gaps
-from fedspectra.graph.signature.degrees import measure_caps
-from fedspectra.graph.signature.grouping import find_members
-from fedspectra.graph.signature.redundancy import measure_double_pairs
-from fedspectra.graph.signature.sampling import (
+from fedspectra.signature.continuity import measure_silenced
+from fedspectra.signature.coverage import measure_id_gaps
+from fedspectra.signature.degrees import measure_caps
+from fedspectra.signature.grouping import find_members
+from fedspectra.signature.redundancy import measure_double_pairs
+from fedspectra.signature.sampling import (
     SAMPLE_ROW_COUNT,
     choose_nodes,
     draw_sender_sample,
 )
-from fedspectra.graph.signature.summary import (
+from fedspectra.signature.summary import (
     MIN_ROW_COUNT,
     merge_concurrently,
     score_rows,
