@@ -17,7 +17,6 @@ from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
-from fedspectra.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import list_parts
 from fedspectra.graph.tables.chunks import iter_chunks
@@ -26,6 +25,7 @@ from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 from fedspectra.learning import adapt_parameters, predict_scores, train_update
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors
+from fedspectra.signature import compute_signature
 
 PHANTOM_SHARE = 0.1
 

@@ -18,12 +18,12 @@ from fedspectra.coordinator.pipeline.publication import (
 )
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import Signature
 from fedspectra.protocol.wire import format_update_id
+from fedspectra.signature import compute_signature
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.weighting import create_initial_state, weigh_round
 

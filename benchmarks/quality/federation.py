@@ -6,7 +6,6 @@ import numpy as np
 
 from benchmarks.quality.robust_rules import ROBUST_RULES
 from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_updates
-from fedspectra.signature import compute_signature
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
     adapt_parameters,
@@ -18,6 +17,7 @@ from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
+from fedspectra.signature import compute_signature
 from fedspectra.weighting import create_initial_state, weigh_round
 
 

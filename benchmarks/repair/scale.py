@@ -26,7 +26,6 @@ from benchmarks.bank_scale.processes import (
 from benchmarks.repair.cases import CASES, MODEL, Case, prepare_store
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import use_background_pool
-from fedspectra.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
@@ -39,6 +38,7 @@ from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import Tensors, decode_tensors
+from fedspectra.signature import compute_signature
 
 _ROUND_INTERVAL = 15.0
 

@@ -5,8 +5,8 @@ import pytest
 from fedspectra.client import scored_graphs
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work
-from fedspectra.signature import compute_signature
 from fedspectra.protocol.errors import InputError
+from fedspectra.signature import compute_signature
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
 
 

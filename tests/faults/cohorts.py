@@ -6,10 +6,10 @@ from random import Random
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra import weighting
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
+from fedspectra.signature import compute_signature
 
 ROUNDS_PER_SNAPSHOT = 2
 

@@ -6,9 +6,9 @@ import pytest
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.client import bank as bank_module
-from fedspectra.signature import compute_signature
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.signature import compute_signature
 from tests.faults import real_banks
 from tests.faults.client_network import CURRENT_CLIENT
 from tests.faults.cluster import run_cluster

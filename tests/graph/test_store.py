@@ -5,11 +5,11 @@ import pytest
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import reading
-from fedspectra.signature import compute_signature
 from fedspectra.graph.storage import arrays
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.protocol.errors import IncompleteFileError, InputError
+from fedspectra.signature import compute_signature
 from tests.graph.banks import describe_graph
 
 

@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 from scipy.sparse.csgraph import laplacian
 
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature, degrees
 from fedspectra.protocol.signature import validate_signature
+from fedspectra.signature import compute_signature, degrees
 
 GRAPH_SIZE = 12
 

@@ -7,11 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature, find_suspect_rows, sampling
-from fedspectra.signature.grouping import compute_delays, find_members, group_rows
 from fedspectra.graph.transfers import Overlay
 from fedspectra.protocol.errors import InputError, ProtocolError
 from fedspectra.protocol.signature import check_reportable, validate_signature
+from fedspectra.signature import compute_signature, find_suspect_rows, sampling
+from fedspectra.signature.grouping import compute_delays, find_members, group_rows
 
 ACCOUNT_COUNT, ROW_COUNT = 2000, 30_000
 SIZE = math.log(1.2)

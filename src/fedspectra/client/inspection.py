@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedspectra.signature import compute_signature, find_suspect_rows
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import Signature
+from fedspectra.signature import compute_signature, find_suspect_rows
 
 _EXAMPLE_COUNT = 20
 

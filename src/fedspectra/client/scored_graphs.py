@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import use_background_pool
-from fedspectra.signature import compute_signature
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
@@ -28,6 +27,7 @@ from fedspectra.protocol.signature import (
     check_reportable,
 )
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.signature import compute_signature
 
 logger = logging.getLogger(__name__)
 

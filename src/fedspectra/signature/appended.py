@@ -5,6 +5,8 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.signature import NEW_PREFIX, Signature
 from fedspectra.signature.continuity import measure_silenced
 from fedspectra.signature.coverage import measure_id_gaps
 from fedspectra.signature.degrees import measure_caps
@@ -21,8 +23,6 @@ from fedspectra.signature.summary import (
     score_rows,
     summarize_rows,
 )
-from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import NEW_PREFIX, Signature
 
 COMPARED_NODE_COUNT = 1 << 19
 

@@ -4,6 +4,15 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.signature import (
+    AFFINITY_NAMES,
+    ERROR_SUFFIX,
+    NEW_PREFIX,
+    ROW_SHARE_NAMES,
+    SIGNATURE_NAMES,
+    Signature,
+)
 from fedspectra.signature.appended import measure_appended
 from fedspectra.signature.continuity import compare_windows
 from fedspectra.signature.coverage import measure_coverage
@@ -23,15 +32,6 @@ from fedspectra.signature.summary import (
     merge_concurrently,
     score_rows,
     summarize_rows,
-)
-from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import (
-    AFFINITY_NAMES,
-    ERROR_SUFFIX,
-    NEW_PREFIX,
-    ROW_SHARE_NAMES,
-    SIGNATURE_NAMES,
-    Signature,
 )
 
 DECIMALS = 3

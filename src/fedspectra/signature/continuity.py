@@ -6,13 +6,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.signature import Signature
 from fedspectra.signature.coverage import find_plausible_times
 from fedspectra.signature.grouping import group_rows
 from fedspectra.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, hash_pairs
 from fedspectra.signature.summary import MIN_ROW_COUNT
-from fedspectra.graph.transfers import Transfers
-from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import Signature
 
 MIN_EXPECTED_ROWS = 1.0
 MAX_EXPECTED_ROWS = 3.5

@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
-from fedspectra.signature.grouping import Floats, Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.protocol.signature import Signature
+from fedspectra.signature.grouping import Floats, Mask
 
 MIN_ID_DENSITY = 0.45
 """Sparser ids are not one bank's counter, and their gaps say nothing."""

@@ -6,10 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.signature.features import AccountRows, SignalReader, Signals
-from fedspectra.signature.grouping import group_rows
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
+from fedspectra.signature.features import AccountRows, SignalReader, Signals
+from fedspectra.signature.grouping import group_rows
 
 Words = NDArray[np.uint32]
 

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fedspectra.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import Signature
+from fedspectra.signature.sampling import WeightedSample
 
 ONE_OFF_WEIGHT = 0.05
 """Phantoms form one-off pairs, so those count only in a graph that has few others."""

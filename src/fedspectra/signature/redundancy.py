@@ -5,6 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.protocol.signature import Signature
 from fedspectra.signature.coverage import find_plausible_times
 from fedspectra.signature.grouping import (
     Floats,
@@ -14,7 +15,6 @@ from fedspectra.signature.grouping import (
     hash_columns,
 )
 from fedspectra.signature.sampling import Sample
-from fedspectra.protocol.signature import Signature
 
 COPY_WINDOWS = {"identical_rows": 0.0, "near_copies": 1 / 500, "far_copies": 1 / 20}
 """The largest delay of a copy, as a share of the time span."""

@@ -11,6 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_concurrently, run_in_parallel
+from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.version import Graph
 from fedspectra.signature.grouping import (
     Floats,
     Groups,
@@ -21,8 +23,6 @@ from fedspectra.signature.grouping import (
     group_rows,
     hash_columns,
 )
-from fedspectra.graph.transfers import Transfers
-from fedspectra.graph.version import Graph
 
 SAMPLE_ROW_COUNT = 1 << 17
 WEIGHT_CAP_MULTIPLE = 4

@@ -9,12 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, run_concurrently
-from fedspectra.signature.affinity import score_structure
-from fedspectra.signature.energy import score_energy
-from fedspectra.signature.grouping import Floats, Mask
-from fedspectra.signature.mixture import score_mixtures
-from fedspectra.signature.redundancy import score_redundancy
-from fedspectra.signature.sampling import WeightedSample
 from fedspectra.protocol.signature import (
     AFFINITY_NAMES,
     CONTRAST_SUFFIX,
@@ -22,6 +16,12 @@ from fedspectra.protocol.signature import (
     ERROR_SUFFIX,
     Signature,
 )
+from fedspectra.signature.affinity import score_structure
+from fedspectra.signature.energy import score_energy
+from fedspectra.signature.grouping import Floats, Mask
+from fedspectra.signature.mixture import score_mixtures
+from fedspectra.signature.redundancy import score_redundancy
+from fedspectra.signature.sampling import WeightedSample
 
 T = TypeVar("T")
 

@@ -6,12 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_concurrently
+from fedspectra.graph.version import Graph
 from fedspectra.signature.affinity import score_foreign_rows
 from fedspectra.signature.mixture import score_mixtures
 from fedspectra.signature.redundancy import score_redundancy
 from fedspectra.signature.sampling import Sample, choose_nodes, draw_graph_sample
 from fedspectra.signature.summary import MIN_ROW_COUNT
-from fedspectra.graph.version import Graph
 
 Rows = dict[str, NDArray[np.uint32]]
 

@@ -2,13 +2,13 @@
 
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature
 from fedspectra.graph.warm_up import compile_graph_kernels
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.repair import repair_graph
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.signature import Diagnosis
+from fedspectra.signature import compute_signature
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
 

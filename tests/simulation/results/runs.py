@@ -9,7 +9,6 @@ import polars as pl
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution, Manifest
@@ -17,6 +16,7 @@ from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.wire import SignedHeader, VersionHeader, format_update_id
+from fedspectra.signature import compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.results.layout import RunLayout

@@ -4,7 +4,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
-from fedspectra.signature.grouping import Floats, Mask
 from fedspectra.learning.repair.delays import CLASS_COUNT, DelayClasses, DelayScale
 from fedspectra.learning.repair.keys import draw_uniform
 from fedspectra.learning.repair.row_analysis import RowAnalysis
@@ -16,6 +15,7 @@ from fedspectra.learning.repair.rows import (
     list_rows,
     select_rows,
 )
+from fedspectra.signature.grouping import Floats, Mask
 
 _LAST_COPY_CLASS = CLASS_COUNT - 4
 """Delays of up to an eighth of the window."""

@@ -7,7 +7,6 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
-from fedspectra.signature.grouping import Keys, Mask
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys
@@ -23,6 +22,7 @@ from fedspectra.learning.repair.rows import (
     sample_senders,
     select_rows,
 )
+from fedspectra.signature.grouping import Keys, Mask
 
 _CHUNK_SIZE = 1 << 18
 

@@ -5,7 +5,6 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
-from fedspectra.signature.grouping import Floats
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.learning.repair.changes import Change
 from fedspectra.learning.repair.history import History
@@ -18,6 +17,7 @@ from fedspectra.learning.repair.rows import (
     find_rows,
     measure_time_range,
 )
+from fedspectra.signature.grouping import Floats
 
 _TIME_BIN_COUNT = 28
 _PRIOR_ROW_COUNT = 2

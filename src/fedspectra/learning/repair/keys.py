@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, mix_bits
-from fedspectra.signature.grouping import Floats, Keys, Mask
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
+from fedspectra.signature.grouping import Floats, Keys, Mask
 
 Nodes = NDArray[np.uint32]
 Indices = NDArray[np.uint32]

@@ -18,7 +18,6 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.signature.grouping import Keys
 from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.repair.delays import classify_delays
 from fedspectra.learning.repair.keys import (
@@ -28,6 +27,7 @@ from fedspectra.learning.repair.keys import (
     match_later_keys,
 )
 from fedspectra.learning.repair.rows import RowSelection
+from fedspectra.signature.grouping import Keys
 
 Results = NDArray[np.uint8]
 

@@ -10,7 +10,6 @@ import numpy as np
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.signature.grouping import Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import FANOUT
@@ -24,6 +23,7 @@ from fedspectra.learning.repair.row_inputs import RowInputBuilder
 from fedspectra.learning.repair.rows import Rows, RowStatus, count_rows, list_rows, select_rows
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
+from fedspectra.signature.grouping import Mask
 
 _MIN_CANDIDATE_COUNT = 200
 _MIN_KNOWN_COUNT = 1000

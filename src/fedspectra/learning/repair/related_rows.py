@@ -10,10 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch
-from fedspectra.signature.grouping import Keys, Mask
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.keys import hash_undirected_pairs
 from fedspectra.learning.repair.rows import Rows, count_rows, select_rows
+from fedspectra.signature.grouping import Keys, Mask
 
 MAX_ROW_SHARE = 0.03
 """With more rows of interest, the filter costs about as much as it saves."""

@@ -6,7 +6,6 @@ from functools import partial
 import numpy as np
 
 from fedspectra.graph.compute import run_in_parallel
-from fedspectra.signature.grouping import Keys, Mask
 from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.delays import DelayClasses, DelayScale
@@ -22,6 +21,7 @@ from fedspectra.learning.repair.rows import (
     sample_senders,
     select_rows,
 )
+from fedspectra.signature.grouping import Keys, Mask
 
 _CHUNK_SIZE = 1 << 20
 

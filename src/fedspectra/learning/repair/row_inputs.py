@@ -10,7 +10,6 @@ from fedspectra.graph.compute import (
     run_in_parallel,
 )
 from fedspectra.graph.gather import gather_values
-from fedspectra.signature.grouping import Mask
 from fedspectra.graph.simd import (
     LANE_COUNT,
     Vector,
@@ -35,6 +34,7 @@ from fedspectra.learning.repair.node_records import (
     encode_amount,
 )
 from fedspectra.learning.repair.row_analysis import RowAnalysis
+from fedspectra.signature.grouping import Mask
 
 _ENDPOINT_INPUT_COUNT = 8
 INPUT_COUNT = 2 + 2 * _ENDPOINT_INPUT_COUNT

@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, get_thread_count, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
+from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.graph.version import Graph
 from fedspectra.signature.coverage import find_plausible_times
 from fedspectra.signature.grouping import Mask
 from fedspectra.signature.sampling import choose_nodes
-from fedspectra.graph.transfers import Column, Transfers
-from fedspectra.graph.version import Graph
 
 Rows = NDArray[np.uint32]
 RowStatuses = NDArray[np.uint8]
