@@ -18,11 +18,11 @@ import numba
 import numpy as np
 from llvmlite import ir
 from numba.core import cgutils, types
-from numba.core.caching import FunctionCache
-from numba.core.runtime.nrt import rtsys
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
+
+from fedspectra.graph.source_digest import compute_source_digest
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -46,14 +46,16 @@ _thread_state = threading.local()
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
     """Compile `function` on its first call, cache it on disk and run it without the GIL.
 
-    Write reductions as loops: loading a kernel that calls NumPy's imports SciPy, which takes 0.2 s.
+    Numba names cache files after the function's qualified name. With the digest of its
+    dependencies in that name, a change to a callee or constant in another file is a cache miss.
     """
-    kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
+    function.__qualname__ += f"_{compute_source_digest(function)}"
+    compile_function = partial(numba.njit, function, nogil=True, error_model="numpy")
     try:
-        kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
+        return cast(Callable[P, T], compile_function(cache=True))
     except RuntimeError:
         _warn_without_cache()
-    return cast(Callable[P, T], kernel)
+        return cast(Callable[P, T], compile_function())
 
 
 def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
@@ -66,14 +68,6 @@ def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
     return cast(
         Callable[P, T], numba.njit(error_model="numpy", forceinline=True, **options)(function)
     )
-
-
-class _KernelCache(FunctionCache):
-    """The cache of `cache=True`, except that a hit does not import Numba's compiler (0.3 s)."""
-
-    def load_overload(self, signature: Any, target_context: Any) -> Any:
-        rtsys.initialize(target_context)
-        return self._load_overload(signature, target_context)  # type: ignore[no-untyped-call]
 
 
 @cache
