@@ -32,7 +32,8 @@ def test_each_bank_gets_exactly_the_rows_of_its_accounts(append):
         ids = bank.labels["account_id"].implode()
         expected = transfers.filter(pl.col("src").is_in(ids) | pl.col("dst").is_in(ids))
         parts = bank.snapshots if append else bank.snapshots[-1:]
-        assert pl.concat(part.transfers for part in parts).sort("transfer_id").equals(expected)
+        actual = pl.concat(part.transfers for part in parts).drop("src_bank", "dst_bank")
+        assert actual.sort("transfer_id").equals(expected)
         assert bank.snapshots[0].transfers.height == pytest.approx(0.6 * expected.height, rel=0.1)
 
 
@@ -47,3 +48,12 @@ def test_text_endpoints_join_integer_accounts_and_unknown_rows_are_counted():
 def test_too_few_accounts_are_refused():
     with pytest.raises(InputError, match="1000 accounts are too few for bank_count 900"):
         Partition(*create_graph(), PartitionSettings(bank_count=900))
+
+
+def test_random_assignment_ignores_communities_and_names_both_banks():
+    settings = PartitionSettings(bank_count=5, size_ratio=1, assignment="random")
+    partition = Partition(*create_graph(), settings)
+    assert partition.internal_row_share == pytest.approx(0.23, abs=0.03)
+    for bank in partition.export_banks():
+        transfers, ids = bank.snapshots[0].transfers, bank.labels["account_id"].implode()
+        assert (transfers["src"].is_in(ids) == (transfers["src_bank"] == bank.bank_id)).all()

@@ -1,7 +1,7 @@
 """The commands that create a dataset: `generate` and `partition`."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
@@ -18,10 +18,6 @@ def _create_fault_option(flag: str, description: str) -> Any:
 DatasetArgument = Annotated[Path, typer.Argument(help="New directory for the dataset.")]
 BanksOption = Annotated[int, typer.Option(help="Number of banks.")]
 SizeRatioOption = Annotated[float, typer.Option(help="Largest bank's size over the smallest's.")]
-SnapshotsOption = Annotated[int, typer.Option(help="Number of snapshots per bank.")]
-AppendOption = Annotated[
-    bool, typer.Option("--append", help="Later snapshots have only their new rows.")
-]
 WithheldOption = Annotated[float, typer.Option(help="Share of the labels kept for `evaluate`.")]
 SeedOption = Annotated[int, typer.Option(help="Equal seeds and options give equal data.")]
 CorruptedOption = Annotated[
@@ -53,16 +49,33 @@ SharedOption = Annotated[
 def generate_dataset(
     dataset: DatasetArgument,
     banks: BanksOption = 20,
-    min_accounts: Annotated[int, typer.Option(help="Accounts of the smallest bank.")] = 1000,
+    min_accounts: Annotated[
+        int | None,
+        typer.Option(
+            help="Accounts of the smallest bank.", show_default="1000; 10000 with --append"
+        ),
+    ] = None,
     size_ratio: SizeRatioOption = 40,
-    snapshots: SnapshotsOption = 4,
+    snapshots: Annotated[
+        int | None,
+        typer.Option(help="Number of snapshots per bank.", show_default="4; 72 with --append"),
+    ] = None,
     step_share: Annotated[
-        float, typer.Option(help="Time between snapshots over the 28-day window.")
-    ] = 0.25,
-    append: AppendOption = False,
+        float | None,
+        typer.Option(
+            help="Time between snapshots over the 28-day window.",
+            show_default="0.25; 5 minutes with --append",
+        ),
+    ] = None,
+    append: Annotated[
+        bool, typer.Option("--append", help="A stream: a history, then part files and late labels.")
+    ] = False,
     columns: Annotated[
-        str, typer.Option(help="Optional columns: a comma-separated list, none, or mixed.")
-    ] = "amount,timestamp,transfer_id",
+        str, typer.Option(help="Optional columns: a comma-separated list, all, none, or mixed.")
+    ] = "all",
+    messiness: Annotated[
+        float, typer.Option(help="How much two banks' records of a payment differ, from 0 to 1.")
+    ] = 0.3,
     event_share: Annotated[
         float, typer.Option(help="Share of the banks with growth, a merger or a fraud wave.")
     ] = 0.15,
@@ -79,15 +92,19 @@ def generate_dataset(
     """Write a synthetic consortium with faults and ground truth."""
     from fedspectra.simulation.dataset import write_dataset
     from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+    from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS, STREAM_DEFAULTS
 
+    defaults = STREAM_DEFAULTS if append else GenerationSettings()
+    column_sets = {"all": OPTIONAL_COLUMNS, "mixed": None, "none": ()}
     settings = GenerationSettings(
         bank_count=banks,
-        min_account_count=min_accounts,
+        min_account_count=defaults.min_account_count if min_accounts is None else min_accounts,
         size_ratio=size_ratio,
-        snapshot_count=snapshots,
-        step_share=step_share,
+        snapshot_count=defaults.snapshot_count if snapshots is None else snapshots,
+        step_share=defaults.step_share if step_share is None else step_share,
         append=append,
-        columns={"mixed": None, "none": ()}.get(columns, tuple(dict.fromkeys(columns.split(",")))),
+        messiness=messiness,
+        columns=column_sets.get(columns, tuple(dict.fromkeys(columns.split(",")))),
         event_share=event_share,
         payday=payday,
         withheld_share=withheld_share,
@@ -106,8 +123,13 @@ def partition_graph(
     dataset: DatasetArgument,
     banks: BanksOption = 20,
     size_ratio: SizeRatioOption = 4,
-    snapshots: SnapshotsOption = 1,
-    append: AppendOption = False,
+    snapshots: Annotated[int, typer.Option(help="Number of snapshots per bank.")] = 1,
+    append: Annotated[
+        bool, typer.Option("--append", help="Later snapshots have only their new rows.")
+    ] = False,
+    assignment: Annotated[
+        Literal["community", "random"], typer.Option(help="How accounts are assigned to banks.")
+    ] = "community",
     withheld_share: WithheldOption = 0.4,
     seed: SeedOption = 0,
     corrupted_share: CorruptedOption = 0,
@@ -134,6 +156,7 @@ def partition_graph(
         size_ratio=size_ratio,
         snapshot_count=snapshots,
         append=append,
+        assignment=assignment,
         withheld_share=withheld_share,
         seed=seed,
         faults=_create_fault_settings(
@@ -196,7 +219,7 @@ def _print_summary(dataset: Path) -> None:
     banks = list_banks(dataset).values()
     tables = [pl.scan_parquet(snapshots[-1].accounts, glob=False) for snapshots in banks]
     sizes = [table.select(pl.len()).collect().item() for table in tables]
-    features = tables[0].collect_schema().names()[2:]
+    features = tables[0].drop("labelled_at", strict=False).collect_schema().names()[2:]
     truth = read_snapshot_truth(dataset)
     corrupted_count = truth.drop_nulls("fault_mode")["bank_id"].n_unique()
     print(

@@ -2,6 +2,7 @@
 
     banks/<bank_id>/<snapshot>/accounts.parquet
     banks/<bank_id>/<snapshot>/transfers.parquet or appended_transfers.parquet
+    banks/<bank_id>/<snapshot>/labels.parquet   optional: the newly known labels
     ground_truth/snapshots.parquet          the fault and benign event of each snapshot
     ground_truth/labels/<bank_id>.parquet   every label, and whether the bank lacked it
 
@@ -25,8 +26,9 @@ _SETTING_RANGES = {
     "bank_count": (1, 1000),
     "min_account_count": (50, 10_000_000),
     "size_ratio": (1, 10_000),
-    "snapshot_count": (1, 1000),
+    "snapshot_count": (1, 10_000),
     "step_share": (0.0001, 1),
+    "messiness": (0, 1),
     "fraud_share": (0, 0.3),
     "withheld_share": (0, 1),
     "event_share": (0, 1),
@@ -39,6 +41,7 @@ _TRUTH_SCHEMA = {
     "fault_mode": pl.String,
     "fault_rate": pl.Float64,
     "event": pl.String,
+    "due_at": pl.Float64,
 }
 
 
@@ -47,6 +50,7 @@ class Snapshot:
     """One export of a bank's ingest job, in memory."""
 
     accounts: pl.DataFrame
+    """The previous snapshot's object if the job exported no new table."""
     transfers: pl.DataFrame
     """What the job delivered: a full window or, with `is_append`, only the new rows."""
     clean_transfers: pl.DataFrame
@@ -55,6 +59,10 @@ class Snapshot:
     fault: Fault | None = None
     event: str | None = None
     """The benign event that changes this snapshot, if any."""
+    labels: pl.DataFrame | None = None
+    """`account_id`, `label` and `labelled_at` of the labels since the previous snapshot."""
+    due_at: float | None = None
+    """The Unix time of the export, in the data's time."""
 
 
 @dataclass(frozen=True)
@@ -75,6 +83,7 @@ class SnapshotFiles:
     accounts: Path
     transfers: Path
     is_append: bool
+    labels: Path | None = None
 
 
 def check_setting_ranges(settings: object) -> None:
@@ -88,6 +97,11 @@ def check_setting_ranges(settings: object) -> None:
 def format_bank_id(bank_index: int) -> str:
     """Return the id of a simulated bank. Ids sort like their indices."""
     return f"bank-{bank_index:03d}"
+
+
+def list_bank_codes(bank_count: int) -> pl.Series:
+    """Return the code of each member by bank index, followed by one non-member's."""
+    return pl.Series([*map(format_bank_id, range(bank_count)), "non-member"])
 
 
 def count_banks(share: float, bank_count: int) -> int:
@@ -129,7 +143,8 @@ def _list_snapshots(bank_directory: Path) -> list[SnapshotFiles]:
         if is_append and not snapshots:
             raise InputError(f"{appended}: a bank's first snapshot must have {window.name}.")
         transfers = appended if is_append else window
-        snapshots.append(SnapshotFiles(directory.name, accounts, transfers, is_append))
+        labels = path if (path := directory / "labels.parquet").exists() else None
+        snapshots.append(SnapshotFiles(directory.name, accounts, transfers, is_append, labels))
     if not snapshots:
         raise InputError(
             f"{bank_directory}: no snapshot directories found; "
@@ -166,11 +181,14 @@ def _write_bank(bank: Bank, dataset: Path) -> list[tuple[object, ...]]:
         name = str(number).zfill(digit_count)
         directory = dataset / "banks" / bank.bank_id / name
         directory.mkdir(parents=True)
-        snapshot.accounts.write_parquet(directory / "accounts.parquet")
+        if not snapshot.is_append or snapshot.accounts is not bank.snapshots[number - 2].accounts:
+            snapshot.accounts.write_parquet(directory / "accounts.parquet")
+        if snapshot.labels is not None:
+            snapshot.labels.write_parquet(directory / "labels.parquet")
         file_name = "appended_transfers.parquet" if snapshot.is_append else "transfers.parquet"
         snapshot.transfers.write_parquet(directory / file_name)
         mode, rate = (snapshot.fault.mode, snapshot.fault.rate) if snapshot.fault else (None, None)
-        rows.append((bank.bank_id, number, name, mode, rate, snapshot.event))
+        rows.append((bank.bank_id, number, name, mode, rate, snapshot.event, snapshot.due_at))
     return rows
 
 
@@ -193,7 +211,9 @@ def read_snapshot_truth(dataset: Path) -> pl.DataFrame:
             f"{path}: format_version is {format_version}, expected "
             f"{GROUND_TRUTH_FORMAT_VERSION}. Create the dataset again."
         )
-    return pl.read_parquet(path)
+    return pl.read_parquet(
+        path, schema=pl.Schema(_TRUTH_SCHEMA), missing_columns="insert", glob=False
+    )
 
 
 def read_labels(dataset: Path, bank_id: str) -> pl.DataFrame:

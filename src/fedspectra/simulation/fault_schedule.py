@@ -81,10 +81,11 @@ def _draw_rate_factors(timing: Timing, count: int, rng: np.random.Generator) -> 
         return [1.0] * count
     start = int(rng.integers(1, count // 2 + 1))
     remaining_count = count - start
+    period = max(count // 6, 1)
     factors = {
         "later": [1.0] * remaining_count,
         "ramp": [(index + 1) / remaining_count for index in range(remaining_count)],
-        "intermittent": [float(index % 2 == 0) for index in range(remaining_count)],
+        "intermittent": [float(index // period % 2 == 0) for index in range(remaining_count)],
         "recovering": [float(index < remaining_count / 3) for index in range(remaining_count)],
     }
     return [0.0] * start + factors[timing]

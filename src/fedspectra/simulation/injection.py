@@ -47,6 +47,8 @@ FAULT_KINDS_BY_MODE: dict[FaultMode, tuple[FaultKind, ...]] = {
 }
 """The diagnoses that are correct for each mode."""
 
+_MIN_ROUNDED_COUNT = 10
+"""A smaller count of affected rows is rounded at random, so that small parts keep the rate."""
 _BATCH_COUNT = 50
 _MAX_JITTER_TICKS = 120
 _DAY_SECONDS = 86_400
@@ -81,7 +83,9 @@ def inject_fault(
     `account_ids` are the bank's own accounts. `mark_rows` adds the Boolean column `is_injected`.
     """
     rows = transfers.with_columns(is_injected=pl.lit(False))
-    affected_count = round(fault.rate * rows.height)
+    affected_count = round(expected_count := fault.rate * rows.height)
+    if expected_count < _MIN_ROUNDED_COUNT:
+        affected_count = int(expected_count + np.random.default_rng([seed, 1]).random())
     if affected_count > 0:
         injector = _FaultInjector(rows, account_ids, np.random.default_rng(seed))
         rows = _INJECTORS[fault.mode](injector, affected_count)
@@ -113,7 +117,7 @@ class _FaultInjector:
             delays = self.rng.integers(1, _MAX_JITTER_TICKS + 1, count)
             # A retry seconds later has the same date or step number in a coarse column.
             timestamps = self._sort_known_timestamps()
-            if _find_resolution(timestamps) <= 1 and np.ptp(timestamps) > 10 * _MAX_JITTER_TICKS:
+            if _find_resolution(timestamps) <= 1 and timestamps[-1] > 10 * _MAX_JITTER_TICKS:
                 copies = copies.with_columns(pl.col("timestamp") + pl.Series(delays))
         return self._insert_rows(copies, originals)
 
@@ -201,6 +205,11 @@ class _FaultInjector:
         rows = self.rows[templates]
         if "amount" in rows.columns:
             rows = rows.with_columns(self.rows["amount"].gather(self.rng.permutation(templates)))
+        if "end_to_end_id" in rows.columns:
+            references = pl.Series(self.rng.integers(2**62, size=rows.height))
+            rows = rows.with_columns(
+                end_to_end_id=references.cast(rows["end_to_end_id"].dtype, wrap_numerical=True)
+            )
         if "timestamp" in rows.columns and rows["timestamp"].is_finite().any():
             known = self._sort_known_timestamps()
             current = rows["timestamp"].to_numpy()

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Literal
 
 import numpy as np
 import polars as pl
@@ -10,8 +11,13 @@ from numpy.typing import NDArray
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT
 from fedspectra.simulation.communities import SIZE_TOLERANCE, split_by_community
-from fedspectra.simulation.dataset import Bank, check_setting_ranges, format_bank_id
-from fedspectra.simulation.export import IngestJob
+from fedspectra.simulation.dataset import (
+    Bank,
+    check_setting_ranges,
+    format_bank_id,
+    list_bank_codes,
+)
+from fedspectra.simulation.export import IngestJob, hide_withheld_labels
 from fedspectra.simulation.fault_schedule import FaultSettings, schedule_faults
 
 _FIRST_SNAPSHOT_SHARE = 0.6
@@ -26,6 +32,8 @@ class PartitionSettings:
     snapshot_count: int = 1
     """The first of several snapshots has the earliest 60% of the rows, and the last has all."""
     append: bool = False
+    assignment: Literal["community", "random"] = "community"
+    """Louvain communities keep fraud rings inside one bank, which flatters the model."""
     withheld_share: float = 0.4
     faults: FaultSettings = field(default_factory=lambda: FaultSettings(corrupted_share=0))
     seed: int = 0
@@ -35,9 +43,9 @@ class PartitionSettings:
 
 
 class Partition:
-    """An assignment of accounts to banks that keeps communities together.
+    """An assignment of accounts to banks.
 
-    A transfer between two banks is in both banks' tables.
+    A transfer between two banks is in both banks' tables, with `src_bank` and `dst_bank`.
     """
 
     def __init__(
@@ -64,11 +72,21 @@ class Partition:
         self._accounts = accounts.with_columns(withheld=withheld)
         src, dst = (_find_account_rows(self._transfers[name], ids) for name in ("src", "dst"))
         is_known = (src >= 0) & (dst >= 0)
-        self._account_banks = split_by_community(
-            src[is_known], dst[is_known], accounts.height, self._rng.permutation(shares), self._rng
-        )
+        shares = self._rng.permutation(shares)
+        if settings.assignment == "community":
+            self._account_banks = split_by_community(
+                src[is_known], dst[is_known], accounts.height, shares, self._rng
+            )
+        else:
+            quantiles = self._rng.permutation(accounts.height) / accounts.height
+            self._account_banks = np.searchsorted(shares.cumsum(), quantiles)
         # An unknown endpoint has the row -1, which selects the appended bank index -1.
         self._endpoint_banks = np.append(self._account_banks, -1)[np.stack([src, dst])]
+        codes = list_bank_codes(settings.bank_count)
+        self._transfers = self._transfers.with_columns(
+            src_bank=codes.gather(self._endpoint_banks[0]),
+            dst_bank=codes.gather(self._endpoint_banks[1]),
+        )
         if self.unassigned_row_count == transfers.height:
             raise InputError(
                 "no transfer has an endpoint in the accounts table. "
@@ -99,12 +117,12 @@ class Partition:
             rows = np.flatnonzero((self._endpoint_banks == bank_index).any(axis=0))
             transfers, row_snapshots = self._transfers[rows], first_indices[rows]
             job = IngestJob(faults, settings.append, self._rng)
-            snapshots = []
+            visible, snapshots = hide_withheld_labels(accounts), []
             for index in range(settings.snapshot_count):
                 selected = (
                     row_snapshots == index if job.is_append(index) else row_snapshots <= index
                 )
-                snapshots.append(job.export_snapshot(index, accounts, transfers.filter(selected)))
+                snapshots.append(job.export_snapshot(index, visible, transfers.filter(selected)))
             labels = accounts.select("account_id", "label", "withheld")
             yield Bank(format_bank_id(bank_index), tuple(snapshots), labels)
 

@@ -2,29 +2,28 @@
 
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 
 import numpy as np
 import polars as pl
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.dataset import Bank, format_bank_id
-from fedspectra.simulation.export import IngestJob
+from fedspectra.simulation.dataset import Bank
 from fedspectra.simulation.fault_schedule import schedule_faults
+from fedspectra.simulation.generation.exporter import Exporter
 from fedspectra.simulation.generation.fraud import FraudModel
 from fedspectra.simulation.generation.payments import create_payments
 from fedspectra.simulation.generation.population import Population, create_population
 from fedspectra.simulation.generation.profiles import BankProfile, draw_profiles
+from fedspectra.simulation.generation.records import assign_routing
+from fedspectra.simulation.generation.rings import Lifecycles, draw_lifecycles, draw_members
 from fedspectra.simulation.generation.settings import (
     DAY_SECONDS,
     WINDOW_SECONDS,
     GenerationSettings,
 )
-from fedspectra.simulation.injection import Fault
 
 _MAX_ACCOUNT_WINDOWS = 50_000_000
-_EPOCH = 1_767_571_200
-"""Monday 2026-01-05 00:00 UTC, the start of the first window."""
+_MIN_EVENT_SECONDS = 2 * 3600
 
 
 def generate_consortium(settings: GenerationSettings) -> Iterator[Bank]:
@@ -32,13 +31,19 @@ def generate_consortium(settings: GenerationSettings) -> Iterator[Bank]:
 
     The clean data does not depend on `settings.faults`, so runs with and without faults compare.
     """
-    rng, fault_rng = np.random.default_rng(settings.seed).spawn(2)
+    rng, fault_rng, lifecycle_rng, routing_rng = np.random.default_rng(settings.seed).spawn(4)
     profiles = draw_profiles(settings, rng)
     _check_size(profiles, settings)
     population = create_population(profiles, settings, rng)
     has_payday = settings.payday and settings.snapshot_count > 1
     payday_index = int(rng.integers(1, settings.snapshot_count)) if has_payday else None
-    ledger = _create_ledger(profiles, population, payday_index, settings, rng)
+    members = draw_members(population, rng)
+    lifecycles = draw_lifecycles(population, members, settings, lifecycle_rng)
+    fraud_model = FraudModel(population, members, lifecycles, rng)
+    ledger = _create_ledger(
+        profiles, population, lifecycles, fraud_model, payday_index, settings, rng
+    )
+    ledger = assign_routing(ledger, settings.messiness, routing_rng)
     account_counts = [profile.business.account_count for profile in profiles]
     schedule = schedule_faults(account_counts, settings.snapshot_count, settings.faults, fault_rng)
 
@@ -47,7 +52,7 @@ def generate_consortium(settings: GenerationSettings) -> Iterator[Bank]:
     destination_banks[source_banks == destination_banks] = -1
     outgoing = _group_rows(source_banks, settings.bank_count)
     incoming = _group_rows(destination_banks, settings.bank_count)
-    exporter = _Exporter(population, payday_index, settings)
+    exporter = Exporter(population, lifecycles, payday_index, settings)
 
     def export_bank(index: int, bank_rng: np.random.Generator) -> Bank:
         rows = ledger[np.concatenate([outgoing[index], incoming[index]])]
@@ -82,19 +87,24 @@ def _group_rows(bank_indices: np.ndarray, bank_count: int) -> list[np.ndarray]:
 def _create_ledger(
     profiles: Sequence[BankProfile],
     population: Population,
+    lifecycles: Lifecycles,
+    fraud_model: FraudModel,
     payday_index: int | None,
     settings: GenerationSettings,
     rng: np.random.Generator,
 ) -> pl.DataFrame:
+    event_duration = max(settings.step, _MIN_EVENT_SECONDS)
     payday = None
     if payday_index is not None:
         start = settings.end_times[payday_index - 1]
-        payday = (start, min(start + DAY_SECONDS, settings.end_times[payday_index]))
+        payday = (start, start + min(DAY_SECONDS, event_duration))
 
     def remove_impossible_rows(rows: pl.DataFrame) -> pl.DataFrame:
         src, dst, times = (rows[name].to_numpy() for name in ("src", "dst", "time"))
         opened = np.maximum(population.opening_times[src], population.opening_times[dst])
-        return rows.filter((times >= opened) & (times < settings.duration) & (src != dst))
+        closed = np.minimum(lifecycles.closing_times[src], lifecycles.closing_times[dst])
+        is_open = (times >= opened) & (times < np.minimum(closed, settings.duration))
+        return rows.filter(is_open & (src != dst))
 
     def create_business_rows(index: int, business_rng: np.random.Generator) -> pl.DataFrame:
         rows = create_payments(population, index, payday, settings, business_rng)
@@ -107,96 +117,10 @@ def _create_ledger(
         frames = list(
             executor.map(create_business_rows, range(business_count), rng.spawn(business_count))
         )
-    fraud_model = FraudModel(population, rng)
     frames.append(remove_impossible_rows(fraud_model.create_background(settings.duration)))
     for bank_index, profile in enumerate(profiles):
         if profile.event == "fraud_wave":
-            index = profile.event_snapshot_index
-            start, end = settings.end_times[index - 1], settings.end_times[index]
-            frames.append(remove_impossible_rows(fraud_model.create_wave(bank_index, start, end)))
+            start = settings.end_times[profile.event_snapshot_index - 1]
+            wave = fraud_model.create_wave(bank_index, start, start + event_duration)
+            frames.append(remove_impossible_rows(wave))
     return pl.concat(frames).rechunk()
-
-
-@dataclass(frozen=True)
-class _Exporter:
-    """Cuts each bank's snapshots from its rows of the ledger."""
-
-    population: Population
-    payday_index: int | None
-    settings: GenerationSettings
-
-    def export_bank(
-        self,
-        bank_index: int,
-        profile: BankProfile,
-        rows: pl.DataFrame,
-        faults: Sequence[Fault | None],
-        rng: np.random.Generator,
-    ) -> Bank:
-        population, settings = self.population, self.settings
-        rows = rows[np.argsort(rows["time"].to_numpy())]
-        times = rows["time"].to_numpy()
-        endpoints = np.stack([rows["src"].to_numpy(), rows["dst"].to_numpy()])
-        first_snapshot_indices = np.where(
-            population.bank_indices[endpoints] == bank_index,
-            population.first_snapshot_indices[endpoints],
-            settings.snapshot_count,
-        ).min(axis=0)
-        is_acquired = times < np.append(0, settings.end_times)[first_snapshot_indices]
-        transfers = self._format_transfers(rows, is_acquired, profile, rng)
-        own = slice(*np.searchsorted(population.bank_indices, [bank_index, bank_index + 1]))
-        table = (
-            population.table[own]
-            .with_columns(first_index=population.first_snapshot_indices[own])
-            .sort("account_id")
-        )
-        job = IngestJob(faults, settings.append, rng)
-        snapshots = []
-        for index in range(settings.snapshot_count):
-            end = settings.end_times[index]
-            start = 0 if settings.append else end - WINDOW_SECONDS
-            if job.is_append(index):
-                start = settings.end_times[index - 1]
-            window = slice(*np.searchsorted(times, [start, end]))
-            clean = transfers[window].filter(first_snapshot_indices[window] <= index)
-            accounts = table.filter(table["first_index"] <= index).drop("first_index")
-            event = self._get_event(profile, index)
-            snapshots.append(job.export_snapshot(index, accounts, clean, event))
-        labels = table.select("account_id", "label", "withheld")
-        return Bank(format_bank_id(bank_index), tuple(snapshots), labels)
-
-    def _format_transfers(
-        self,
-        rows: pl.DataFrame,
-        is_acquired: np.ndarray,
-        profile: BankProfile,
-        rng: np.random.Generator,
-    ) -> pl.DataFrame:
-        times = rows["time"].to_numpy()
-        resolution = DAY_SECONDS if profile.has_date_only_timestamps else 1
-        if profile.id_style == "sequence":
-            # Rows from before a merger keep the numbers of the acquired bank's own sequence.
-            ranks = np.where(is_acquired, 10**9 + is_acquired.cumsum(), (~is_acquired).cumsum())
-            ids = rng.integers(10**6, 10**9) + ranks
-        elif profile.id_style == "time_ordered":
-            ids = np.sort(
-                (times * 1000).astype(np.int64) << 22 | rng.integers(2**22, size=len(times))
-            )
-        else:
-            ids = rng.integers(2**62, size=len(times))
-        account_ids = self.population.table["account_id"]
-        return pl.DataFrame(
-            {
-                "src": account_ids.gather(rows["src"]),
-                "dst": account_ids.gather(rows["dst"]),
-                "amount": rows["amount"],
-                "timestamp": _EPOCH + np.floor(times / resolution) * resolution,
-                "transfer_id": ids,
-            }
-        ).select("src", "dst", *profile.columns)
-
-    def _get_event(self, profile: BankProfile, index: int) -> str | None:
-        is_growing = profile.event == "growth" and index > 0
-        if is_growing or (profile.event and index == profile.event_snapshot_index):
-            return profile.event
-        return "payday" if index == self.payday_index else None

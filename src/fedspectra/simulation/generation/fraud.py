@@ -2,7 +2,8 @@
 
 Victims pay mules (one hop), and mules forward the money to their ring's collector, which is
 recognizable only through the mules' own neighbours (two hops). Fraud accounts also make ordinary
-payments, and some are inactive, so that no model can be perfect.
+payments, and some are inactive, so that no model can be perfect. A ring of the new pattern has no
+victims: its accounts pay amounts just below a reporting limit to strangers.
 """
 
 import numpy as np
@@ -10,28 +11,31 @@ import polars as pl
 
 from fedspectra.simulation.generation.payments import create_frame, draw_times
 from fedspectra.simulation.generation.population import Indices, Population
+from fedspectra.simulation.generation.rings import RING_SIZE, Lifecycles
 from fedspectra.simulation.generation.settings import DAY_SECONDS, WINDOW_SECONDS
 
-_RING_SIZE = 5
+_PAYOUTS_PER_WINDOW = 14
 _VICTIMS_PER_WINDOW = 4.5
 
 
 class FraudModel:
     """Draws the transfers of fraud rings in any time range."""
 
-    def __init__(self, population: Population, rng: np.random.Generator) -> None:
+    def __init__(
+        self,
+        population: Population,
+        members: Indices,
+        lifecycles: Lifecycles,
+        rng: np.random.Generator,
+    ) -> None:
         self._population, self._rng = population, rng
         self._cumulative_vulnerability = np.cumsum(population.vulnerability)
-        members = np.flatnonzero(population.is_fraud)
-        # Most rings stay inside one bank; a third of the members are recruited anywhere.
-        banks = population.bank_indices[members]
-        is_remote = rng.random(len(members)) < 0.33
-        banks[is_remote] = rng.permutation(banks[is_remote])
-        members = members[np.argsort(banks + rng.random(len(members)))]
+        self._lifecycles = lifecycles
         ranks = np.arange(len(members))
-        is_mule = (ranks % _RING_SIZE > 0) & (rng.random(len(members)) < 0.88)
+        is_mule = (ranks % RING_SIZE > 0) & (rng.random(len(members)) < 0.88)
+        is_mule &= ~lifecycles.has_new_pattern[members]
         self._mules = members[is_mule]
-        self._collectors = members[ranks - ranks % _RING_SIZE][is_mule]
+        self._collectors = members[ranks - ranks % RING_SIZE][is_mule]
         self._peers = members[ranks - 1][is_mule]
         self._intensities = rng.lognormal(-0.15, 0.55, len(self._mules))
 
@@ -46,7 +50,8 @@ class FraudModel:
             self._rng.lognormal(5.0, 1.1, len(sellers)),
             draw_times(len(sellers), 0, duration, self._rng),
         )
-        return pl.concat([self._create_scams(victim_counts, 0, duration), sales])
+        scams = self._create_scams(victim_counts, 0, duration)
+        return pl.concat([scams, sales, self._create_payouts(duration)])
 
     def create_wave(self, bank_index: int, start: float, end: float) -> pl.DataFrame:
         """Return a campaign in which one bank's mules have several times their usual victims."""
@@ -72,7 +77,19 @@ class FraudModel:
             times + rng.exponential(0.5 * DAY_SECONDS, len(scams)),
         )
         received = create_frame(self._choose_victims(mules), mules, amounts, times)
-        return pl.concat([received, forwarded.filter(rng.random(len(scams)) < 0.45)])
+        has_started = times >= self._lifecycles.fraud_start_times[mules]
+        is_forwarded = has_started & (rng.random(len(scams)) < 0.45)
+        return pl.concat([received.filter(has_started), forwarded.filter(is_forwarded)])
+
+    def _create_payouts(self, duration: float) -> pl.DataFrame:
+        rng = self._rng
+        payers = np.flatnonzero(self._lifecycles.has_new_pattern)
+        mean_count = _PAYOUTS_PER_WINDOW * duration / WINDOW_SECONDS
+        payers = np.repeat(payers, rng.poisson(mean_count, len(payers)))
+        payees = rng.integers(len(self._population.is_fraud), size=len(payers))
+        times = rng.uniform(0, duration, len(payers))
+        rows = create_frame(payers, payees, rng.uniform(850, 1000, len(payers)), times)
+        return rows.filter(times >= self._lifecycles.fraud_start_times[payers])
 
     def _choose_victims(self, recipients: Indices) -> Indices:
         """Return a vulnerable account for each recipient, mostly from the recipient's bank."""

@@ -95,8 +95,9 @@ def create_payments(
 
     if payday:
         start, end = payday
-        # The spike is a multiple of the ordinary volume of one step, so short steps stay plausible.
-        intensity = min(1.0, 12 * settings.step_share) * rng.uniform(0.5, 1.0)
+        # The spike is a multiple of its period's ordinary volume, so short steps stay plausible.
+        period = max(settings.step, end - start)
+        intensity = min(1.0, 12 * period / WINDOW_SECONDS) * rng.uniform(0.5, 1.0)
         is_employee = population.is_merchant[payees] & (rng.random(len(payers)) < 0.5 * intensity)
         salaries = 30 * business.median_amount * rng.lognormal(0, 0.4, is_employee.sum())
         times = draw_times(len(salaries), start, end, rng)

@@ -108,7 +108,7 @@ def _draw_traits(
     popularity = np.minimum(popularity, 0.04 * popularity.sum())
     interval_ends = np.cumsum(popularity)
     interval_ends /= interval_ends[-1]
-    fraud_share = settings.fraud_share * rng.lognormal(-0.05, 0.3)
+    fraud_share = settings.total_fraud_share * rng.lognormal(-0.05, 0.3)
     return {
         "is_merchant": is_merchant,
         "activity": activity / activity.mean(),

@@ -6,7 +6,8 @@ from typing import Literal, get_args
 import numpy as np
 
 from fedspectra.simulation.generation.settings import (
-    OPTIONAL_COLUMNS,
+    BASIC_COLUMNS,
+    ROUTING_COLUMNS,
     WINDOW_SECONDS,
     GenerationSettings,
 )
@@ -83,7 +84,9 @@ def _draw_profile(size: int, settings: GenerationSettings, rng: np.random.Genera
     business = replace(
         _draw_business(rng), account_count=size + new_count, new_account_count=new_count
     )
-    random_columns = tuple(column for column in OPTIONAL_COLUMNS if rng.random() < 0.7)
+    random_columns = tuple(column for column in BASIC_COLUMNS if rng.random() < 0.7)
+    if "timestamp" in random_columns:
+        random_columns += ROUTING_COLUMNS
     return BankProfile(
         business=business,
         acquired_business=acquired if has_event and event == "merger" else None,

@@ -7,10 +7,15 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import check_setting_ranges
 from fedspectra.simulation.fault_schedule import FaultSettings
 
-OPTIONAL_COLUMNS = ("amount", "timestamp", "transfer_id")
+BASIC_COLUMNS = ("amount", "timestamp", "transfer_id")
+ROUTING_COLUMNS = ("src_bank", "dst_bank", "end_to_end_id", "channel")
+OPTIONAL_COLUMNS = BASIC_COLUMNS + ROUTING_COLUMNS
 DAY_SECONDS = 86_400
 WINDOW_SECONDS = 28 * DAY_SECONDS
 """Length of a full window."""
+EARLIEST_RING_START = -2 * WINDOW_SECONDS
+"""A stream's first accounts table has closed fraud accounts whose transfers have expired."""
+_STREAM_START_HOUR = 9
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -25,10 +30,13 @@ class GenerationSettings:
     step_share: float = 0.25
     """Time between snapshots as a share of the 28-day window."""
     append: bool = False
-    """Snapshots after the first have only the new rows, instead of a sliding window."""
-    columns: tuple[str, ...] | None = OPTIONAL_COLUMNS
+    """Snapshots after the first have only the new rows, and fraud labels arrive late."""
+    columns: tuple[str, ...] | None = BASIC_COLUMNS
     """The optional columns of every bank; None gives each bank a random subset."""
+    messiness: float = 0.0
+    """How much two banks' records of one payment differ, from 0 (not at all) to 1."""
     fraud_share: float = 0.02
+    """Share of the accounts that are in an active ring at any time."""
     withheld_share: float = 0.4
     """Share of the accounts whose label the bank does not have."""
     event_share: float = 0.15
@@ -47,11 +55,32 @@ class GenerationSettings:
     @cached_property
     def end_times(self) -> list[float]:
         """The end of each snapshot, in seconds from the start of the first window."""
-        return [
-            WINDOW_SECONDS * (1 + self.step_share * index) for index in range(self.snapshot_count)
-        ]
+        first_end = WINDOW_SECONDS + self.append * _STREAM_START_HOUR * 3600
+        return [float(first_end + self.step * index) for index in range(self.snapshot_count)]
+
+    @property
+    def step(self) -> int:
+        """Seconds between snapshots."""
+        return round(WINDOW_SECONDS * self.step_share)
+
+    @property
+    def total_fraud_share(self) -> float:
+        """Share of the accounts that are ever in a ring. In a stream, one lasts about a window."""
+        if not self.append:
+            return self.fraud_share
+        return min(self.fraud_share * (self.duration - EARLIEST_RING_START) / WINDOW_SECONDS, 0.5)
 
     @property
     def duration(self) -> float:
         """Seconds from the start of the first window to the end of the last."""
         return self.end_times[-1]
+
+
+STREAM_DEFAULTS = GenerationSettings(
+    min_account_count=10_000,
+    snapshot_count=72,
+    step_share=300 / WINDOW_SECONDS,
+    append=True,
+    columns=OPTIONAL_COLUMNS,
+)
+"""A history of 28 days, then one part file every 5 minutes for 6 hours."""
