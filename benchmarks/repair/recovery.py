@@ -1,13 +1,10 @@
 """The AUPRC of clean, corrupted and repaired banks, by fault and by the history available."""
 
 from collections.abc import Iterator, Sequence
-from typing import get_args
 
 from benchmarks.repair.trials import GlobalModel, Source, Trial, train_model
 from fedspectra.graph.build import build_graph
-from fedspectra.protocol.signature import FaultKind
-
-_DIAGNOSES = get_args(FaultKind)
+from fedspectra.protocol.signature import ROW_FAULT_KINDS, FaultKind
 
 
 def measure_recovery(source: Source, seed: int, faults: Sequence[str] | None) -> list[dict]:
@@ -23,7 +20,7 @@ def measure_recovery(source: Source, seed: int, faults: Sequence[str] | None) ->
                 records += [{"case": kind, "fault": fault} | result for result in results]
         for index, trial in enumerate(source.create_trials(window, "wrong_join")):
             results = _repair_healthy_bank(
-                trial, model, window, is_first_window, _DIAGNOSES[index % 3]
+                trial, model, window, is_first_window, ROW_FAULT_KINDS[index % 3]
             )
             records += [{"case": "healthy", "fault": "none"} | result for result in results]
     return [record | {"seed": seed} for record in records]
@@ -36,7 +33,7 @@ def _repair_corrupted_bank(
     diagnosis = trial.create_diagnosis()
     histories = {window: (trusted, diagnosis, trusted)}
     if is_first_window:
-        wrong_kinds = [kind for kind in _DIAGNOSES if kind not in trial.kinds]
+        wrong_kinds = [kind for kind in ROW_FAULT_KINDS if kind not in trial.kinds]
         wrong_diagnosis = trial.create_diagnosis(wrong_kinds[index % len(wrong_kinds)])
         flagged = build_graph(trial.earlier.accounts, trial.earlier.transfers)
         histories |= {

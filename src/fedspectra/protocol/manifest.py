@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from typing import Literal
 
 from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.evidence import Cursor, Evidence, FeedStatus
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import Diagnosis, Signature
@@ -14,7 +16,7 @@ VersionOrigin = Literal["initial", "training", "rollback", "restore"]
 """Only a `training` version has contributors. Only a `restore` version skips numbers."""
 
 
-class Contribution(Message, frozen=True, kw_only=True):
+class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     """An accepted update without its payload: the input of the weighting."""
 
     client_id: ClientId
@@ -29,6 +31,8 @@ class Contribution(Message, frozen=True, kw_only=True):
     repaired_scores: Signature | None
     update_norm: float
     validation: ValidationMetrics
+    evidence: dict[str, Evidence] = {}
+    feed: FeedStatus | None = None
 
 
 class Contributor(Contribution, frozen=True, kw_only=True):
@@ -41,6 +45,10 @@ class Contributor(Contribution, frozen=True, kw_only=True):
     staleness_discount: float
     clip_factor: float
     weight: float
+    cursors: dict[str, Cursor] = {}
+    """By source: the end of the evidence that has been counted, including this contribution's."""
+    incidents: tuple[Incident, ...] = ()
+    """The bank's recent incidents, oldest first. Only the last one can be open."""
 
 
 class Manifest(Message, frozen=True, kw_only=True):

@@ -5,12 +5,25 @@ from typing import Literal, get_args
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, ProtocolError
+from fedspectra.protocol.evidence import Evidence, FeedStatus, Name
 
 Signature = dict[str, float]
 """Statistic name to finite value. A statistic that the bank's columns cannot give is absent."""
 
-FaultKind = Literal["duplicate", "phantom", "drop"]
+FaultKind = Literal[
+    "duplicate",
+    "phantom",
+    "drop",
+    "stale",
+    "swapped",
+    "amount_scale",
+    "time_shift",
+    "labels",
+    "features",
+]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
+ROW_FAULT_KINDS: tuple[FaultKind, ...] = ("duplicate", "phantom", "drop")
+"""The kinds that add or remove rows. Repair handles only these, and 6a1ceb8 decodes only these."""
 
 MIN_ACCOUNT_COUNT = 20
 """Statistics over fewer accounts describe individuals, so such a graph is not reported."""
@@ -133,7 +146,7 @@ def check_reportable(account_count: int) -> None:
         )
 
 
-class ScoreReport(Message, frozen=True, kw_only=True):
+class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The signatures of one graph version."""
 
     graph_version: str
@@ -145,6 +158,9 @@ class ScoreReport(Message, frozen=True, kw_only=True):
     """Signature of the ingested snapshot."""
     repaired_scores: Signature | None = None
     """Signature of the repaired graph, if the graph version has an overlay."""
+    evidence: dict[Name, Evidence] = {}
+    """By source: the intervals that end at this graph version."""
+    feed: FeedStatus | None = None
 
 
 class Diagnosis(Message, frozen=True, kw_only=True):

@@ -1,0 +1,137 @@
+"""Adds a bank's evidence to its record, one interval at a time."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedspectra.detection.accumulator import Accumulator, add_score
+from fedspectra.detection.cursor import advance_cursor, find_first_uncounted
+from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
+from fedspectra.detection.state import BankState
+from fedspectra.detection.statistics import SOURCES, STATISTICS
+from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, Interval, Score
+
+MIN_DIP_TRUST = 0.25
+"""The lowest trust without an incident."""
+SUPPORT_LIMIT = 0.5
+"""The lowest factor by which supporting statistics scale trust, and the other thresholds."""
+
+
+@dataclass(frozen=True)
+class RoundContext:
+    """What every bank's accumulation takes from the policy and the parent version."""
+
+    version: int
+    threshold_factor: float = 1.0
+    common_modes: Mapping[str, float] = field(default_factory=dict)
+    """By statistic: the deviation that the banks have in common."""
+
+    def get_threshold(self, name: str) -> float:
+        """Return the total of statistic `name` that opens an incident."""
+        return STATISTICS[name].threshold * self.threshold_factor
+
+
+def add_evidence(
+    bank: BankState,
+    evidence_by_source: Mapping[str, Evidence],
+    context: RoundContext,
+    other_findings: Sequence[Finding] = (),
+) -> dict[str, Sequence[Interval]]:
+    """Add the intervals after `bank`'s cursors to `bank`, and return them by source.
+
+    `other_findings` come from tests that do their own accumulation, and share the incident.
+    """
+    counted: dict[str, Sequence[Interval]] = {}
+    for source, evidence in sorted(evidence_by_source.items()):
+        if source not in SOURCES or not evidence.intervals:
+            continue
+        cursor = bank.cursors.get(source)
+        start = find_first_uncounted(evidence.intervals, evidence.previous_token, cursor)
+        counted[source] = intervals = evidence.intervals[start:]
+        bank.cursors[source] = advance_cursor(cursor, evidence.intervals[-1], bool(intervals))
+        for interval in intervals:
+            if source == STREAM_SOURCE or STREAM_SOURCE not in bank.cursors:
+                bank.data_time = interval.end_time or bank.data_time
+            add_interval(bank, source, interval, context, other_findings)
+    return counted
+
+
+def add_interval(
+    bank: BankState,
+    source: str,
+    interval: Interval,
+    context: RoundContext,
+    other_findings: Sequence[Finding] = (),
+) -> None:
+    """Add the scores of `interval` to `bank`'s accumulators, and open or close its incident."""
+    recovered_at = None
+    for name in sorted({*interval.scores, *bank.accumulators}):
+        statistic, accumulator = STATISTICS.get(name), bank.accumulators.get(name)
+        if statistic is None or statistic.source != source:
+            continue
+        if (score := interval.scores.get(name)) is None:
+            # A missing score ends no alarm, but a dip fades without new evidence.
+            if accumulator and accumulator.is_alarmed:
+                continue
+            score = Score(0.0)
+        elif statistic.has_common_mode:
+            bank.latest_deviations[name] = score.deviation
+            if score.deviation > 0 and (common_mode := context.common_modes.get(name)):
+                score = replace(score, deviation=max(score.deviation - common_mode, 0.0))
+        threshold = context.get_threshold(name)
+        accumulator = add_score(accumulator, statistic, threshold, score, interval)
+        if accumulator and accumulator.recovery < statistic.closing_slots:
+            bank.accumulators[name] = accumulator
+        else:
+            bank.accumulators.pop(name, None)
+            recovered_at = accumulator.recovered_at if accumulator else recovered_at
+
+    for name, level in _compute_levels(bank.accumulators, context).items():
+        if level >= 1 and not STATISTICS[name].is_supporting:
+            bank.accumulators[name] = replace(bank.accumulators[name], is_alarmed=True)
+    is_alarmed = any(accumulator.is_alarmed for accumulator in bank.accumulators.values())
+    if is_alarmed or get_open_incident(bank.incidents):
+        findings = [*list_findings(bank, context), *other_findings]
+        bank.incidents = update_incidents(
+            bank.incidents, findings, context.version, interval.end_time, recovered_at
+        )
+
+
+def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
+    """Return a finding for each of `bank`'s accumulators, in the order of their names."""
+    findings = []
+    for name, level in _compute_levels(bank.accumulators, context).items():
+        statistic, accumulator = STATISTICS[name], bank.accumulators[name]
+        min_trust = SUPPORT_LIMIT if statistic.is_supporting else MIN_DIP_TRUST
+        finding = Finding(
+            kind=statistic.kind,
+            level=SUPPORT_LIMIT * level if statistic.is_supporting else level,
+            trust=max(min(1.5 - level / statistic.half_trust_level, 1.0), min_trust),
+            is_alarmed=accumulator.is_alarmed,
+            is_recovering=accumulator.recovery > 0,
+            rate=round(max(accumulator.rate_sum / accumulator.rate_weight, 0.0), 3),
+            evidence={name: round(accumulator.deviation_sum / accumulator.slot_count, 1)},
+            first_snapshot=accumulator.first_snapshot,
+            started_at=accumulator.started_at,
+        )
+        findings.append(finding)
+    return findings
+
+
+def _compute_levels(
+    accumulators: Mapping[str, Accumulator], context: RoundContext
+) -> dict[str, float]:
+    """Return each total over its threshold, which supporting statistics of its kind lower."""
+    levels = {
+        name: accumulator.total / context.get_threshold(name)
+        for name, accumulator in sorted(accumulators.items())
+    }
+    support: dict[str, float] = {}
+    for name, level in levels.items():
+        if (statistic := STATISTICS[name]).is_supporting:
+            support[statistic.kind] = max(support.get(statistic.kind, 0.0), min(level, 1.0))
+    for name in levels:
+        if not (statistic := STATISTICS[name]).is_supporting:
+            levels[name] /= 1 - SUPPORT_LIMIT * support.get(statistic.kind, 0.0)
+    return levels

@@ -1,0 +1,80 @@
+"""The two cumulative sums (CUSUM) of one statistic: one for a fault, and one for its end."""
+
+from msgspec.structs import replace
+
+from fedspectra.detection.statistic import Statistic
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.evidence import Interval, Score
+
+MAX_LEVEL = 4.0
+"""A total stops growing at this multiple of its threshold; a supporting one at the threshold."""
+MAX_FAULT_DEVIATION = 4.0
+"""A deviation above half of this is never evidence that a fault has ended."""
+
+
+class Accumulator(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """The evidence of one statistic since its total was last 0."""
+
+    first_snapshot: int
+    started_at: int | None
+    total: float = 0.0
+    slot_count: float = 0.0
+    deviation_sum: float = 0.0
+    rate_sum: float = 0.0
+    rate_weight: float = 0.0
+    """`rate_sum / rate_weight` is the mean rate, with each slot weighted by its precision."""
+    is_alarmed: bool = False
+    recovery: float = 0.0
+    """While `is_alarmed`: the evidence that the fault has ended, in clearly healthy slots."""
+    recovered_at: int | None = None
+    """The time at which `recovery` was last 0."""
+
+
+def add_score(
+    accumulator: Accumulator | None,
+    statistic: Statistic,
+    threshold: float,
+    score: Score,
+    interval: Interval,
+) -> Accumulator | None:
+    """Return `accumulator` after `score` of `interval`. None stands for a total of 0."""
+    deviation = max(min(score.deviation, statistic.max_deviation), -statistic.max_deviation)
+    increment = interval.weight * (deviation - statistic.drift)
+    if accumulator is None:
+        if increment <= 0:
+            return None
+        accumulator = Accumulator(first_snapshot=interval.snapshot, started_at=interval.start_time)
+    recovery = 0.0
+    if accumulator.is_alarmed:
+        increment = max(increment, 0.0)
+        gain = interval.weight * _compute_recovery_gain(accumulator, score)
+        recovery = max(accumulator.recovery + gain, 0.0)
+    elif accumulator.total + increment <= 0:
+        return None
+    max_total = threshold if statistic.is_supporting else MAX_LEVEL * threshold
+    rate_weight = interval.weight / (score.standard_error or 1.0)
+    rate = score.rate or min(score.deviation * score.standard_error, 1.0)
+    return replace(
+        accumulator,
+        total=min(accumulator.total + increment, max_total),
+        slot_count=accumulator.slot_count + interval.weight,
+        deviation_sum=accumulator.deviation_sum + interval.weight * deviation,
+        rate_sum=accumulator.rate_sum + rate_weight * rate,
+        rate_weight=accumulator.rate_weight + rate_weight,
+        recovery=recovery,
+        recovered_at=accumulator.recovered_at if accumulator.recovery else interval.start_time,
+    )
+
+
+def _compute_recovery_gain(accumulator: Accumulator, score: Score) -> float:
+    """Return half the log likelihood ratio of no fault to the alarmed one, within [-3, 1].
+
+    A slot with too few rows to show the fault has a large standard error, and so a gain near 0.
+    """
+    expected = MAX_FAULT_DEVIATION
+    if score.standard_error:
+        rate = accumulator.rate_sum / accumulator.rate_weight
+        if rate <= 0:
+            return 1.0
+        expected = min(rate / score.standard_error, expected)
+    return max(min(expected * (expected / 2 - score.deviation) / 2, 1.0), -3.0)

@@ -1,0 +1,41 @@
+"""The detector's memory of each bank, and its stored format."""
+
+import copy
+from typing import Self
+
+import msgspec
+
+from fedspectra.detection.accumulator import Accumulator
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.evidence import Cursor
+from fedspectra.protocol.incident import Incident
+
+
+class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One bank's record. A round modifies only its own copy."""
+
+    cursors: dict[str, Cursor] = {}
+    """By source."""
+    data_time: int | None = None
+    """End of the latest counted interval."""
+    accumulators: dict[str, Accumulator] = {}
+    """By statistic; only those with a positive total."""
+    latest_deviations: dict[str, float] = {}
+    """Of the statistics that have a common mode."""
+    incidents: tuple[Incident, ...] = ()
+    update_norm: float = 0.0
+
+    def copy(self) -> Self:
+        """Return a record that shares no mutable value with this one."""
+        bank = copy.copy(self)
+        bank.cursors = dict(self.cursors)
+        bank.accumulators = dict(self.accumulators)
+        bank.latest_deviations = dict(self.latest_deviations)
+        return bank
+
+
+class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """All that a version's decisions depend on, apart from its contributions."""
+
+    format_version: int = 3
+    banks: dict[ClientId, BankState] = {}

@@ -1,0 +1,72 @@
+"""The standardized scores that the detector accumulates, and the cursor that counts each once."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from fedspectra.protocol.base import Message
+
+SLOT_SECONDS = 300
+"""The unit of accumulation, in the data's own time."""
+SLOTS_PER_DAY = 86_400 // SLOT_SECONDS
+MAX_INTERVAL_COUNT = 32
+MAX_DATA_TIME = 10**12
+
+STREAM_SOURCE = "stream"
+"""The source of the evidence about appended transfers."""
+
+DataTime = Annotated[int, Meta(ge=-MAX_DATA_TIME, le=MAX_DATA_TIME)]
+"""Unix seconds on the clock of the bank's timestamps."""
+Name = Annotated[str, Meta(max_length=64)]
+
+
+class Score(Message, frozen=True, array_like=True, omit_defaults=True):
+    """One statistic in one interval."""
+
+    deviation: Annotated[float, Meta(ge=-1e6, le=1e6)]
+    """Residual over its standard error. A fault makes it positive."""
+    standard_error: Annotated[float, Meta(ge=0, le=1e6)] = 0.0
+    """The fault rate that would give a deviation of 1, to a power of 2; 0 if it is unknown."""
+    rate: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    """Estimated fault rate. 0 stands for `deviation * standard_error`."""
+
+
+class Interval(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """The scores of consecutive rows: usually those of one slot."""
+
+    token: Name
+    """Identifies the end of this interval in its source's log."""
+    snapshot: Annotated[int, Meta(ge=0, lt=1 << 31)]
+    """Sequence number of the snapshot that delivered its first row."""
+    start_time: DataTime | None = None
+    end_time: DataTime | None = None
+    weight: Annotated[float, Meta(ge=0, le=SLOTS_PER_DAY)] = 1.0
+    """Number of slots for which the scores count."""
+    scores: dict[Name, Score] = {}
+
+
+class Evidence(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """One source's intervals since the last cursor that it saw, oldest first."""
+
+    previous_token: Name | None = None
+    """Token of the interval before the first of `intervals`."""
+    intervals: Annotated[tuple[Interval, ...], Meta(max_length=MAX_INTERVAL_COUNT)] = ()
+
+
+class Cursor(Message, frozen=True, array_like=True):
+    """The end of the last interval that the detector has counted."""
+
+    token: Name
+    time: DataTime | None
+    """Counting resumes after this time if the source no longer knows `token`."""
+
+
+class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """The extent and the schedule of a stream of part files, at one graph version."""
+
+    window_start: DataTime
+    """Time of the oldest rows in the graph."""
+    max_pause: Annotated[int, Meta(ge=0, le=MAX_DATA_TIME)] | None = None
+    """Seconds without new rows that are routine at this time of day. None before the first
+    append, because a graph that is never appended to cannot be stale."""
+    is_date_only: bool = False

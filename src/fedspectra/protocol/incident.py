@@ -1,0 +1,32 @@
+"""The record of a fault that a person is asked to act on."""
+
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.evidence import DataTime
+from fedspectra.protocol.signature import FaultKind
+
+
+class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """One fault of one bank, identified by `opened_version` and `started_at`.
+
+    Times are on the clock of the bank's timestamps, and None if it has none.
+    """
+
+    kind: FaultKind
+    rate: float
+    """Estimated number of affected rows over the number of true rows, at most 1."""
+    evidence: dict[str, float]
+    """Mean deviation of each statistic that showed the fault."""
+    first_snapshot: int
+    opened_version: int
+    closed_version: int | None = None
+    started_at: DataTime | None = None
+    """Estimated onset."""
+    detected_at: DataTime | None = None
+    ended_at: DataTime | None = None
+    """Estimated time from which the rows were right again."""
+    is_accepted: bool = False
+    """An operator closed it: the rows since `started_at` are the bank's new baseline."""
+
+    @property
+    def is_open(self) -> bool:
+        return self.closed_version is None

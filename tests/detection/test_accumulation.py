@@ -1,0 +1,86 @@
+import random
+
+import pytest
+
+from fedspectra.detection.accumulation import RoundContext, add_evidence, list_findings
+from fedspectra.detection.state import BankState
+from fedspectra.protocol.evidence import Evidence, Interval, Score
+
+CONTEXT = RoundContext(version=1)
+HEALTHY, FAULTY = Score(0.0, 0.02), Score(8.0, 0.02, 0.2)
+
+
+def create_intervals(scores, name="id_gaps", token_prefix=""):
+    return [
+        Interval(
+            token=f"{token_prefix}{index}",
+            snapshot=index + 1,
+            start_time=300 * index,
+            end_time=300 * (index + 1),
+            scores=score if isinstance(score, dict) else {name: score},
+        )
+        for index, score in enumerate(scores)
+    ]
+
+
+def accumulate(intervals, bank=None):
+    bank = bank or BankState()
+    add_evidence(bank, {"stream": Evidence(intervals=tuple(intervals))}, CONTEXT)
+    return bank
+
+
+def test_incident_has_the_onset_end_and_rate_of_the_fault():
+    bank = accumulate(create_intervals([HEALTHY] * 5 + [FAULTY] * 10 + [HEALTHY] * 12))
+    (incident,) = bank.incidents
+    assert (incident.kind, incident.rate, incident.first_snapshot) == ("drop", 0.2, 6)
+    assert (incident.started_at, incident.ended_at, incident.is_open) == (1500, 4500, False)
+    assert not bank.accumulators
+
+
+def test_lasting_fault_is_one_open_incident():
+    (incident,) = accumulate(create_intervals([FAULTY] * 2000)).incidents
+    assert incident.is_open
+
+
+@pytest.mark.parametrize("score", [Score(0.0, 4.0), {}], ids=["few rows", "missing"])
+def test_slots_that_cannot_show_the_fault_do_not_close_its_incident(score):
+    (incident,) = accumulate(create_intervals([FAULTY] * 10 + [score] * 100)).incidents
+    assert incident.is_open
+
+
+def test_volume_alone_lowers_trust_and_opens_no_incident():
+    bank = accumulate(create_intervals([FAULTY] * 100, "volume"))
+    assert not bank.incidents
+    assert [finding.trust for finding in list_findings(bank, CONTEXT)] == [0.5]
+
+
+def test_volume_makes_other_evidence_of_a_drop_count_sooner():
+    weak = {"id_gaps": Score(2.0, 0.1)}
+    alone, supported = (
+        accumulate(create_intervals([scores] * 100)).incidents[0]
+        for scores in (weak, weak | {"volume": FAULTY})
+    )
+    assert supported.detected_at < alone.detected_at
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_repeated_and_overlapping_reports_count_each_interval_once(seed):
+    generator = random.Random(seed)
+    intervals = create_intervals([Score(generator.gauss(1.2, 2), 0.05) for _ in range(80)])
+    bank, stop = BankState(), 0
+    while stop < len(intervals):
+        start, stop = generator.randint(0, stop), stop + generator.randint(0, 5)
+        accumulate(intervals[start:stop], bank)
+    assert bank == accumulate(intervals)
+
+
+def test_bank_that_lost_its_log_resumes_at_the_time_of_the_cursor():
+    scores = [Score(1.5, 0.05)] * 10
+    bank = accumulate(create_intervals(scores[:6]))
+    accumulate(create_intervals(scores[:2], token_prefix="old"), bank)
+    accumulate(create_intervals(scores, token_prefix="rebuilt"), bank)
+    assert bank.accumulators == accumulate(create_intervals(scores)).accumulators
+
+
+def test_unknown_statistic_is_no_evidence():
+    assert not accumulate(create_intervals([FAULTY] * 10, "retired")).accumulators
