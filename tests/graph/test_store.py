@@ -1,5 +1,8 @@
 """The graph store: incremental ingest and compaction."""
 
+import subprocess
+import sys
+
 import polars as pl
 import pytest
 
@@ -173,3 +176,12 @@ def test_invalid_part_changes_no_stored_byte(bank, table, columns, message):
     assert bank.list_store_files() == files
     path.unlink()
     assert describe_graph(bank.ingest()) == bank.describe_rebuild()
+
+
+def test_ingest_does_not_import_pandas(bank):
+    program = (
+        "import sys; from pathlib import Path; from fedspectra.graph.store import *; "
+        "source = BankSource(accounts=Path('accounts'), transfers=Path('transfers')); "
+        "GraphStore(Path('other')).ingest(source); assert 'pandas' not in sys.modules"
+    )
+    subprocess.run([sys.executable, "-c", program], cwd=bank.directory, check=True, timeout=300)

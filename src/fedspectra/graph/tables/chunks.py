@@ -11,10 +11,9 @@ from typing import TypeVar
 import polars as pl
 
 from fedspectra.graph.tables.columns import Header, get_required_names
-from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.context import Decoder, FileContext
 from fedspectra.graph.tables.conversion import Converter
 from fedspectra.graph.tables.csv_file import CsvFile
-from fedspectra.graph.tables.decoder import Decoder, RawBatch
 from fedspectra.graph.tables.parquet_file import ParquetFile, is_parquet
 from fedspectra.graph.tables.parts import Part, check_unchanged, open_part, wait_until_settled
 from fedspectra.graph.tables.rows import Rows
@@ -23,8 +22,8 @@ from fedspectra.protocol.errors import InputError
 
 T = TypeVar("T", pl.DataFrame, Rows)
 
-Conversion = Callable[[Converter, RawBatch, FileContext], T]
-"""`Converter.convert_frame` or `Converter.convert_rows`."""
+Conversion = Callable[[Converter, pl.DataFrame, FileContext], T]
+"""`Converter.convert_batch` or `Converter.convert_rows`."""
 
 
 def iter_chunks(
@@ -68,7 +67,7 @@ def open_table(
 def _convert_chunk(
     part: Part,
     decode: Decoder,
-    convert_batch: Callable[[RawBatch, FileContext], T],
+    convert_batch: Callable[[pl.DataFrame, FileContext], T],
     known: FileContext,
     start: Future[FileContext],
     end: Future[FileContext],
@@ -79,22 +78,21 @@ def _convert_chunk(
     is repeated if it fails, as the message needs the row number, or if the formats differ.
     """
 
-    def convert(batch: RawBatch, initial: FileContext) -> tuple[T, FileContext]:
+    def convert(initial: FileContext) -> tuple[T, FileContext]:
         context = copy(initial)
-        rows = convert_batch(batch, context)
+        rows = convert_batch(decode(context), context)
         context.row_offset += len(rows)
         return rows, context
 
     try:
         with _translate_errors(part):
-            batch = decode()
             try:
-                rows, context = convert(batch, known)
+                rows, context = convert(known)
                 is_valid = context.rebase_onto(known, start.result())
             except InputError:
                 is_valid = False
             if not is_valid:
-                rows, context = convert(batch, start.result())
+                rows, context = convert(start.result())
     except BaseException as error:
         end.set_exception(error)
         raise

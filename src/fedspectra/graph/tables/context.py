@@ -1,5 +1,6 @@
 """The state that the conversions of one file's batches share."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import polars as pl
@@ -56,6 +57,10 @@ class FileContext:
             f'{self.origin}: column "{values.name}" has type {values.dtype}. '
             f"Export it as {expected}."
         )
+
+
+Decoder = Callable[[FileContext], pl.DataFrame]
+"""Reads one batch of a file's columns. Any thread may call it, more than once."""
 
 
 def is_text(values: pl.Series) -> bool:

@@ -1,13 +1,11 @@
 """Converts a batch of a file's columns to a canonical frame."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 import polars as pl
 
 from fedspectra.graph.tables.columns import Header
 from fedspectra.graph.tables.context import FileContext
-from fedspectra.graph.tables.decoder import RawBatch
 from fedspectra.graph.tables.features import (
     Feature,
     convert_features,
@@ -16,8 +14,6 @@ from fedspectra.graph.tables.features import (
 )
 from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
 from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
-from fedspectra.graph.tables.plain.arrow_batch import NotPlainError
-from fedspectra.graph.tables.plain.conversion import convert_plain_batch
 from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
@@ -53,29 +49,10 @@ class Converter:
         # A separator that a later row has determined also applies to the earlier columns.
         return frame if context.decimal_separator == decimal_separator else convert(batch, context)
 
-    def convert_frame(self, batch: RawBatch, context: FileContext) -> pl.DataFrame:
-        return self.convert_batch(batch.read_frame(context), context)
-
-    def convert_rows(self, batch: RawBatch, context: FileContext) -> Rows:
+    def convert_rows(self, batch: pl.DataFrame, context: FileContext) -> Rows:
         """Return the canonical frame's values as arrays."""
-        features = self._plan_plain_features(context.options)
-        if batch.typed_columns and features is not None:
-            with suppress(NotPlainError):
-                columns = {feature.name: feature.column for feature in features}
-                rows = convert_plain_batch(batch.typed_columns, self.roles, columns)
-                self._features = features
-                return rows
         extract_rows = extract_transfer_rows if "src" in self.roles else extract_account_rows
-        return extract_rows(self.convert_frame(batch, context), context.origin)
-
-    def _plan_plain_features(self, options: TableOptions) -> list[Feature] | None:
-        """Return the features if the batch is plain, or None if the options rule that out."""
-        features = self._features
-        if features is None:
-            features = plan_features(self._header, self._number_columns, None, options)
-        has_categories = any(feature.category_bit is not None for feature in features)
-        has_named_labels = "label" in self.roles and options.label_values
-        return None if has_categories or has_named_labels else features
+        return extract_rows(self.convert_batch(batch, context), context.origin)
 
     def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         if self._features is None:

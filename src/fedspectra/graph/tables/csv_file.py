@@ -15,9 +15,8 @@ import pyarrow as pa
 import pyarrow.csv
 
 from fedspectra.graph.tables.columns import normalize_name
-from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.context import Decoder, FileContext
 from fedspectra.graph.tables.csv_blocks import split_blocks
-from fedspectra.graph.tables.decoder import Decoder, RawBatch
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _SEPARATORS = ",;\t|"
@@ -54,7 +53,7 @@ class CsvFile:
             stream = pa.transcoding_input_stream(source, self._encoding, "utf-8")
             stream.read(len(self._prefix))
             for block in split_blocks(stream, self.separator, _BLOCK_SIZE):
-                yield partial(RawBatch, partial(self._parse_block, block, columns))
+                yield partial(self._parse_block, block, columns)
 
     def _parse_block(
         self, block: pa.Buffer, columns: Sequence[str], context: FileContext

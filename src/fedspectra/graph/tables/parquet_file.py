@@ -1,33 +1,22 @@
 """Streams a Parquet file."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet
 
 from fedspectra.graph.tables.buffers import MEMORY_POOL
-from fedspectra.graph.tables.context import FileContext
-from fedspectra.graph.tables.decoder import Decoder, RawBatch
-from fedspectra.graph.tables.plain.arrow_batch import (
-    ArrowBatch,
-    is_number_type,
-    is_text_type,
-)
+from fedspectra.graph.tables.context import Decoder, FileContext
 from fedspectra.protocol.errors import IncompleteFileError, InputError
-
-Batch = TypeVar("Batch", bound=Sized)
 
 _MAGIC = b"PAR1"
 _BATCH_CELL_COUNT = 3 << 18
 _MAX_GROUP_CELL_COUNT = 3 << 20
-_MAX_EAGER_CELL_COUNT = 1 << 18
-"""A larger batch is decoded a few columns at a time, which needs less memory but more calls."""
 _STREAM_BUFFER_BYTES = 1 << 18
 _MIN_BATCH_SIZE = 1 << 15
 _DECODING_ERRORS = (
@@ -45,8 +34,8 @@ os.environ.setdefault("POLARS_IGNORE_TIMEZONE_PARSE_ERROR", "1")
 class ParquetFile:
     """The column names and the batches of one Parquet file.
 
-    PyArrow decodes numbers, text and timestamps, because it does so on the calling thread. Polars
-    decodes the files with other types, some of which PyArrow refuses or changes.
+    PyArrow decodes it, on the calling thread. Polars decodes a file with 128-bit integers, which
+    PyArrow refuses.
     """
 
     separator = None
@@ -63,93 +52,64 @@ class ParquetFile:
             if self._metadata is None:
                 self.names = _scan_file(path).collect_schema().names()
             else:
-                self._schema = self._metadata.schema.to_arrow_schema()
-                self.names = self._schema.names
-        self._indices = {name: index for index, name in enumerate(self.names)}
+                self.names = self._metadata.schema.to_arrow_schema().names
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one."""
-        indices = [self._indices[column] for column in columns]
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
         sizes = _list_group_sizes(self._path, self._metadata)
-        is_plain = self._has_plain_types(indices)
         # A row group is decoded whole, and a very large one per thread would not fit.
-        is_streamed = max(sizes, default=0) * len(columns) > _MAX_GROUP_CELL_COUNT
+        if self._metadata and max(sizes, default=0) * len(columns) <= _MAX_GROUP_CELL_COUNT:
+            for groups, rows in _join_groups(sizes, batch_size):
+                yield partial(self._read_groups, groups, len(rows), columns)
+            return
+        row_count = 0
         with _translate_errors(self._path):
-            if is_streamed and is_plain:
-                reader = self._open_reader(_STREAM_BUFFER_BYTES)
-                batches = reader.iter_batches(batch_size, range(len(sizes)), indices)
-                for batch in _iter_checked_batches(batches, sum(sizes)):
-                    table = pa.Table.from_batches([batch])
-                    yield partial(self._wrap_columns, len(table), columns, table.select)
-            elif is_streamed:
-                frames = self._scan_columns(indices).collect_batches(chunk_size=batch_size)
-                for frame in _iter_checked_batches(frames, sum(sizes)):
-                    yield partial(self._collect_rows, frame.lazy(), len(frame))
-            elif is_plain:
-                for groups, rows in _join_groups(sizes, batch_size):
-                    yield partial(self._read_groups, groups, len(rows), columns)
-            else:
-                scan = self._scan_columns(indices)
-                for _, rows in _join_groups(sizes, batch_size):
-                    yield partial(self._collect_rows, scan.slice(rows.start, len(rows)), len(rows))
+            for frame in self._stream_frames(columns, batch_size):
+                row_count += len(frame)
+                yield partial(lambda frame, context: frame, frame)
+            _check_row_count(row_count, sum(sizes))
 
-    def _scan_columns(self, indices: Sequence[int]) -> pl.LazyFrame:
-        return _scan_file(self._path).select(pl.nth(indices))
+    def _stream_frames(self, columns: Sequence[str], batch_size: int) -> Iterator[pl.DataFrame]:
+        if self._metadata is None:
+            scan = _scan_file(self._path).select(pl.nth([*map(self.names.index, columns)]))
+            frames = iter(scan.collect_batches(chunk_size=batch_size))
+            yield next(frames, scan.clear().collect())
+            yield from frames
+        else:
+            reader, indices = self._open_reader(columns, _STREAM_BUFFER_BYTES)
+            groups = range(self._metadata.num_row_groups)
+            yield from map(_import_table, reader.iter_batches(batch_size, groups, indices))
 
-    def _has_plain_types(self, indices: Sequence[int]) -> bool:
-        if self._metadata is None or self._metadata.num_columns != len(self.names):
-            return False
-        for index in indices:
-            data_type = self._schema.field(index).type
-            if pa.types.is_timestamp(data_type):
-                if self._metadata.schema.column(index).physical_type == "INT96":
-                    return False
-            elif not is_number_type(data_type) and not is_text_type(data_type):
-                return False
-        return True
+    def _read_groups(
+        self, groups: range, row_count: int, columns: Sequence[str], context: FileContext
+    ) -> pl.DataFrame:
+        with _translate_errors(self._path):
+            reader, indices = self._open_reader(columns)
+            table = reader.read_row_groups(groups, indices, use_threads=False)
+            _check_row_count(len(table), row_count)
+            return _import_table(table)
 
-    def _open_reader(self, buffer_size: int = 0) -> pyarrow.parquet.ParquetReader:
+    def _open_reader(
+        self, columns: Sequence[str], buffer_size: int = 0
+    ) -> tuple[pyarrow.parquet.ParquetReader, list[int]]:
+        """Return a reader for one thread, and the indices of the leaves of `columns`."""
         reader = pyarrow.parquet.ParquetReader(MEMORY_POOL)
         reader.open(
             self._file,
             metadata=self._metadata,
             pre_buffer=False,
             buffer_size=buffer_size,
-            binary_type=pa.large_binary(),
+            binary_type=pa.binary_view(),
+            coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
             page_checksum_verification=True,
         )
-        return reader
+        return reader, [i for i, path in enumerate(reader.column_paths) if path[0] in columns]
 
-    def _read_groups(self, groups: range, row_count: int, columns: Sequence[str]) -> RawBatch:
-        with _translate_errors(self._path):
-            reader = self._open_reader()
 
-        def read_columns(names: Sequence[str]) -> pa.Table:
-            with _translate_errors(self._path):
-                indices = [self._indices[name] for name in names]
-                return reader.read_row_groups(groups, indices, use_threads=False)
-
-        if row_count * len(columns) <= _MAX_EAGER_CELL_COUNT:
-            return self._wrap_columns(row_count, columns, read_columns(columns).select)
-        return self._wrap_columns(row_count, columns, read_columns)
-
-    def _wrap_columns(
-        self, row_count: int, columns: Sequence[str], read: Callable[[Sequence[str]], pa.Table]
-    ) -> RawBatch:
-        def read_frame(context: FileContext) -> pl.DataFrame:
-            with _translate_errors(self._path):
-                (table := read(columns)).validate(full=True)  # The decoder accepts invalid UTF-8.
-                _check_row_count(len(table), row_count)
-                return pl.DataFrame(table)
-
-        return RawBatch(read_frame, ArrowBatch(row_count, read))
-
-    def _collect_rows(self, rows: pl.LazyFrame, row_count: int) -> RawBatch:
-        with _translate_errors(self._path):
-            frame = rows.collect()
-            _check_row_count(len(frame), row_count)
-        return RawBatch(lambda context: frame)
+def _import_table(table: pa.Table | pa.RecordBatch) -> pl.DataFrame:
+    table.validate(full=True)  # The decoder accepts invalid UTF-8.
+    return pl.DataFrame(table)
 
 
 def count_rows(path: Path, file: pa.NativeFile) -> int:
@@ -196,15 +156,6 @@ def _join_groups(sizes: Sequence[int], batch_size: int) -> Iterator[tuple[range,
             first, start = index, stop
         stop += size
     yield range(first, len(sizes)), range(start, stop)
-
-
-def _iter_checked_batches(batches: Iterable[Batch], expected_count: int) -> Iterator[Batch]:
-    """Yield `batches`, then check that they had `expected_count` rows."""
-    row_count = 0
-    for batch in batches:
-        row_count += len(batch)
-        yield batch
-    _check_row_count(row_count, expected_count)
 
 
 def _check_row_count(row_count: int, expected_count: int) -> None:

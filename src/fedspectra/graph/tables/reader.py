@@ -94,7 +94,7 @@ def _convert_frame(frame: pl.DataFrame, roles: Sequence[str], context: FileConte
 
 def _iter_file(path: Path, roles: Sequence[str], options: TableOptions) -> Iterator[pl.DataFrame]:
     part = stat_part(path)
-    chunks = iter_chunks(part, roles, options, Converter.convert_frame)
+    chunks = iter_chunks(part, roles, options, Converter.convert_batch)
     with (
         ThreadPoolExecutor(get_thread_count(), "reader") as pool,
         ReadAhead([chunks], pool) as frames,
