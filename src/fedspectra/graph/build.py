@@ -18,8 +18,8 @@ def build_graph(
 ) -> Graph:
     """Return the snapshot that follows `previous`, with a random id.
 
-    `accounts` is the whole accounts table: `account_id`, optionally `label`, and numeric features.
-    `transfers` has `src`, `dst` and optionally `amount`, `timestamp` and `transfer_id`. It is the
+    `accounts` is the whole accounts table: `account_id`, numeric features, and optionally `label`
+    and `labelled_at`. `transfers` has `src`, `dst` and any other of `TRANSFER_ROLES`. It is the
     whole window, or with `append` the rows to add to those of `previous`.
     """
     base = previous.storage if previous is not None and append else None
@@ -32,6 +32,7 @@ def build_graph(
     )
     rows = extract_transfer_rows(transfers, "transfers")
     builder.add_transfers(convert_transfer_batch(rows, "transfers", builder.node_table))
+    builder.finish_part("")
     layout = builder.finish_snapshot(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,

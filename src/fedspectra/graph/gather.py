@@ -11,7 +11,7 @@ from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 Scalar = TypeVar("Scalar", bound=np.generic)
 
 _LINE_WORD_COUNT = 16
-_MAX_COLUMN_COUNT = 5
+_MAX_COLUMN_COUNT = 6
 _MIN_GROUPED_ROW_COUNT = 1 << 18
 _MIN_GROUPED_COLUMN_LENGTH = 1 << 26
 _GROUPING_CHUNK_SIZE = 1 << 22
@@ -67,7 +67,7 @@ def _gather_words(
 def gather_columns(
     columns: Sequence[tuple[NDArray[Any], NDArray[Any]]], rows: NDArray[np.uint32]
 ) -> list[NDArray[Any]]:
-    """Return `concatenate(column)[rows]` for each of at most five pairs of contiguous vectors.
+    """Return `concatenate(column)[rows]` for each pair of contiguous vectors.
 
     Many `rows` of large columns are read in the order of their blocks. That saves most TLB misses,
     and reads a block that is not in the page cache only once.
@@ -114,10 +114,12 @@ def _gather_in_order(
     columns: Sequence[tuple[NDArray[Any], NDArray[Any]]], rows: NDArray[np.uint32]
 ) -> list[NDArray[Any]]:
     results = [np.empty(len(rows), stored.dtype) for stored, _ in columns]
-    triples = [
-        (stored.view(np.uint32), added.view(np.uint32), result.view(np.uint32))
-        for (stored, added), result in zip(columns, results, strict=True)
-    ]
+    triples = []
+    for (stored, added), result in zip(columns, results, strict=True):
+        if stored.itemsize < _NO_WORDS.itemsize:
+            _copy_rows(rows, stored, added, result)
+        else:
+            triples.append((stored.view(np.uint32), added.view(np.uint32), result.view(np.uint32)))
     # A fixed tuple length keeps this to one compiled kernel and one call.
     triples += [(_NO_WORDS,) * 3] * (_MAX_COLUMN_COUNT - len(triples))
     run_in_parallel(_gather_columns, len(rows), rows, tuple(triples), chunk_size=1 << 17)

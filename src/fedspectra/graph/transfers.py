@@ -1,14 +1,32 @@
 """Column batches of transfers, the unit in which a graph is read."""
 
 from dataclasses import dataclass, fields
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 Direction = Literal["outgoing", "incoming"]
-Column = Literal["amount", "timestamp", "transfer_key"]
+Column = Literal[
+    "amount", "timestamp", "transfer_key", "end_to_end_key", "src_bank", "dst_bank", "channel"
+]
 ALL_COLUMNS: tuple[Column, ...] = ("amount", "timestamp", "transfer_key")
+"""The optional columns that are read by default."""
+ROUTING_COLUMNS: tuple[Column, ...] = ("end_to_end_key", "src_bank", "dst_bank", "channel")
+"""The optional columns that are read only on request."""
+CHANNELS = ("other", "instant", "batch", "wire", "card")
+TimeKind = Literal["instant", "date", "step"]
+
+
+class TransferPart(NamedTuple):
+    """The rows `start:stop` of a snapshot, which come from one file."""
+
+    name: str
+    """The file's absolute path. Empty for a graph that was built in memory."""
+    digest: str
+    """Depends only on the converted rows and their order, not on the file's name or format."""
+    start: int
+    stop: int
 
 
 @dataclass(frozen=True)
@@ -22,9 +40,16 @@ class Transfers:
     amount: NDArray[np.float32] | None = None
     """NaN for an empty cell."""
     timestamp: NDArray[np.float64] | None = None
-    """Unix seconds, or the file's own unit for a numeric column. NaN for an empty cell."""
+    """Unix seconds, or step numbers (`Graph.time_kind`). NaN for an empty cell."""
     transfer_key: NDArray[np.uint64] | None = None
     """An integer `transfer_id` itself, or a 64-bit hash of a text one. 0 for an empty cell."""
+    end_to_end_key: NDArray[np.uint64] | None = None
+    """The same for `end_to_end_id`."""
+    src_bank: NDArray[np.uint16] | None = None
+    """An index into `Graph.bank_codes`, like `dst_bank`. 0 for an empty cell."""
+    dst_bank: NDArray[np.uint16] | None = None
+    channel: NDArray[np.uint8] | None = None
+    """An index into `CHANNELS`."""
 
     def __len__(self) -> int:
         return len(self.row)

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -13,14 +14,19 @@ from fedspectra.graph.gather import gather_columns
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
+from fedspectra.graph.row_summary import classify_times
+from fedspectra.graph.storage.labels import LabelRows
 from fedspectra.graph.storage.mappings import evict_pages, is_resident
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
     ALL_COLUMNS,
+    ROUTING_COLUMNS,
     Column,
     Direction,
     Neighborhoods,
     Overlay,
+    TimeKind,
+    TransferPart,
     Transfers,
 )
 
@@ -47,6 +53,8 @@ class Graph:
         self.new_row_start = layout.new_row_start
         """The first row that this snapshot appended. 0 for a full window."""
         self.columns = tuple(name for name in ALL_COLUMNS if name in storage.columns)
+        self.bank_codes = layout.bank_codes
+        """The normalized codes that `src_bank` and `dst_bank` index. The first one is empty."""
         self.node_keys = storage.node_keys if overlay is None else overlay.node_keys
         self.account_nodes = storage.account_nodes
         self.feature_names = layout.accounts.feature_names
@@ -78,7 +86,34 @@ class Graph:
     @property
     def labels(self) -> NDArray[np.int16]:
         """Each account's class, or -1 if it has no label."""
-        return self.storage.labels
+        return self.storage.labels.classes
+
+    @property
+    def label_times(self) -> NDArray[np.float64] | None:
+        """Each account's `labelled_at`, or NaN. None if no table has that column."""
+        return self.storage.labels.times
+
+    def read_unmatched_labels(self) -> LabelRows:
+        """Return the effective label of each id that is in the labels table but is no account."""
+        return self.storage.labels.unmatched
+
+    @cached_property
+    def transfer_parts(self) -> tuple[TransferPart, ...]:
+        """The snapshot's part files in row order, including those without rows."""
+        parts = self.storage.layout.parts
+        stops = accumulate(part.rows.row_count for part in parts)
+        return tuple(
+            TransferPart(part.name, part.rows.digest, stop - part.rows.row_count, stop)
+            for part, stop in zip(parts, stops, strict=True)
+        )
+
+    @cached_property
+    def time_kind(self) -> TimeKind | None:
+        """What `timestamp` holds: Unix seconds of instants or of dates, or step numbers."""
+        return classify_times([part.rows for part in self.storage.layout.parts])
+
+    def has_column(self, name: Column) -> bool:
+        return name in self.storage.columns
 
     @cached_property
     def out_degree(self) -> NDArray[np.uint32]:
@@ -132,8 +167,9 @@ class Graph:
         return Transfers(rows, **{name: self.storage.columns[name][start:stop] for name in names})
 
     def has_resident_rows(self) -> bool:
-        """Return whether all columns of the snapshot are in memory."""
-        return all(map(is_resident, self.storage.columns.values()))
+        """Return whether the snapshot's endpoints and `columns` are in memory."""
+        names = self._select_column_names(self.columns)
+        return all(is_resident(self.storage.columns[name]) for name in names)
 
     def evict_rows(self, stop: int) -> None:
         """Drop the snapshot's rows before `stop` from the page cache. They stay readable."""
@@ -228,7 +264,8 @@ class Graph:
         return Neighborhoods(offsets, Transfers(rows, **values))
 
     def _select_column_names(self, columns: Sequence[Column]) -> list[str]:
-        return ["src", "dst", *(name for name in self.columns if name in columns)]
+        names = (name for name in ALL_COLUMNS + ROUTING_COLUMNS if name in columns)
+        return ["src", "dst", *filter(self.has_column, names)]
 
     def _read_columns(self, names: list[str], rows: NDArray[np.uint32]) -> dict[str, NDArray[Any]]:
         stored = self.storage.columns

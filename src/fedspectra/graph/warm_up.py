@@ -18,7 +18,9 @@ def compile_graph_kernels() -> None:
     with tempfile.TemporaryDirectory() as name:
         accounts, transfers = Path(name, "accounts"), Path(name, "transfers")
         pl.DataFrame({"account_id": ["a", "b"], "label": 0, "x": 0.5}).write_parquet(accounts)
-        pl.DataFrame({"src": ["a", "b"], "dst": "a"}).write_csv(transfers)
+        pl.DataFrame({"src": ["a", "b"], "dst": "a", "amount": 1, "timestamp": 1}).write_csv(
+            transfers
+        )
         source = BankSource(accounts=accounts, transfers=transfers, settle_seconds=0)
         graph = GraphStore(Path(name, "store")).ingest(source)
     assert graph is not None

@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.ids import mix_codes
 from fedspectra.graph.index.node_table import Lookup, NodeTable
+from fedspectra.graph.row_summary import RowSummary, summarize_rows
 from fedspectra.graph.tables.rows import Rows
 
-OPTIONAL_COLUMNS = {"amount": "amount", "timestamp": "timestamp", "transfer_id": "transfer_key"}
-"""The stored column of each role."""
+KEY_COLUMNS = {"transfer_id": "transfer_key", "end_to_end_id": "end_to_end_key"}
+"""The roles that are stored under another name."""
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,7 @@ class Batch:
 class LabelBatch(Batch):
     keys: NDArray[np.uint64]
     labels: NDArray[np.int16]
+    label_times: NDArray[np.float64] | None
 
 
 @dataclass(frozen=True)
@@ -41,11 +43,16 @@ class TransferBatch(Batch):
     src: Lookup
     dst: Lookup
     optional_columns: dict[str, NDArray[Any]]
+    bank_codes: dict[str, list[str]]
+    """By column, the codes that its values index."""
+    summary: RowSummary
 
 
 def convert_label_batch(rows: Rows, origin: str) -> LabelBatch:
     keys = mix_codes(rows.columns["account_id"])
-    return LabelBatch(origin, len(rows), keys, rows.columns["label"])
+    return LabelBatch(
+        origin, len(rows), keys, rows.columns["label"], rows.columns.get("labelled_at")
+    )
 
 
 def convert_account_batch(rows: Rows, origin: str) -> AccountBatch:
@@ -59,6 +66,7 @@ def convert_account_batch(rows: Rows, origin: str) -> AccountBatch:
         len(rows),
         labelled.keys,
         labelled.labels,
+        labelled.label_times,
         rows.account_ids,
         np.frombuffer(id_file.getvalue(), np.uint8),
         rows.feature_names,
@@ -67,7 +75,7 @@ def convert_account_batch(rows: Rows, origin: str) -> AccountBatch:
 
 
 def convert_transfer_batch(rows: Rows, origin: str, table: NodeTable) -> TransferBatch:
-    values = rows.columns
-    columns = {name: values[role] for role, name in OPTIONAL_COLUMNS.items() if role in values}
-    src, dst = (table.find_codes(values[role]) for role in ("src", "dst"))
-    return TransferBatch(origin, len(rows), src, dst, columns)
+    columns = {KEY_COLUMNS.get(role, role): values for role, values in rows.columns.items()}
+    src, dst = (table.find_codes(columns.pop(role)) for role in ("src", "dst"))
+    summary = summarize_rows(rows.columns)
+    return TransferBatch(origin, len(rows), src, dst, columns, rows.bank_codes, summary)

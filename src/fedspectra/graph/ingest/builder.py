@@ -12,10 +12,13 @@ from numpy.typing import NDArray
 from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBatch
+from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import (
     AccountsLayout,
+    ArrayReference,
     LabelsLayout,
+    PartLayout,
     SnapshotLayout,
     TransfersLayout,
 )
@@ -24,6 +27,7 @@ from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.protocol.errors import InputError
 
 MAX_NODE_COUNT = 2**31 - 1
+MAX_BANK_CODE_COUNT = 2**16 - 1
 MAX_TRANSFER_COUNT = 2**31 - 1
 """Half the range of a row index: the rest is for expired rows and the rows of an overlay."""
 
@@ -37,6 +41,11 @@ class SnapshotBuilder:
         self.accounts = layout.accounts if layout else None
         self.labels = layout.labels if layout else None
         self.transfers = layout.transfers if layout else None
+        self.parts = list(layout.parts) if layout else []
+        self._part_rows = RowSummary()
+        self._bank_indices = {
+            code: index for index, code in enumerate(layout.bank_codes if layout else ("",))
+        }
         if base is None:
             self._node_keys = storage.create_array("node_keys", np.uint64)
             self.node_table = NodeTable(np.empty(0, np.uint64))
@@ -81,6 +90,7 @@ class SnapshotBuilder:
             accounts,
             nodes=storage.append_values(accounts.nodes, nodes),
             labels=storage.append_values(accounts.labels, batch.labels),
+            label_times=self._append_label_times(accounts, batch),
             features=storage.append_values(accounts.features, features),
             ids=ids,
             id_batch_ends=storage.append_values(accounts.id_batch_ends, np.array([ids.length])),
@@ -95,6 +105,7 @@ class SnapshotBuilder:
         self.labels = LabelsLayout(
             storage.append_values(labels.keys, batch.keys),
             storage.append_values(labels.labels, batch.labels),
+            self._append_label_times(labels, batch),
         )
 
     def add_transfers(self, batch: TransferBatch) -> None:
@@ -103,6 +114,8 @@ class SnapshotBuilder:
             new_nodes = self._assign_nodes(endpoints.missing_keys, batch.origin)
             endpoints.nodes[endpoints.missing_rows] = new_nodes
         values = {"src": batch.src.nodes, "dst": batch.dst.nodes, **batch.optional_columns}
+        for name, codes in batch.bank_codes.items():
+            values[name] = self._assign_bank_indices(codes, batch.origin)[values[name]]
         transfers = self.transfers or TransfersLayout(
             {name: storage.create_array(name, column.dtype) for name, column in values.items()},
             expired_count=0,
@@ -111,11 +124,18 @@ class SnapshotBuilder:
         _check_columns(batch.origin, _get_roles(values), _get_roles(transfers.columns))
         row_count = transfers.row_count + batch.row_count
         check_limit(batch.origin, "transfers", row_count, MAX_TRANSFER_COUNT)
+        empty_cells = np.zeros(batch.row_count, np.uint8)
         columns = {
-            name: storage.append_values(array, values[name])
+            name: storage.append_values(array, values.get(name, empty_cells))
             for name, array in transfers.columns.items()
         }
         self.transfers = replace(transfers, columns=columns)
+        self._part_rows = self._part_rows.append_rows(batch.summary)
+
+    def finish_part(self, name: str) -> None:
+        """Record that the transfers added since the last call come from the file `name`."""
+        self.parts.append(PartLayout(name, self._part_rows))
+        self._part_rows = RowSummary()
 
     def finish_snapshot(self, snapshot: int, new_row_start: int) -> SnapshotLayout:
         """Index the added transfers. Both tables must have received a batch or have a base."""
@@ -128,7 +148,27 @@ class SnapshotBuilder:
             accounts=self.accounts,
             labels=self.labels,
             transfers=index_new_rows(self._storage, self.transfers, self.node_table.node_count),
+            parts=tuple(self.parts),
+            bank_codes=tuple(self._bank_indices),
         )
+
+    def _append_label_times(
+        self, table: AccountsLayout | LabelsLayout, batch: LabelBatch
+    ) -> ArrayReference | None:
+        """Return the label times of `table` and `batch`, or None if neither has the column."""
+        array, times = table.label_times, batch.label_times
+        if array is None and times is None:
+            return None
+        storage = self._storage
+        array = array or storage.save_array("label_times", np.full(table.labels.length, np.nan))
+        times = np.full(batch.row_count, np.nan) if times is None else times
+        return storage.append_values(array, times)
+
+    def _assign_bank_indices(self, codes: list[str], origin: str) -> NDArray[np.uint16]:
+        known = self._bank_indices
+        indices = [known.setdefault(code, len(known)) for code in codes]
+        check_limit(origin, "bank codes", len(known) - 1, MAX_BANK_CODE_COUNT)
+        return np.array(indices, np.uint16)
 
     def _assign_nodes(self, keys: NDArray[np.uint64], origin: str) -> NDArray[np.uint32]:
         nodes, new_keys = self.node_table.assign_nodes(keys)
@@ -160,7 +200,8 @@ def check_limit(origin: str, quantity: str, count: int, limit: int) -> None:
 
 
 def _get_roles(stored_names: Iterable[str]) -> tuple[str, ...]:
-    return tuple("transfer_id" if name == "transfer_key" else name for name in stored_names)
+    names = (name for name in stored_names if name not in ("end_to_end_key", "channel"))
+    return tuple("transfer_id" if name == "transfer_key" else name for name in names)
 
 
 def _check_columns(origin: str, names: tuple[str, ...], expected: tuple[str, ...]) -> None:

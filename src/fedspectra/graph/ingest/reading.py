@@ -50,6 +50,7 @@ BatchConverter = Callable[[Rows, str], Batch]
 _ACCOUNT_BYTES = 30
 """An account's id, label, node, node key and two index offsets."""
 _TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id": 8}
+_TRANSFER_BYTES |= {"end_to_end_id": 8, "src_bank": 2, "dst_bank": 2, "channel": 1}
 """By role. An endpoint has a node and an index entry."""
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
@@ -70,6 +71,7 @@ def apply_change(
     if builder.transfers is not None:
         expired_count = sum(part.row_count for part in change.transfers.expired)
         builder.transfers = expire_rows(builder.transfers, expired_count)
+        del builder.parts[: len(change.transfers.expired)]
 
     account_options = _fix_features(builder, source, change.accounts.added)
     convert_transfers = partial(convert_transfer_batch, table=builder.node_table)
@@ -96,11 +98,23 @@ def apply_change(
             )
         builder.node_table.reserve(account_count)
         add_parts = partial(_add_parts, batches, advisor.finish_part)
+
+        def finish_transfer_part(part: Part) -> None:
+            advisor.finish_part(part)
+            builder.finish_part(str(part.path.absolute()))
+
         return IngestedSource(
             change.options,
             add_parts(change.accounts, builder.add_accounts, "accounts", account_count),
             add_parts(change.labels, builder.add_labels, "labels", label_count),
-            add_parts(change.transfers, builder.add_transfers, "transfers", transfer_count),
+            _add_parts(
+                batches,
+                finish_transfer_part,
+                change.transfers,
+                builder.add_transfers,
+                "transfers",
+                transfer_count,
+            ),
         )
 
 

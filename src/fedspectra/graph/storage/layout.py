@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.transfers import Direction
 
 
@@ -45,13 +46,15 @@ class AccountsLayout(msgspec.Struct, frozen=True):
     ids: ArrayReference
     """Arrow IPC files, one per ingested batch."""
     id_batch_ends: ArrayReference
+    label_times: ArrayReference | None = None
 
 
 class LabelsLayout(msgspec.Struct, frozen=True):
-    """Labels that replace those of the accounts table. A later row replaces an earlier one."""
+    """Labels that replace those of the accounts table."""
 
     keys: ArrayReference
     labels: ArrayReference
+    label_times: ArrayReference | None = None
 
 
 class TransfersLayout(msgspec.Struct, frozen=True):
@@ -65,6 +68,13 @@ class TransfersLayout(msgspec.Struct, frozen=True):
         return self.columns["src"].length - self.expired_count
 
 
+class PartLayout(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The transfers that come from the file `name`."""
+
+    name: str
+    rows: RowSummary
+
+
 class SnapshotLayout(msgspec.Struct, frozen=True):
     snapshot: int
     digest_key: bytes
@@ -74,6 +84,8 @@ class SnapshotLayout(msgspec.Struct, frozen=True):
     accounts: AccountsLayout
     labels: LabelsLayout | None
     transfers: TransfersLayout
+    parts: tuple[PartLayout, ...] = ()
+    bank_codes: tuple[str, ...] = ("",)
 
     def compute_version(self, overlay_content: Iterable[memoryview] = ()) -> str:
         """Return the id of this snapshot with the given overlay, or with none."""
@@ -87,6 +99,9 @@ def iter_references(layout: Any) -> Iterator[ArrayReference]:
     """Yield every array that `layout` or a structure inside it refers to."""
     if isinstance(layout, ArrayReference):
         yield layout
+    elif isinstance(layout, SnapshotLayout):
+        tables = (layout.accounts, layout.labels, layout.transfers)
+        yield from iter_references((layout.node_keys, *tables))
     elif isinstance(layout, msgspec.Struct):
         yield from iter_references(msgspec.structs.astuple(layout))
     elif isinstance(layout, dict):

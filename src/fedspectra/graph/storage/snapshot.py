@@ -13,6 +13,7 @@ from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.storage.arrays import ArrayStorage
+from fedspectra.graph.storage.labels import LabelRows, Labels, apply_label_rows
 from fedspectra.graph.storage.layout import IndexLayout, SnapshotLayout, iter_references
 from fedspectra.graph.transfers import Direction
 
@@ -70,17 +71,24 @@ class LoadedSnapshot:
         return self.indexes.node_table
 
     @cached_property
-    def labels(self) -> NDArray[np.int16]:
-        labels: NDArray[np.int16] = self.arrays[self.layout.accounts.labels]
-        if self.layout.labels is None or len(labels) == 0:
-            return labels
-        nodes = self.find_nodes(self.arrays[self.layout.labels.keys])
-        rows = np.where(nodes >= 0, self.account_rows[nodes], -1)
-        rows, last_entries = np.unique(rows[::-1], return_index=True)
-        replacements = self.arrays[self.layout.labels.labels][::-1][last_entries]
-        labels = labels.copy()
-        labels[rows[rows >= 0]] = replacements[rows >= 0]
-        return labels
+    def labels(self) -> Labels:
+        arrays, accounts, table = self.arrays, self.layout.accounts, self.layout.labels
+        classes = arrays[accounts.labels]
+        times = arrays[accounts.label_times] if accounts.label_times else None
+        if table is None:
+            return Labels(classes, times)
+        row_times = np.full(table.keys.length, np.nan)
+        if table.label_times:
+            row_times = arrays[table.label_times]
+            times = np.full(len(classes), np.nan) if times is None else times
+        rows = LabelRows(arrays[table.keys], arrays[table.labels], row_times)
+        return apply_label_rows(Labels(classes, times), rows, self.find_accounts)
+
+    def find_accounts(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
+        """Return the account row of each node key, or -1."""
+        rows = self.find_nodes(keys)
+        rows[rows >= 0] = self.account_rows[rows[rows >= 0]]
+        return rows
 
     def read_account_ids(self) -> pl.Series:
         accounts = self.layout.accounts

@@ -3,7 +3,7 @@
 import unicodedata
 from collections.abc import Sequence
 
-from fedspectra.graph.tables.source import REQUIRED_ROLES, TableOptions
+from fedspectra.graph.tables.source import BANK_ROLES, REQUIRED_ROLES, TableOptions
 from fedspectra.protocol.errors import InputError
 
 _LISTED_NAME_LIMIT = 20
@@ -57,7 +57,11 @@ class Header:
 
     def resolve_roles(self, roles: Sequence[str], options: TableOptions) -> dict[str, str]:
         """Return role to column for the `roles` that the file has."""
-        mapped = {normalize_name(options.columns.get(role, "")) for role in roles}
+        # No role takes one of these columns by its default name.
+        reserved = {normalize_name(options.columns.get(role, "")) for role in roles}
+        reserved.update(BANK_ROLES)
+        if "labelled_at" in map(normalize_name, options.features or ()):
+            reserved.add("labelled_at")
         resolved: dict[str, str] = {}
         for role in roles:
             name = options.columns.get(role, role)
@@ -66,7 +70,7 @@ class Header:
                 if len(self.names) == 1:
                     fix += " If the file is not a table, start its name with _ or move it."
                 column = self.require_column(name, fix)
-            elif normalize_name(name) in mapped or not (found := self.find_column(name)):
+            elif normalize_name(name) in reserved or not (found := self.find_column(name)):
                 continue
             else:
                 column = found

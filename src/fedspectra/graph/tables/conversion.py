@@ -14,8 +14,9 @@ from fedspectra.graph.tables.features import (
 )
 from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
 from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
+from fedspectra.graph.tables.routing import convert_channels
 from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
+from fedspectra.graph.tables.source import ACCOUNT_ROLES, BANK_ROLES, REQUIRED_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
 
 _FORMAT_SAMPLE_SIZE = 1000
@@ -66,6 +67,9 @@ class Converter:
             labels = pl.repeat(None, batch.height, dtype=pl.Int16, eager=True)
         ids = convert_ids(ids, context)
         values = convert_features(batch, self._features, context)
+        if "labelled_at" in self.roles:
+            times = convert_timestamps(batch[self.roles["labelled_at"]], context)
+            values.append(times.alias("labelled_at"))
         return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values])
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
@@ -76,7 +80,11 @@ class Converter:
                 values = convert_numbers(values, context, pl.Float32())
             elif role == "timestamp":
                 values = convert_timestamps(values, context)
+            elif role == "channel":
+                values = convert_channels(values, context.options.channel_values)
+            elif role in BANK_ROLES:
+                values = values.cast(pl.String)
             else:
-                values = convert_ids(values, context, nullable=role == "transfer_id")
+                values = convert_ids(values, context, nullable=role not in REQUIRED_ROLES)
             converted.append(values.alias(role))
         return pl.DataFrame(converted)

@@ -23,7 +23,9 @@ def iter_account_parts(paths: Iterable[Path], options: TableOptions) -> Iterator
     for path in paths:
         for batch in _iter_file(path, ACCOUNT_ROLES, options):
             if options.features is None and batch.height:
-                options = msgspec.structs.replace(options, features=tuple(batch.columns[2:]))
+                options = msgspec.structs.replace(
+                    options, features=tuple(batch.select(pl.col(pl.Float32)).columns)
+                )
             yield batch
 
 

@@ -7,11 +7,23 @@ from typing import Literal
 
 import msgspec
 
+from fedspectra.graph.transfers import CHANNELS
 from fedspectra.protocol.errors import ConfigurationError
 
-ACCOUNT_ROLES = ("account_id", "label")
-TRANSFER_ROLES = ("src", "dst", "amount", "timestamp", "transfer_id")
-TRANSFER_ID_ROLES = ("src", "dst", "transfer_id")
+ACCOUNT_ROLES = ("account_id", "label", "labelled_at")
+BANK_ROLES = ("src_bank", "dst_bank")
+"""Read only if they are mapped, because a bank that has them sends control totals."""
+TRANSFER_ROLES = (
+    "src",
+    "dst",
+    "amount",
+    "timestamp",
+    "transfer_id",
+    "end_to_end_id",
+    *BANK_ROLES,
+    "channel",
+)
+TRANSFER_ID_ROLES = ("src", "dst", "transfer_id", "end_to_end_id")
 REQUIRED_ROLES = ("account_id", "src", "dst")
 
 Location = Path | tuple[Path, ...]
@@ -33,6 +45,8 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Account columns to encode as categories although their values look like numbers."""
     label_values: dict[str, int] = msgspec.field(default_factory=dict)
     """Label text to class index, or to -1 for unlabelled."""
+    channel_values: dict[str, str] = msgspec.field(default_factory=dict)
+    """Text of the `channel` column to one of `CHANNELS`, in addition to the well-known names."""
     encoding: str = "utf-8"
     decimal_separator: DecimalSeparator | None = None
     """Required only if the values do not determine it, like `date_order`."""
@@ -47,6 +61,13 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 raise ConfigurationError(f'Unknown column role "{role}". The roles are {roles}.')
             if role in REQUIRED_ROLES and not name:
                 raise ConfigurationError(f'Column role "{role}" is required. Give it a name.')
+        if len({bool(self.columns.get(role)) for role in BANK_ROLES}) > 1:
+            raise ConfigurationError("Only one of src_bank and dst_bank is mapped. Map both.")
+        for text, channel in self.channel_values.items():
+            if channel not in CHANNELS:
+                raise ConfigurationError(
+                    f'channel_values maps "{text}" to "{channel}". Use {", ".join(CHANNELS)}.'
+                )
         if self.decimal_separator not in (None, ".", ","):
             raise ConfigurationError(
                 f'Invalid decimal separator "{self.decimal_separator}". Use "." or ",".'

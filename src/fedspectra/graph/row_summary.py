@@ -1,0 +1,108 @@
+"""A summary of consecutive transfers that does not depend on how they were cut into batches."""
+
+from collections.abc import Mapping, Sequence
+from functools import reduce
+from operator import or_
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel, mix_bits, view_read_only
+from fedspectra.graph.transfers import TimeKind
+
+MIN_CALENDAR_SECONDS, MAX_CALENDAR_SECONDS = 315_532_800, 4_102_444_800
+"""The years 1980 to 2099 in Unix seconds."""
+MIN_CALENDAR_SHARE = 0.9
+"""Timestamps are calendar times if this share is in those years. The rest can be placeholders."""
+_DIGESTED_ROLES = ("src", "dst", "amount", "timestamp", "transfer_id")
+_HALF_HOUR_COUNT = 48
+_MODULUS = 2**64
+
+
+class RowSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    row_count: int = 0
+    hash_sum: int = 0
+    """The sum of the rows' hashes, modulo 2**64."""
+    weighted_hash_sum: int = 0
+    """The same with each hash multiplied by its row index, so that it depends on the order."""
+    time_count: int = 0
+    """Rows whose timestamp is neither missing nor 0."""
+    calendar_time_count: int = 0
+    half_hour_mask: int = 0
+    """Bit i is set by a time exactly i half-hours after midnight UTC, and bit 48 by any other."""
+
+    @property
+    def digest(self) -> str:
+        return f"{self.hash_sum:016x}{self.weighted_hash_sum:016x}"
+
+    def append_rows(self, later: "RowSummary") -> "RowSummary":
+        """Return the summary of these rows followed by those of `later`."""
+        shifted_sum = later.weighted_hash_sum + self.row_count * later.hash_sum
+        return RowSummary(
+            self.row_count + later.row_count,
+            (self.hash_sum + later.hash_sum) % _MODULUS,
+            (self.weighted_hash_sum + shifted_sum) % _MODULUS,
+            self.time_count + later.time_count,
+            self.calendar_time_count + later.calendar_time_count,
+            self.half_hour_mask | later.half_hour_mask,
+        )
+
+
+def summarize_rows(columns: Mapping[str, NDArray[Any]]) -> RowSummary:
+    """Return the summary of converted transfer `columns`, which are keyed by role."""
+    hashes = np.zeros(len(columns["src"]), np.uint64)
+    for role in _DIGESTED_ROLES:
+        if (values := columns.get(role)) is not None:
+            values = view_read_only(values)
+            _mix_column(values, values.view(f"u{values.itemsize}"), hashes)
+    times = view_read_only(columns.get("timestamp", np.empty(0)))
+    hash_sum, weighted_hash_sum = map(int, _sum_hashes(hashes))
+    return RowSummary(len(hashes), hash_sum, weighted_hash_sum, *_count_times(times))
+
+
+def classify_times(summaries: Sequence[RowSummary]) -> TimeKind | None:
+    """Return the kind of the summarized timestamps, or None if there are none.
+
+    Dates have at most two times of day: local midnight with and without daylight saving time.
+    """
+    mask = reduce(or_, (summary.half_hour_mask for summary in summaries), 0)
+    if not mask:
+        return None
+    calendar_count = sum(summary.calendar_time_count for summary in summaries)
+    if calendar_count <= MIN_CALENDAR_SHARE * sum(summary.time_count for summary in summaries):
+        return "step"
+    return "date" if mask.bit_count() <= 2 and not mask >> _HALF_HOUR_COUNT else "instant"
+
+
+@compile_kernel
+def _mix_column(values: NDArray[Any], words: NDArray[Any], hashes: NDArray[np.uint64]) -> None:
+    """Mix `words`, the bits of `values`, into `hashes`. Every NaN counts as the same value."""
+    for row in range(len(hashes)):
+        word = np.uint64(words[row]) if values[row] == values[row] else np.uint64(1)
+        hashes[row] = mix_bits(hashes[row] ^ word)
+
+
+@compile_kernel
+def _sum_hashes(hashes: NDArray[np.uint64]) -> tuple[np.uint64, np.uint64]:
+    total = weighted_total = np.uint64(0)
+    for row in range(len(hashes)):
+        total += hashes[row]
+        weighted_total += hashes[row] * np.uint64(row)
+    return total, weighted_total
+
+
+@compile_kernel
+def _count_times(times: NDArray[np.float64]) -> tuple[int, int, int]:
+    """Return the last three fields of `RowSummary`."""
+    time_count = calendar_count = mask = 0
+    for time in times:
+        if time == time:
+            time_count += time != 0
+            calendar_count += MIN_CALENDAR_SECONDS <= time < MAX_CALENDAR_SECONDS
+            if not mask >> _HALF_HOUR_COUNT:
+                half_hour = int(time / 1800)
+                is_exact = half_hour * 1800 == time
+                mask |= 1 << (half_hour % _HALF_HOUR_COUNT if is_exact else _HALF_HOUR_COUNT)
+    return time_count, calendar_count, mask
