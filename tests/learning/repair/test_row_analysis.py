@@ -10,12 +10,12 @@ import polars as pl
 import pytest
 
 from fedspectra.graph import version
+from fedspectra.graph.row_keys import hash_rows
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair import partitions, phantoms, procedure, related_rows, repair_graph
 from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.keys import hash_rows
 from fedspectra.learning.repair.node_records import _write_totals
 from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.rows import RowSelection, RowStatus, measure_time_range

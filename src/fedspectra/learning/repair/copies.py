@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.row_keys import draw_uniform
 from fedspectra.learning.repair.delays import CLASS_COUNT, DelayClasses, DelayScale
-from fedspectra.learning.repair.keys import draw_uniform
 from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.rows import (
     Rows,

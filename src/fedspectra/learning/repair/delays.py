@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.row_keys import Indices, find_first_indices, hash_rows
 from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.repair.keys import Indices, find_first_indices, hash_rows
 from fedspectra.learning.repair.rows import list_rows, measure_time_range
 from fedspectra.signature.grouping import Floats, Keys, Mask
 

@@ -7,9 +7,9 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.gather import gather_values
+from fedspectra.graph.row_keys import Nodes, hash_rows, match_keys
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Overlay, Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.learning.repair.keys import Nodes, hash_rows, match_keys
 from fedspectra.learning.repair.overlap import Interval, find_overlap
 from fedspectra.learning.repair.partitions import Comparison, KeyedRows, compare_rows
 from fedspectra.learning.repair.rows import (

@@ -5,10 +5,10 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
+from fedspectra.graph.row_keys import draw_uniform
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.learning.repair.changes import Change
 from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.keys import draw_uniform
 from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.rows import (
     SAMPLE_ROW_COUNT,

@@ -11,12 +11,12 @@ from fedspectra.graph.compute import (
 )
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.progress import ProgressLog
+from fedspectra.graph.row_keys import Nodes
 from fedspectra.graph.simd import Vector, absolute, floor, maximum, minimum, where
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
-from fedspectra.learning.repair.keys import Nodes
 from fedspectra.learning.repair.rows import Rows, RowStatus, RowStatuses
 from fedspectra.signature.grouping import Mask
 

@@ -9,8 +9,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.row_keys import find_unique_keys, match_keys
 from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.repair.keys import find_unique_keys, match_keys
 from fedspectra.learning.repair.rows import measure_time_range
 from fedspectra.signature.coverage import find_plausible_times
 from fedspectra.signature.grouping import Floats, Keys, Mask

@@ -18,14 +18,14 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.repair.delays import classify_delays
-from fedspectra.learning.repair.keys import (
+from fedspectra.graph.row_keys import (
     Indices,
     find_repeated_values,
     find_unique_keys,
     match_later_keys,
 )
+from fedspectra.graph.transfers import Transfers
+from fedspectra.learning.repair.delays import classify_delays
 from fedspectra.learning.repair.rows import RowSelection
 from fedspectra.signature.grouping import Keys
 

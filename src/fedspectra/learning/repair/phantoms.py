@@ -10,13 +10,13 @@ import numpy as np
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.progress import ProgressLog
+from fedspectra.graph.row_keys import Nodes
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import FANOUT
 from fedspectra.learning.labels import group_labelled_accounts, resolve_labels
 from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.repair.density_ratios import LinearRatio, NetworkRatio
-from fedspectra.learning.repair.keys import Nodes
 from fedspectra.learning.repair.node_records import Floats
 from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.learning.repair.row_inputs import RowInputBuilder

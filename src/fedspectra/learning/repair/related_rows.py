@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, prefetch
+from fedspectra.graph.row_keys import hash_undirected_pairs
 from fedspectra.graph.version import Graph
-from fedspectra.learning.repair.keys import hash_undirected_pairs
 from fedspectra.learning.repair.rows import Rows, count_rows, select_rows
 from fedspectra.signature.grouping import Keys, Mask
 

@@ -6,11 +6,11 @@ from functools import partial
 import numpy as np
 
 from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.row_keys import hash_rows, hash_undirected_pairs
 from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.repair.delays import DelayClasses, DelayScale
 from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.keys import hash_rows, hash_undirected_pairs
 from fedspectra.learning.repair.partitions import Comparison, KeyedRows, Results, compare_rows
 from fedspectra.learning.repair.related_rows import find_related_rows
 from fedspectra.learning.repair.rows import (

@@ -10,6 +10,7 @@ from fedspectra.graph.compute import (
     run_in_parallel,
 )
 from fedspectra.graph.gather import gather_values
+from fedspectra.graph.row_keys import Nodes
 from fedspectra.graph.simd import (
     LANE_COUNT,
     Vector,
@@ -24,7 +25,6 @@ from fedspectra.graph.transfers import Transfers
 from fedspectra.learning.inputs.approximations import approximate_log2
 from fedspectra.learning.links import LinkScorer
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE
-from fedspectra.learning.repair.keys import Nodes
 from fedspectra.learning.repair.node_records import (
     FIRST_EMBEDDING_BYTE,
     TOTAL_COUNT,

@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, mix_bits
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
-from fedspectra.signature.grouping import Floats, Keys, Mask
 
+Keys = NDArray[np.uint64]
+Mask = NDArray[np.bool_]
 Nodes = NDArray[np.uint32]
 Indices = NDArray[np.uint32]
 
@@ -65,7 +66,7 @@ def _hash_pair(first: np.uint32, second: np.uint32) -> np.uint64:
 
 
 @compile_kernel
-def draw_uniform(rows: NDArray[np.uint32]) -> Floats:
+def draw_uniform(rows: NDArray[np.uint32]) -> NDArray[np.float64]:
     """Return a number in [0, 1) for each row, the same in every repair of a snapshot."""
     values = np.empty(len(rows))
     for index, row in enumerate(rows):

@@ -4,7 +4,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedspectra.learning.repair.keys import find_repeated_values, find_unique_keys, match_keys
+from fedspectra.graph.row_keys import find_repeated_values, find_unique_keys, match_keys
 
 KEYS = st.lists(st.integers(0, 12).map(lambda value: value * 64 + 63), max_size=30)
 
