@@ -25,6 +25,8 @@ from fedspectra.protocol.update import ModelVersion, Update
 
 
 class MeasuredClient(Client):
+    poll_interval = None
+
     def __init__(self, config_path: Path, round_count: int) -> None:
         super().__init__(load_client_config(config_path))
         self.dataset_directory = config_path.parent.parent

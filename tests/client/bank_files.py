@@ -43,6 +43,9 @@ class BankFiles:
         self.accounts.write_parquet(self.source.accounts)
         self.append_part()
 
+    def ingest_into(self, graphs):
+        graphs.ingest_snapshot(self.source, self.create_version(0))
+
     def append_part(self, replayed_row_count=0):
         index, part = next(self._parts)
         part = pl.concat([part, part.head(replayed_row_count)])

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fedspectra.client import bank, scored_graphs
 from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.model_cache import save_model_version
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.policy import RoundPolicy
@@ -22,13 +23,15 @@ def files(tmp_path):
 @pytest.fixture
 def client(tmp_path, files):
     create_consortium(tmp_path, files.policy, {}, allocate_local_addresses(1), {"bank": 400})
-    return Client(
+    client = Client(
         ClientConfig(
             kit_directory=tmp_path / "banks" / "bank",
             state_directory=tmp_path / "state",
             source=files.source,
         )
     )
+    client.poll_interval = None
+    return client
 
 
 @pytest.fixture
@@ -59,17 +62,27 @@ def get_metric(client, name, **labels):
     return client.metrics.registry.get_sample_value(f"fedspectra_client_{name}", labels)
 
 
-async def test_next_snapshot_waits_until_the_current_one_is_counted(files, client, run_rounds):
+async def test_ingest_continues_while_no_round_commits(files, client, run_rounds):
+    client.poll_interval = 0.01
+
     async def script(run_round):
-        first = await run_round(files.create_version(0))
-        files.append_part()
-        files.append_part()
-        repeated = await run_round(files.create_version(20))
-        second = await run_round(files.create_version(21, counted=repeated))
-        assert [update.report.snapshot for update in (first, repeated, second)] == [1, 1, 2]
-        assert client.graphs.current.graph.transfer_count == files.row_count
+        await run_round(files.create_version(0))
+        for _ in range(2):
+            files.append_part()
+            await wait_until(lambda: client.graphs.current.graph.transfer_count == files.row_count)
+        assert (await run_round(files.create_version(1))).report.snapshot == 3
 
     await run_rounds(script)
+
+
+async def test_restarted_client_ingests_without_any_coordinator(files, client, run_rounds):
+    client.poll_interval = 0.01
+    client.config.state_directory.mkdir()
+    save_model_version(client.config.state_directory, files.create_version(3))
+
+    await run_rounds(lambda run_round: wait_until(lambda: client.graphs.current))
+
+    assert client.graphs.current.graph.transfer_count == files.row_count
 
 
 async def test_failed_ingest_leaves_the_bank_training_on_its_snapshot(

@@ -1,11 +1,14 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from msgspec.structs import replace
 
 from fedspectra.client import scored_graphs
+from fedspectra.client.derived_data import DerivedStores
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.update import Update
 from fedspectra.signature import compute_signature
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
 
@@ -18,14 +21,19 @@ def files(tmp_path):
 @pytest.fixture
 def graphs(tmp_path, files):
     graphs = ScoredGraphs(tmp_path)
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     return graphs
+
+
+def trust_current_snapshot(files, graphs):
+    update = Update(graphs.current.graph.version, {}, graphs.current.report, None)
+    graphs.record_decision(graphs.current, files.create_version(1, update).entry)
 
 
 def test_unchanged_files_keep_the_snapshot(files, graphs):
     first = graphs.current
 
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
 
     assert graphs.current is first
 
@@ -33,16 +41,17 @@ def test_unchanged_files_keep_the_snapshot(files, graphs):
 @pytest.mark.parametrize("change", ["labels", "expiry"])
 def test_snapshot_without_new_transfers_is_not_new_evidence(tmp_path, files, graphs, change):
     files.append_part(replayed_row_count=200)
-    graphs.ingest_snapshot(files.source, is_current_trusted=True)
+    trust_current_snapshot(files, graphs)
+    files.ingest_into(graphs)
     files.append_part(replayed_row_count=200)
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     flagged = graphs.current.report
     if change == "labels":
         files.accounts.with_columns(label=0).write_parquet(files.source.accounts)
     else:
         (files.source.transfers / "0.parquet").unlink()
 
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     graphs.compact_store()
     restarted = ScoredGraphs(tmp_path)
     restarted.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
@@ -53,14 +62,14 @@ def test_snapshot_without_new_transfers_is_not_new_evidence(tmp_path, files, gra
     assert report.repaired_scores is not None
 
     files.append_part()
-    restarted.ingest_snapshot(files.source)
+    files.ingest_into(restarted)
     assert restarted.current.report.snapshot_id != flagged.snapshot_id
 
 
 def test_repaired_version_has_both_signatures_and_survives_a_restart(tmp_path, files, graphs):
     previous = graphs.current.graph
     files.append_part(replayed_row_count=200)
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     snapshot = graphs.current.graph
 
     graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
@@ -75,12 +84,12 @@ def test_repaired_version_has_both_signatures_and_survives_a_restart(tmp_path, f
 
 def test_repair_of_a_replaced_snapshot_is_discarded(files, graphs, monkeypatch):
     files.append_part(replayed_row_count=200)
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     repair_graph = scored_graphs.repair_graph
 
     def ingest_during_repair(*arguments):
         files.append_part()
-        graphs.ingest_snapshot(files.source)
+        files.ingest_into(graphs)
         return repair_graph(*arguments)
 
     monkeypatch.setattr(scored_graphs, "repair_graph", ingest_during_repair)
@@ -90,15 +99,22 @@ def test_repair_of_a_replaced_snapshot_is_discarded(files, graphs, monkeypatch):
     assert graphs.current.graph.transfer_count == files.row_count
 
 
-def test_snapshot_that_a_crash_left_unscored_is_scored_before_the_next(tmp_path, files, graphs):
+def test_derived_stores_see_every_snapshot_in_order_after_a_crash(
+    tmp_path, files, graphs, monkeypatch
+):
     files.append_part()
-    unscored = graphs.store.ingest(files.source)
+    graphs.store.ingest(replace(files.source, features=files.policy.model.feature_names))
     files.append_part()
+    calls, record_snapshot = [], DerivedStores.record_snapshot
 
-    restarted = ScoredGraphs(tmp_path)
-    restarted.ingest_snapshot(files.source)
+    def record_call(self, snapshot, previous, model_version):
+        calls.append((snapshot.snapshot, previous and previous.snapshot))
+        return record_snapshot(self, snapshot, previous, model_version)
 
-    assert restarted.current.report.snapshot_id == unscored.snapshot_id
+    monkeypatch.setattr(DerivedStores, "record_snapshot", record_call)
+    files.ingest_into(ScoredGraphs(tmp_path))
+
+    assert calls == [(1, None), (2, 1), (3, 2)]
 
 
 def test_graph_too_small_to_be_anonymous_is_not_published(files, graphs):
@@ -106,25 +122,25 @@ def test_graph_too_small_to_be_anonymous_is_not_published(files, graphs):
     files.accounts.head(3).write_parquet(files.source.accounts)
 
     with pytest.raises(InputError, match="not anonymous"):
-        graphs.ingest_snapshot(files.source)
+        files.ingest_into(graphs)
     assert graphs.current is first
 
     files.accounts.write_parquet(files.source.accounts)
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     assert graphs.current.graph.account_count == files.accounts.height
     assert graphs.current is not first
 
 
 @pytest.mark.parametrize("pattern", ["scores.json", "graphs/snapshots/*", "graphs/arrays/*"])
 def test_damaged_state_is_rebuilt_from_the_input_files(tmp_path, files, pattern):
-    ScoredGraphs(tmp_path).ingest_snapshot(files.source)
+    files.ingest_into(ScoredGraphs(tmp_path))
     for path in list(tmp_path.glob(pattern)):
         path.unlink()
         path.write_bytes(b"{")
 
     graphs = ScoredGraphs.open_or_reset(tmp_path)
     assert graphs.current is None
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
 
     assert graphs.current.graph.transfer_count == files.row_count
 
@@ -143,12 +159,13 @@ def _damage_files(paths):
 def test_damaged_earlier_snapshot_stops_neither_repair_nor_ingest(tmp_path, files, graphs):
     earlier_paths = list(tmp_path.glob("graphs/arrays/*"))
     _replace_window(files)
-    graphs.ingest_snapshot(files.source, is_current_trusted=True)
+    trust_current_snapshot(files, graphs)
+    files.ingest_into(graphs)
     _damage_files(earlier_paths)
     files.accounts.with_columns(label=0).write_parquet(files.source.accounts)
 
     restarted = ScoredGraphs.open_or_reset(tmp_path)
-    restarted.ingest_snapshot(files.source)
+    files.ingest_into(restarted)
     restarted.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
 
     assert restarted.current.report.snapshot == 3
@@ -162,19 +179,19 @@ def test_damaged_unscored_snapshot_is_rebuilt(tmp_path, files, graphs):
     _damage_files(set(tmp_path.glob("graphs/arrays/*")) - earlier_paths)
 
     restarted = ScoredGraphs.open_or_reset(tmp_path)
-    restarted.ingest_snapshot(files.source)
+    files.ingest_into(restarted)
 
     assert restarted.current.graph.transfer_count == expected_row_count
 
 
 def test_damaged_record_of_an_earlier_snapshot_does_not_stop_ingest(tmp_path, files, graphs):
     files.append_part()
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     _damage_files([min(tmp_path.glob("graphs/snapshots/*"))])
     files.append_part()
 
     restarted = ScoredGraphs.open_or_reset(tmp_path)
-    restarted.ingest_snapshot(files.source)
+    files.ingest_into(restarted)
 
     assert restarted.current.graph.transfer_count == files.row_count
 
@@ -183,7 +200,7 @@ def test_repair_waits_for_inference_and_ingest_does_not(tmp_path, files, graphs)
     files.append_part(replayed_row_count=200)
     with ThreadPoolExecutor(1) as pool, lock_whole_graph_work(tmp_path):
         repair = pool.submit(graphs.repair_snapshot, DUPLICATE_DIAGNOSIS, files.create_version(1))
-        graphs.ingest_snapshot(files.source)
+        files.ingest_into(graphs)
         assert not wait([repair], timeout=0.5).done
     repair.result()
     assert graphs.current.report.repaired_scores is not None
@@ -191,7 +208,7 @@ def test_repair_waits_for_inference_and_ingest_does_not(tmp_path, files, graphs)
 
 def test_overlay_is_removed_once_the_entry_has_no_diagnosis(files, graphs):
     files.append_part(replayed_row_count=200)
-    graphs.ingest_snapshot(files.source)
+    files.ingest_into(graphs)
     graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
     assert graphs.current.graph.overlay is not None
 

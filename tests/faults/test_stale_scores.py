@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
-from fedspectra.client import bank as bank_module
+from fedspectra.client import updates
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.signature import compute_signature
@@ -108,9 +108,9 @@ async def test_every_counted_score_describes_the_graph_that_was_trained_on(tmp_p
     snapshots = {plan.bank_id: list(generate_snapshots(plan)) for plan in plan_consortium(DATA)}
     accounts = {name: each[0].accounts for name, each in snapshots.items()}
     settings = real_banks.create_settings(accounts, round_deadline=0.5, wait_for_all_clients=True)
-    train_update = bank_module.train_update
+    train_update = updates.train_update
     monkeypatch.setattr(
-        bank_module,
+        updates,
         "train_update",
         lambda *arguments: banks[CURRENT_CLIENT.get()].train_update(train_update, *arguments),
     )

@@ -1,23 +1,23 @@
-"""The bank's loop: ingest, score, repair, train and submit, once per round."""
+"""The bank's process: it ingests and repairs continuously, and trains once per round."""
 
 import asyncio
 import logging
-import zlib
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NoReturn
 
 import uvloop
-from msgspec.structs import replace
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.metrics import ClientMetrics
+from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.participant import Participant
-from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
+from fedspectra.client.updates import create_update
 from fedspectra.graph.tables import BankSource
-from fedspectra.learning import train_update
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
     ConfigurationError,
@@ -34,21 +34,26 @@ logger = logging.getLogger(__name__)
 
 INGEST_SHARE_OF_DEADLINE = 0.25
 """A round waits this share of its deadline for an ingest, then trains on the previous graph."""
+_RETRY_DELAY_FACTOR = 4
 
 
 class Client:
     """One bank in the consortium.
 
-    The next snapshot is ingested only after an update on the current one has been counted, so the
-    detector sees the new rows of every snapshot. Ingest, repair and compaction run in threads, and
-    no round waits for a repair or a compaction.
+    Ingest waits for neither a round nor a quorum, so several snapshots can pass between two
+    updates. Ingest, repair and compaction run in threads.
     """
+
+    poll_interval: float | None = 5.0
+    """Seconds between two checks of the input files. None checks them only once per round."""
 
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
         self.client_id = read_kit(config.kit_directory, "bank").name
         self.metrics = ClientMetrics(config.kit_directory)
         self._entry: Contributor | None = None
+        self._model_version: ModelVersion | None = None
+        self._pinned: ScoredGraph | None = None
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._task_group = asyncio.TaskGroup()
         self._repaired_snapshot_id: str | None = None
@@ -71,16 +76,25 @@ class Client:
             if self.config.metrics_port is not None:
                 stack.enter_context(self.metrics.serve_metrics(self.config.metrics_port))
             participant = Participant(self.config.kit_directory, self.config.state_directory)
+            self._model_version = load_model_version(self.config.state_directory)
             with unwrap_exception_group():
                 async with self._task_group:
+                    self._task_group.create_task(self._poll_files())
                     await participant.run(self.produce_update, self.observe_version)
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Record the decision about the bank, and use the time until the round starts."""
         self.metrics.record_version(model_version)
+        self._model_version = model_version
+        self._start_step(
+            "model_saving", lambda: save_model_version(self.config.state_directory, model_version)
+        )
         if model_version.entry and model_version.entry != self._entry:
             self._log_decision(model_version.version, model_version.entry)
             self._entry = model_version.entry
+            for counted in (self._pinned, self.graphs.current):
+                if counted and counted.graph.version == self._entry.graph_version:
+                    self.graphs.record_decision(counted, self._entry)
         if self._get_diagnosis():
             # A flagged bank ingests early, so that a paced round finds the repair finished.
             self._start_ingest(model_version)
@@ -95,18 +109,16 @@ class Client:
         if ingest := self._steps.get("ingest"):
             timeout = INGEST_SHARE_OF_DEADLINE * policy.rounds.round_deadline
             await asyncio.wait([ingest], timeout=timeout if self.graphs.current else None)
-        pinned = self.graphs.current
+        self._pinned = pinned = self.graphs.current
         assert pinned is not None, "a failed first ingest cancels the round"
-        seed = zlib.crc32(f"{self.client_id} {model_version.version}".encode())
         with self.metrics.step_seconds.labels("training").time():
-            arguments = (model_version.parameters, policy.model, policy.training, seed)
-            result = await asyncio.to_thread(train_update, pinned.graph, *arguments)
+            update = await asyncio.to_thread(create_update, pinned, model_version, self.client_id)
         self._start_step("compaction", self.graphs.compact_store)
-        return Update(pinned.graph.version, result.delta, pinned.report, result.validation)
+        return update
 
-    def select_source(self, model_version: ModelVersion) -> BankSource:
-        """Return the files to ingest for the round that trains on `model_version`."""
-        return replace(self.config.source, features=model_version.policy.model.feature_names)
+    def select_source(self, model_version: ModelVersion) -> BankSource | None:
+        """Return the files to ingest now, or None to keep the current snapshot."""
+        return self.config.source
 
     def handle_failure(self, step: str, error: FedspectraError | OSError) -> None:
         """Report a failed background step. The bank keeps training if it has a graph."""
@@ -129,17 +141,28 @@ class Client:
         """Return the diagnosis that a repair should act on, if any."""
         return self._entry.diagnosis if self._entry and self.config.repair else None
 
+    async def _poll_files(self) -> None:
+        """Ingest whatever has changed, under the latest version that the bank has received."""
+        delay = self.poll_interval
+        while self.poll_interval and delay:
+            await asyncio.sleep(delay)
+            if (model_version := self._model_version) is None:
+                continue
+            before, started_at = self.graphs.current, time.monotonic()
+            self._start_ingest(model_version)
+            await asyncio.wait([self._steps["ingest"]])
+            delay = self.poll_interval
+            if self.graphs.current is before:
+                # A large invalid file must not keep the machine busy with retries.
+                delay += _RETRY_DELAY_FACTOR * (time.monotonic() - started_at)
+            else:
+                self._start_step("compaction", self.graphs.compact_store)
+                if self._get_diagnosis():
+                    self._start_repair(model_version)
+
     def _start_ingest(self, model_version: ModelVersion) -> None:
-        current, entry = self.graphs.current, self._entry
-        counted = (entry.snapshot, entry.snapshot_id) if entry else None
-        if current and counted != (current.report.snapshot, current.report.snapshot_id):
-            return
-        source = self.select_source(model_version)
-        is_trusted = bool(current and entry and not entry.flagged)
-        self._start_step(
-            "ingest",
-            lambda: self.graphs.ingest_snapshot(source, is_current_trusted=is_trusted),
-        )
+        if source := self.select_source(model_version):
+            self._start_step("ingest", partial(self.graphs.ingest_snapshot, source, model_version))
 
     def _start_repair(self, model_version: ModelVersion) -> None:
         def repair_if_due() -> None:

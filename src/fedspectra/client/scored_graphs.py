@@ -11,6 +11,7 @@ from typing import Literal, Self
 import msgspec
 from msgspec.structs import replace
 
+from fedspectra.client.derived_data import DerivedData, DerivedStores
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.store import GraphStore
@@ -20,6 +21,7 @@ from fedspectra.learning.repair import repair_graph, write_repair_report
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
 from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import (
     MIN_ACCOUNT_COUNT,
     Diagnosis,
@@ -41,6 +43,7 @@ class ScoredGraph:
 
     graph: Graph
     report: ScoreReport
+    derived: DerivedData
 
 
 class _Record(Message, frozen=True, kw_only=True):
@@ -65,10 +68,16 @@ class ScoredGraphs:
         self.repair_report_path = state_directory / "repair-report.parquet"
         self._record: _Record | None = None
         self._lock = threading.Lock()
+        self._derived_stores = DerivedStores(state_directory)
+        self._is_current_recorded = False
+        self._trusted_snapshot_id: str | None = None
         if self._record_path.exists():
             self._record = record = self._read_record()
             graph = self.store.open_version(record.report.graph_version)
-            self.current = ScoredGraph(graph, record.report)
+            snapshot = self.store.open_version(graph.snapshot_id)
+            derived = self._derived_stores.load_snapshot(snapshot)
+            self.current = ScoredGraph(graph, record.report, derived)
+            self._trusted_snapshot_id = record.trusted_snapshot_id
 
     @classmethod
     def open_or_reset(cls, state_directory: Path) -> Self:
@@ -88,26 +97,41 @@ class ScoredGraphs:
         shutil.rmtree(state_directory / _STORE_NAME)
         return cls(state_directory)
 
-    def ingest_snapshot(self, source: BankSource, *, is_current_trusted: bool = False) -> None:
-        """Publish the next snapshot, if the files of `source` have changed."""
-        current_id = self.current.graph.snapshot_id if self.current else None
-        snapshot = self.store.get_latest()
+    def ingest_snapshot(self, source: BankSource, model_version: ModelVersion) -> None:
+        """Publish the next snapshot, if the files of `source` have changed.
+
+        `model_version` is the latest that the bank has, and selects the feature columns.
+        """
+        if self.current and not self._is_current_recorded:
+            snapshot = self.store.open_version(self.current.graph.snapshot_id)
+            derived = self._derived_stores.record_snapshot(snapshot, None, model_version)
+            with self._lock:
+                self.current = ScoredGraph(self.current.graph, self.current.report, derived)
+        self._is_current_recorded = True
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
-        if (
-            snapshot is None
-            or snapshot.snapshot_id == current_id
-            or snapshot.account_count < MIN_ACCOUNT_COUNT
-        ):
-            snapshot = self.store.ingest(source) or snapshot
-        if snapshot is None:
+        stored = self.store.get_latest()
+        if stored and stored.account_count >= MIN_ACCOUNT_COUNT:
+            self._publish_snapshot(stored, model_version)
+        source = replace(source, features=model_version.policy.model.feature_names)
+        if (latest := self.store.ingest(source) or stored) is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
-        if snapshot.snapshot_id == current_id:
-            return
         with locate_input_errors(source.accounts):
-            check_reportable(snapshot.account_count)
-        record = self._score_snapshot(snapshot, is_current_trusted)
+            check_reportable(latest.account_count)
+        self._publish_snapshot(latest, model_version)
+
+    def record_decision(self, counted: ScoredGraph, entry: Contributor) -> None:
+        """Make `counted` the trusted snapshot, unless its `entry` is flagged."""
+        if not entry.flagged:
+            self._trusted_snapshot_id = counted.graph.snapshot_id
+
+    def _publish_snapshot(self, snapshot: Graph, model_version: ModelVersion) -> None:
+        previous = self.store.open_version(self.current.graph.snapshot_id) if self.current else None
+        if previous and previous.snapshot_id == snapshot.snapshot_id:
+            return
+        derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
+        record = self._score_snapshot(snapshot)
         with self._lock:
-            self._publish_graph(snapshot, record)
+            self._publish_graph(snapshot, record, derived)
         logger.info(
             "Ingested snapshot %d: %d accounts, %d transfers",
             snapshot.snapshot,
@@ -126,10 +150,11 @@ class ScoredGraphs:
             assert record is not None and self.current is not None
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             previous = self._open_earlier_snapshot(record.previous_snapshot_id)
-            trusted = self._open_earlier_snapshot(record.trusted_snapshot_id)
+            trusted = self._open_earlier_snapshot(self._trusted_snapshot_id)
+            derived = self.current.derived
         result = repair_graph(
             snapshot,
-            trusted,
+            trusted if trusted and trusted.snapshot < snapshot.snapshot else None,
             diagnosis,
             model_version.parameters,
             model_version.policy.model,
@@ -145,7 +170,7 @@ class ScoredGraphs:
         with self._lock:
             if self._record is not record:
                 return
-            self._publish_graph(graph, replace(record, report=report))
+            self._publish_graph(graph, replace(record, report=report), derived)
         if result.overlay is not None:
             write_repair_report(self.repair_report_path, snapshot, result)
             logger.info(
@@ -161,14 +186,14 @@ class ScoredGraphs:
             assert record is not None and self.current is not None
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             report = replace(record.report, graph_version=snapshot.version, repaired_scores=None)
-            self._publish_graph(snapshot, replace(record, report=report))
+            self._publish_graph(snapshot, replace(record, report=report), self.current.derived)
 
     def ingest_and_repair(
         self, sources: Iterable[BankSource], model_version: ModelVersion, *, repair: bool
     ) -> None:
         """Ingest `sources` in order, then match the overlay to the entry in `model_version`."""
         for source in sources:
-            self.ingest_snapshot(replace(source, features=model_version.policy.model.feature_names))
+            self.ingest_snapshot(source, model_version)
         assert self.current is not None
         if repair and model_version.entry and model_version.entry.diagnosis:
             self.repair_snapshot(model_version.entry.diagnosis, model_version)
@@ -189,20 +214,20 @@ class ScoredGraphs:
                 record.report.graph_version,
                 record.previous_snapshot_id,
                 record.trusted_snapshot_id,
+                self._trusted_snapshot_id,
             )
             self.store.collect_garbage([version for version in versions if version])
 
-    def _score_snapshot(self, snapshot: Graph, is_current_trusted: bool) -> _Record:
+    def _score_snapshot(self, snapshot: Graph) -> _Record:
         """Return the record of `snapshot`, which follows the current snapshot."""
-        evidence_id, previous_id, trusted_id = snapshot.snapshot_id, None, None
+        evidence_id, previous_id = snapshot.snapshot_id, None
         if (record := self._record) and (current := self.current):
-            previous_id, trusted_id = record.previous_snapshot_id, record.trusted_snapshot_id
+            previous_id = record.previous_snapshot_id
             if 0 < snapshot.new_row_start == snapshot.transfer_count:
                 # It has no new rows, so as new evidence it would release a flagged bank.
                 evidence_id = record.report.snapshot_id
             else:
                 previous_id = current.graph.snapshot_id
-                trusted_id = previous_id if is_current_trusted else trusted_id
         report = ScoreReport(
             graph_version=snapshot.version,
             snapshot=snapshot.snapshot,
@@ -210,13 +235,15 @@ class ScoredGraphs:
             scores=compute_signature(snapshot, self._open_earlier_snapshot(previous_id)),
         )
         return _Record(
-            report=report, previous_snapshot_id=previous_id, trusted_snapshot_id=trusted_id
+            report=report,
+            previous_snapshot_id=previous_id,
+            trusted_snapshot_id=self._trusted_snapshot_id,
         )
 
-    def _publish_graph(self, graph: Graph, record: _Record) -> None:
+    def _publish_graph(self, graph: Graph, record: _Record, derived: DerivedData) -> None:
         write_atomically(self._record_path, msgspec.json.encode(record))
         self._record = record
-        self.current = ScoredGraph(graph, record.report)
+        self.current = ScoredGraph(graph, record.report, derived)
 
     def _open_earlier_snapshot(self, snapshot_id: str | None) -> Graph | None:
         """Return an earlier snapshot. Scoring and repair also work without it."""

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pyarrow
 import uvloop
-from msgspec.structs import replace
 
 from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
@@ -50,6 +49,8 @@ class BankPlan:
 class SimulatedClient(Client):
     """The production client, fed with a dataset's snapshots in order."""
 
+    poll_interval = None
+
     def __init__(self, plan: BankPlan) -> None:
         super().__init__(
             ClientConfig(
@@ -61,13 +62,14 @@ class SimulatedClient(Client):
         )
         self._plan = plan
 
-    def select_source(self, model_version: ModelVersion) -> BankSource:
-        """Return the scheduled snapshot. A bank that is behind the schedule skips none."""
+    def select_source(self, model_version: ModelVersion) -> BankSource | None:
+        """Return the scheduled snapshot once the current one was counted, so none is skipped."""
+        if self._count_snapshots() > (self._entry.snapshot if self._entry else 0):
+            return None
         snapshot_count = len(self._plan.snapshots)
         scheduled_index = model_version.version * snapshot_count // self._plan.round_count
         index = min(scheduled_index, self._count_snapshots(), snapshot_count - 1)
-        features = model_version.policy.model.feature_names
-        return replace(self._plan.create_source(index), features=features)
+        return self._plan.create_source(index)
 
     def handle_failure(self, step: str, error: FedspectraError | OSError) -> None:
         """Stop the simulation: unlike a bank's files, a dataset is never corrected later."""

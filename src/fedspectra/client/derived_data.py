@@ -1,0 +1,41 @@
+"""What a bank derives from each ingested snapshot and keeps outside the graph store."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.update import ModelVersion
+
+
+@dataclass(frozen=True, kw_only=True)
+class DerivedData:
+    """Immutable values that describe one snapshot. A round pins them together with its graph."""
+
+
+class DerivedStores:
+    """The stores behind `DerivedData`. They survive a rebuild of the graph store.
+
+    Opening them writes nothing, because `predict` opens them beside a running client.
+    """
+
+    def __init__(self, state_directory: Path) -> None:
+        self._state_directory = state_directory
+
+    def record_snapshot(
+        self, snapshot: Graph, previous: Graph | None, model_version: ModelVersion
+    ) -> DerivedData:
+        """Add `snapshot`, which has no overlay, to the stores before it is published.
+
+        The owner of the state directory calls this for every snapshot in order, and again for the
+        current snapshot after each start, so it must be idempotent.
+
+        Args:
+            previous: The snapshot that was recorded before, whose expired rows are still readable.
+                None for the first snapshot of a graph store, and for a repeated call.
+            model_version: The latest version that the bank has received.
+        """
+        return DerivedData()
+
+    def load_snapshot(self, snapshot: Graph) -> DerivedData:
+        """Return what was recorded for `snapshot`, or empty values, without writing."""
+        return DerivedData()

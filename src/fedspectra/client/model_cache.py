@@ -1,0 +1,50 @@
+"""The bank's copy of the latest verified model version, for when no coordinator answers."""
+
+import logging
+from dataclasses import replace
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedspectra.protocol.base import Digest, Message, compute_digest
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.tensors import decode_tensors, encode_tensors
+from fedspectra.protocol.update import ModelVersion
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "model.bin"
+
+
+class _Record(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    metadata: bytes
+    """The `ModelVersion` without its parameters."""
+    parameters: bytes
+    checksum: Digest
+
+
+def save_model_version(state_directory: Path, model_version: ModelVersion) -> None:
+    """Replace the saved version durably with `model_version`, which the caller has verified."""
+    metadata = msgspec.msgpack.encode(replace(model_version, parameters={}))
+    parameters = encode_tensors(model_version.parameters)
+    checksum = compute_digest(metadata + parameters)
+    record = _Record(metadata=metadata, parameters=parameters, checksum=checksum)
+    write_atomically(state_directory / _FILE_NAME, msgspec.msgpack.encode(record))
+
+
+def load_model_version(state_directory: Path) -> ModelVersion | None:
+    """Return the saved version, or None if there is none or it is damaged."""
+    path = state_directory / _FILE_NAME
+    try:
+        record = msgspec.msgpack.decode(path.read_bytes(), type=_Record)
+        if record.checksum != compute_digest(record.metadata + record.parameters):
+            raise msgspec.DecodeError("checksum mismatch")
+        model_version = msgspec.msgpack.decode(record.metadata, type=ModelVersion)
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError as error:
+        logger.warning("%s is damaged (%s); continuing without the saved model", path, error)
+        return None
+    return replace(model_version, parameters=decode_tensors(record.parameters))
