@@ -6,6 +6,7 @@ from typing import Self
 import msgspec
 
 from fedspectra.detection.accumulator import Accumulator
+from fedspectra.detection.clocks import FeedClock
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import Cursor
 from fedspectra.protocol.incident import Incident
@@ -22,6 +23,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     """By statistic; only those with a positive total."""
     latest_deviations: dict[str, float] = {}
     """Of the statistics that have a common mode."""
+    clock: FeedClock | None = None
     incidents: tuple[Incident, ...] = ()
     update_norm: float = 0.0
 
@@ -38,4 +40,6 @@ class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """All that a version's decisions depend on, apart from its contributions."""
 
     format_version: int = 3
+    time: int = 0
+    """The consortium's clock: the seconds by which the median feed has advanced."""
     banks: dict[ClientId, BankState] = {}

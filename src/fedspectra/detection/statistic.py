@@ -21,7 +21,7 @@ class Statistic:
     """What the bank's engineers should check."""
     source: str = STREAM_SOURCE
     """The key of the `Evidence` that carries it."""
-    threshold: float = 8.0
+    threshold: float = 9.0
     """The total that opens an incident, at 1 false incident per 400 bank-days."""
     drift: float = 1.0
     max_deviation: float = 6.0
@@ -29,6 +29,9 @@ class Statistic:
     """Number of clearly healthy slots that end its alarm."""
     half_trust_level: float = 0.8
     """Share of `threshold` at which trust has dipped to 0.5."""
+    min_error: float = 0.0
+    """The smallest standard error of its rate. Without it, a bank with many rows would be flagged
+    for changes that are too small to matter."""
     has_common_mode: bool = False
     """Whether an event such as a payday moves it at all banks, so that their median is removed."""
     is_supporting: bool = False

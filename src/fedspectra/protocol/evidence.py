@@ -66,7 +66,12 @@ class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
 
     window_start: DataTime
     """Time of the oldest rows in the graph."""
+    latest_time: DataTime | None = None
+    """Time of the rows that were appended last. None if the timestamps are dates."""
+    clock_jump: DataTime = 0
+    """Seconds by which the timestamps last jumped between two appends."""
     max_pause: Annotated[int, Meta(ge=0, le=MAX_DATA_TIME)] | None = None
-    """Seconds without new rows that are routine at this time of day. None before the first
-    append, because a graph that is never appended to cannot be stale."""
-    is_date_only: bool = False
+    """Seconds without new rows that are routine at this time of day. None while the bank is not
+    following its appends, as after a full export."""
+    has_baseline: bool = True
+    """False while the history is too short for the statistics that need a baseline."""

@@ -1,0 +1,108 @@
+"""Compares each feed's progress with the consortium's, so that no decision needs a wall clock."""
+
+from collections.abc import Iterable
+from statistics import median_high, median_low
+
+from msgspec.structs import replace
+
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.evidence import SLOT_SECONDS, FeedStatus, Interval, Score
+
+INITIAL_PERIOD = 3600
+"""The export period that is assumed until one has been measured."""
+MAX_ROUND_SECONDS = 3600
+"""One report adds at most this much staleness, since a bank that was away may still be reading."""
+MIN_SHIFT = 1500
+"""A smaller change of a feed's offset is jitter of its export job."""
+_PAUSE_COUNT = 5
+_FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
+
+
+class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """One feed's progress. Times are on the consortium's clock."""
+
+    reported_at: int
+    delivered_at: int
+    """The time of the last report that had new rows."""
+    pauses: tuple[int, ...] = ()
+    """The last times between such reports."""
+    longest_pause: int = 0
+    """The longest one, which fades by an hour a day."""
+    latest_time: int | None = None
+    """The bank's last `FeedStatus.latest_time`."""
+    offset: int | None = None
+    """The usual value of `latest_time` minus the consortium's clock, just after a delivery."""
+    jump: int = 0
+    """The bank's last `FeedStatus.clock_jump`."""
+    has_delivered: bool = False
+    """Whether the last report had new rows."""
+    is_shifted: bool = False
+    """Whether the last delivery's offset differs from the usual one by its jump."""
+
+
+def observe_feed(
+    clock: FeedClock | None,
+    feed: FeedStatus,
+    has_delivered: bool,
+    now: int,
+    template: Interval,
+) -> tuple[FeedClock, Interval | None]:
+    """Return `clock` after a report at the consortium's time `now`, and the report's evidence.
+
+    `template` has the bank's snapshot, and its data time as `start_time` and `end_time`.
+    """
+    previous = clock or FeedClock(reported_at=now, delivered_at=now)
+    clock = replace(
+        previous,
+        reported_at=now,
+        latest_time=feed.latest_time,
+        jump=feed.clock_jump,
+        has_delivered=has_delivered,
+    )
+    pause = now - previous.delivered_at
+    if has_delivered or feed.max_pause is None:
+        clock = replace(
+            clock,
+            delivered_at=now,
+            pauses=(*clock.pauses, pause)[-_PAUSE_COUNT:] if pause else clock.pauses,
+            longest_pause=max(clock.longest_pause - pause // 24, pause),
+        )
+        scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if clock.is_shifted else _HEALTHY}
+        return clock, replace(template, weight=1.0 if clock.is_shifted else 4.0, scores=scores)
+
+    period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
+    # A bank that has only dates cannot tell its routine pauses from its history.
+    routine_pause = max(feed.max_pause, clock.longest_pause if feed.latest_time is None else 0)
+    overdue = min(pause - period - routine_pause, now - previous.reported_at, MAX_ROUND_SECONDS)
+    if overdue <= 0:
+        return clock, None
+    return clock, replace(
+        template,
+        end_time=template.end_time and template.end_time + pause,
+        weight=overdue / SLOT_SECONDS,
+        scores={"feed_age": _FAULTY},
+    )
+
+
+def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
+    """Return the consortium's time after a round whose contributors have `clocks`."""
+    times = [
+        clock.latest_time - clock.offset
+        for clock in clocks
+        if clock.latest_time is not None and clock.offset is not None and not clock.is_shifted
+    ]
+    return max(median_high(times), now) if times else now
+
+
+def align_clock(clock: FeedClock, now: int) -> FeedClock:
+    """Return a contributor's `clock`, compared with the time `now` at the end of its round."""
+    if clock.latest_time is None or not clock.has_delivered:
+        return clock
+    if clock.offset is None:
+        return replace(clock, offset=clock.latest_time - now)
+    shift = clock.latest_time - now - clock.offset
+    is_explained = abs(shift - clock.jump) < MIN_SHIFT + abs(clock.jump) // 4
+    if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
+        return replace(clock, is_shifted=True)
+    step = max(min(shift, SLOT_SECONDS // 5), -SLOT_SECONDS // 5)
+    return replace(clock, is_shifted=False, offset=clock.offset + step)

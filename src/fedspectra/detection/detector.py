@@ -1,0 +1,138 @@
+"""One round of the detector: a decision about each contribution, and the next state."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from statistics import median_low
+
+from msgspec.structs import replace
+
+from fedspectra.detection.accumulation import (
+    RoundContext,
+    add_evidence,
+    add_interval,
+    list_findings,
+)
+from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
+from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
+from fedspectra.detection.state import BankState, DetectorState
+from fedspectra.detection.stream_statistics import CLOCK_SOURCE
+from fedspectra.detection.trust import compute_trust
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.evidence import STREAM_SOURCE, Interval
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.protocol.signature import Diagnosis
+
+INCIDENT_SUSPICION = 4.0
+"""The suspicion at which an incident opens."""
+MIN_COMMON_MODE_BANK_COUNT = 5
+
+
+@dataclass(frozen=True)
+class Decision:
+    """The decision on one contribution. It has a diagnosis exactly if an incident is open."""
+
+    suspicion: float
+    trust: float
+    diagnosis: Diagnosis | None = None
+    bank: BankState | None = None
+    """The bank's record after the contribution."""
+
+
+class Detector:
+    """Decides the contributions of `version`.
+
+    A decision depends only on `parent` and on its own contribution, never on who else reports.
+    """
+
+    def __init__(self, parent: DetectorState, policy: WeightingPolicy, version: int) -> None:
+        self.parent, self._policy = parent, policy
+        self._context = RoundContext(version, 1.0, _compute_common_modes(parent))
+
+    def decide_contributions(
+        self, contributions: Sequence[Contribution], accepted_baselines: Collection[ClientId] = ()
+    ) -> list[Decision]:
+        """Return the decision on each of `contributions`, at most one per bank."""
+        banks = [self._copy_bank(each.client_id, accepted_baselines) for each in contributions]
+        return [
+            self._decide_contribution(contribution, bank, ())
+            for contribution, bank in zip(contributions, banks, strict=True)
+        ]
+
+    def advance_state(
+        self, contributors: Mapping[ClientId, BankState], accepted_baselines: Collection[ClientId]
+    ) -> DetectorState:
+        """Return the state of this version, given the `Decision.bank` of its `contributors`."""
+        clocks = [bank.clock for bank in contributors.values() if bank.clock]
+        now = advance_time(self.parent.time, clocks)
+        banks = dict(self.parent.banks)
+        for client_id in banks.keys() & accepted_baselines:
+            banks[client_id] = self._copy_bank(client_id, accepted_baselines)
+        for client_id, bank in contributors.items():
+            banks[client_id] = replace(bank, clock=bank.clock and align_clock(bank.clock, now))
+        return DetectorState(time=now, banks=dict(sorted(banks.items())))
+
+    def _copy_bank(self, client_id: ClientId, accepted_baselines: Collection[ClientId]) -> BankState:
+        """Return a copy of a bank's record in the parent, after any acceptance by an operator."""
+        bank = self.parent.banks.get(client_id, BankState()).copy()
+        if client_id in accepted_baselines:
+            bank.accumulators, bank.clock = {}, None
+            if incident := get_open_incident(bank.incidents):
+                accepted = replace(
+                    incident,
+                    closed_version=self._context.version,
+                    ended_at=bank.data_time,
+                    is_accepted=True,
+                )
+                bank.incidents = (*bank.incidents[:-1], accepted)
+        return bank
+
+    def _decide_contribution(
+        self, contribution: Contribution, bank: BankState, other_findings: Sequence[Finding]
+    ) -> Decision:
+        """Add `contribution` to `bank`, and return the decision."""
+        context, previous_time = self._context, bank.data_time
+        bank.update_norm = contribution.update_norm
+        counted = add_evidence(bank, contribution.evidence, context, other_findings)
+        if contribution.feed:
+            template = Interval(
+                token="",
+                snapshot=contribution.snapshot,
+                start_time=previous_time,
+                end_time=bank.data_time,
+            )
+            has_delivered = bool(counted.get(STREAM_SOURCE))
+            bank.clock, interval = observe_feed(
+                bank.clock, contribution.feed, has_delivered, self.parent.time, template
+            )
+            if interval:
+                add_interval(bank, CLOCK_SOURCE, interval, context, other_findings)
+
+        findings = [*list_findings(bank, context), *other_findings]
+        bank.incidents = update_incidents(bank.incidents, findings, context.version, bank.data_time)
+        diagnosis = None
+        if incident := get_open_incident(bank.incidents):
+            diagnosis = Diagnosis(
+                kind=incident.kind,
+                rate=incident.rate,
+                first_snapshot=incident.first_snapshot,
+                evidence=incident.evidence,
+            )
+        suspicion = INCIDENT_SUSPICION * max((finding.level for finding in findings), default=0.0)
+        trust = compute_trust(bank, findings, contribution, self._policy)
+        return Decision(suspicion, trust, diagnosis, bank)
+
+
+def _compute_common_modes(state: DetectorState) -> dict[str, float]:
+    """Return the positive medians of the latest deviations of the banks without an incident."""
+    deviations: dict[str, list[float]] = defaultdict(list)
+    for bank in state.banks.values():
+        if not get_open_incident(bank.incidents):
+            for name, deviation in bank.latest_deviations.items():
+                deviations[name].append(deviation)
+    return {
+        name: max(median_low(values), 0.0)
+        for name, values in deviations.items()
+        if len(values) >= MIN_COMMON_MODE_BANK_COUNT
+    }

@@ -1,0 +1,12 @@
+"""Standardized scores of a bank's appended transfers, per slot of the data's time.
+
+    sample, slots    a bounded sample of the new rows, in slots of about 5 minutes
+    rows             each row's relation to earlier rows
+    profile          what is fitted to the window's rows: calendar, panel, novelty, amounts
+    summaries        rows to sums per slot and statistic
+    baseline         sums to deviations, with errors that a backtest on the history has widened
+    monitor, store   the state from one delivery to the next, and its files
+    report           deviations to the intervals of an update
+
+docs/detection.md defines the statistics.
+"""

@@ -1,0 +1,153 @@
+"""A bank's usual rates and errors, fitted so that its own history would raise no alarm."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple, Self
+
+import msgspec
+import numpy as np
+
+from fedspectra.detection.statistic import Statistic
+from fedspectra.detection.stream_statistics import STREAM_STATISTICS
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.signature.stream.slots import Floats
+from fedspectra.signature.stream.summaries import Summaries
+
+MIN_HISTORY_SLOT_COUNT = SLOTS_PER_DAY
+BACKTEST_LEVEL = 0.4
+"""Errors are widened until the history accumulates at most this share of a threshold."""
+_MIN_EXPOSED_SLOT_COUNT = 100
+_SEGMENT_COUNT = 6
+_BLOCK_SLOT_COUNT = 6
+_SCALE_STEP = 1.1
+_STRATUM_MEMORY = 0.85
+_MAX_DEVIATION = 10.0
+
+
+class Deviations(NamedTuple):
+    """`[slot, statistic]` arrays."""
+
+    values: Floats
+    """NaN where the statistic has no exposure or no baseline."""
+    rates: Floats
+    standard_errors: Floats
+    """Those of a slot whose row count is rounded to a power of 4, so they can be published."""
+
+
+class Baseline(msgspec.Struct, frozen=True):
+    """`[statistic, stratum]` arrays. The deviation of a slot is
+
+    (total - rate * exposure) / scale / sqrt(1 + sampling variance + (tolerance * exposure)^2).
+    """
+
+    rates: Floats
+    """NaN if the history is too short."""
+    tolerances: Floats
+    scales: Floats
+
+    @classmethod
+    def fit(cls, summaries: Summaries, ceilings: Mapping[str, float]) -> Self:
+        """Fit the baseline to healthy `summaries`. A rate is at most its one of `ceilings`."""
+        moments = summaries["moments"].astype(np.float64)
+        shape = moments.shape[1:3]
+        baseline = cls(np.full(shape, np.nan), np.zeros(shape), np.ones(shape))
+        if len(summaries) >= MIN_HISTORY_SLOT_COUNT:
+            for index in np.ndindex(shape):
+                baseline.rates[index], baseline.tolerances[index] = _fit_rate(moments[:, *index])
+        for index, statistic in enumerate(STREAM_STATISTICS):
+            baseline.tolerances[index] = np.hypot(baseline.tolerances[index], statistic.min_error)
+        deviations = baseline.standardize(summaries, np.zeros(shape)).values
+        for index, statistic in enumerate(STREAM_STATISTICS):
+            ceiling = ceilings.get(statistic.name)
+            if ceiling is not None and not baseline.rates[index, 0] <= ceiling:
+                baseline.rates[index] = ceiling
+                baseline.tolerances[index] = math.hypot(ceiling, statistic.min_error)
+            else:
+                baseline.scales[index] = _fit_scale(deviations[:, index], statistic)
+        return baseline
+
+    def standardize(self, summaries: Summaries, stratum_means: Floats) -> Deviations:
+        """Return the deviations of consecutive `summaries`.
+
+        Each comes from the stratum that has recently deviated less, because a fault moves both.
+        `stratum_means`, `[statistic, stratum]`, has those recent deviations and is advanced.
+        """
+        row_counts = np.maximum(summaries["row_count"], 1).astype(np.float64)
+        coarsening = 4 ** np.rint(np.log2(row_counts) / 2) / row_counts
+        parameters = (self.rates, self.tolerances, self.scales)
+        moments = summaries["moments"].astype(np.float64)
+        return Deviations(*_standardize(*parameters, moments, coarsening, stratum_means))
+
+
+def _fit_rate(moments: Floats) -> tuple[float, float]:
+    """Return the usual rate of `[slot, field]` `moments`, and its variation beyond sampling noise.
+
+    Both are medians over segments, and the rate is of the older half, so that a fault that began
+    in the history is not taken for usual.
+    """
+    moments = moments[moments[:, 1] > 0]
+    if len(moments) < _MIN_EXPOSED_SLOT_COUNT:
+        return math.nan, 0.0
+    moments = moments[len(moments) % (_SEGMENT_COUNT * _BLOCK_SLOT_COUNT) :]
+    blocks = moments.reshape(_SEGMENT_COUNT, -1, _BLOCK_SLOT_COUNT, 3).sum(axis=2)
+    totals, exposures, variances = blocks.transpose(2, 0, 1)
+    rates = totals.sum(axis=1, keepdims=True) / exposures.sum(axis=1, keepdims=True)
+    excess = (totals - rates * exposures) ** 2 - variances - np.maximum(rates, 0) * exposures
+    variance = np.sort(excess.sum(axis=1) / (exposures**2).sum(axis=1))[_SEGMENT_COUNT // 2 - 1]
+    return float(np.sort(rates[: _SEGMENT_COUNT // 2, 0])[1]), 2 * math.sqrt(max(variance, 0))
+
+
+def _fit_scale(deviations: Floats, statistic: Statistic) -> float:
+    """Return the smallest divisor of a history's `deviations` that passes the backtest."""
+    deviations, scale = deviations[~np.isnan(deviations)], 1.0
+    limit = BACKTEST_LEVEL * statistic.threshold
+    while _find_peak(deviations / scale, statistic.drift, statistic.max_deviation) > limit:
+        scale *= _SCALE_STEP
+    return scale
+
+
+@compile_kernel
+def _find_peak(deviations: Floats, drift: float, max_deviation: float) -> float:
+    """Return the largest total of a cumulative sum, except in a rise that lasts until the end."""
+    total = peak = completed_peak = 0.0
+    for deviation in deviations:
+        total = max(total + min(max(deviation, -max_deviation), max_deviation) - drift, 0.0)
+        peak = max(peak, total)
+        if total < 0.9 * peak:
+            completed_peak = peak
+    return completed_peak
+
+
+@compile_kernel
+def _standardize(
+    rates: Floats,
+    tolerances: Floats,
+    scales: Floats,
+    moments: Floats,
+    coarsening: Floats,
+    stratum_means: Floats,
+) -> Floats:
+    results = np.full((3, len(moments), len(rates)), np.nan)
+    for slot in range(len(moments)):
+        for index in range(len(rates)):
+            lowest_mean = np.inf
+            for stratum in range(2):
+                total, exposure, variance = moments[slot, index, stratum]
+                rate, scale = rates[index, stratum], scales[index, stratum]
+                deviation = residual = error = np.nan
+                if exposure > 0 and not math.isnan(rate):
+                    residual, factor = total - rate * exposure, coarsening[slot]
+                    variance += max(rate, 0.0) * exposure
+                    spread = (tolerances[index, stratum] * exposure) ** 2
+                    deviation = residual / (scale * math.sqrt(1 + variance + spread))
+                    error = scale * math.sqrt(1 + factor * variance + factor**2 * spread) / factor
+                    bounded = min(max(deviation, -_MAX_DEVIATION), _MAX_DEVIATION)
+                    stratum_means[index, stratum] *= _STRATUM_MEMORY
+                    stratum_means[index, stratum] += (1 - _STRATUM_MEMORY) * bounded
+                if stratum_means[index, stratum] < lowest_mean:
+                    lowest_mean = stratum_means[index, stratum]
+                    results[0, slot, index] = deviation
+                    results[1, slot, index] = residual / exposure
+                    results[2, slot, index] = error / exposure
+    return results

@@ -1,0 +1,72 @@
+"""A bank's routine volume and pauses, by time of day and day of the week."""
+
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import DAY_SECONDS, Floats, Mask
+
+_BATCH_RADIUS = 9
+"""A peak of up to twice this many slots is a batch, whose time varies too much to be expected."""
+_PAUSE_RADIUS = 36
+
+
+class Calendar(msgspec.Struct, frozen=True):
+    """What to expect in each slot of a day."""
+
+    row_counts: Floats
+    """`[2, SLOTS_PER_DAY]`: the routine rows on a weekday and at the weekend, without batches."""
+    pauses: Floats
+    """`[SLOTS_PER_DAY]`: the longest run of empty slots that began within 3 hours of the slot."""
+
+    @classmethod
+    def fit(cls, history: Rows, is_healthy_slot: Mask) -> Self:
+        """Fit the calendar to the slots of `history` that `is_healthy_slot` selects."""
+        counts = history.sum_by_slot(history.is_routine)
+        day_kinds, day_slots = _locate_slots(history.slots.edges)
+        smoothed = _view_neighbors(counts, 1).mean(axis=1)
+        overall = _compute_medians(smoothed[is_healthy_slot], day_slots[is_healthy_slot])
+        row_counts = np.zeros((2, SLOTS_PER_DAY))
+        for kind in range(2):
+            is_used = is_healthy_slot & (day_kinds == kind)
+            medians = _compute_medians(smoothed[is_used], day_slots[is_used])
+            medians = np.nan_to_num(np.where(np.isnan(medians), overall, medians))
+            minima = _view_neighbors(medians, _BATCH_RADIUS).min(axis=1)
+            envelope = _view_neighbors(minima, _BATCH_RADIUS).max(axis=1)
+            row_counts[kind] = _view_neighbors(envelope, 3).mean(axis=1)
+
+        pauses = np.zeros(SLOTS_PER_DAY)
+        occupied = np.flatnonzero((history.sum_by_slot(history.is_current) > 0) | ~is_healthy_slot)
+        np.maximum.at(pauses, day_slots[occupied[:-1]], np.diff(occupied) - 1.0)
+        return cls(row_counts, _view_neighbors(pauses, _PAUSE_RADIUS).max(axis=1))
+
+    def predict_row_counts(self, edges: Floats) -> Floats:
+        """Return the routine rows of a whole slot at each interval between `edges`."""
+        return self.row_counts[_locate_slots(edges)]
+
+    def predict_pauses(self, edges: Floats) -> Floats:
+        """Return the number of empty slots that is routine from each interval between `edges`."""
+        return 1.5 * self.pauses[_locate_slots(edges)[1]]
+
+
+def _locate_slots(edges: Floats) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return 1 at the weekend or else 0, and the slot of the day, of each interval's middle."""
+    days, seconds = np.divmod((edges[:-1] + edges[1:]).astype(np.intp) // 2, DAY_SECONDS)
+    return (days + 3) % 7 // 5, seconds // SLOT_SECONDS
+
+
+def _compute_medians(values: Floats, day_slots: NDArray[np.intp]) -> Floats:
+    """Return the lower median of `values` for each slot of the day; NaN if it has none."""
+    counts = np.bincount(day_slots, minlength=SLOTS_PER_DAY)
+    ordered = np.append(values[np.lexsort((values, day_slots))], np.nan)
+    return ordered[np.where(counts > 0, np.cumsum(counts) - counts // 2 - 1, -1)]
+
+
+def _view_neighbors(values: Floats, radius: int) -> Floats:
+    """Return `[len(values), 2 * radius + 1]`: each of the cyclic `values` with its neighbors."""
+    return sliding_window_view(np.pad(values, radius, "wrap"), 2 * radius + 1)

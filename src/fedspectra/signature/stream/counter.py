@@ -1,0 +1,74 @@
+"""A hash table of fixed size that remembers how recently and how often each key occurred."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
+from fedspectra.signature.stream.slots import Floats
+
+_BUCKET_SIZE = 8
+_LOAD_FACTOR = 0.7
+
+
+class DecayingCounter:
+    """Exponentially decaying counts of 64-bit keys. A full bucket evicts its least recent key.
+
+    Args:
+        capacity: Number of recent keys that are nearly all retained.
+        decay_distance: Difference of positions over which a count decays to 1 / e.
+    """
+
+    def __init__(self, capacity: float, decay_distance: float) -> None:
+        size = _BUCKET_SIZE * (int(capacity / _LOAD_FACTOR) // _BUCKET_SIZE + 16)
+        self._tags = np.zeros(size, np.uint32)
+        self._positions = np.full(size, -np.inf)
+        self._counts = np.zeros(size, np.float32)
+        self.decay_distance = float(decay_distance)
+
+    def add_keys(self, keys: NDArray[np.uint64], positions: Floats) -> tuple[Floats, Floats]:
+        """Count the well-mixed `keys` in order, each at its position: a time or a row number.
+
+        Returns:
+            Per key, the distance to its previous position (infinity if there is none), and its
+            count just before it was added.
+        """
+        table = (self._tags, self._positions, self._counts)
+        return _add_keys(*table, self.decay_distance, keys, positions)
+
+
+@compile_kernel
+def _add_keys(
+    tags: NDArray[np.uint32],
+    last_positions: Floats,
+    last_counts: NDArray[np.float32],
+    decay_distance: float,
+    keys: NDArray[np.uint64],
+    positions: Floats,
+) -> tuple[Floats, Floats]:
+    distances, counts = np.empty(len(keys)), np.empty(len(keys))
+    for index, key in enumerate(keys):
+        ahead = _find_bucket(keys[min(index + PREFETCH_DISTANCE // 4, len(keys) - 1)], len(tags))
+        prefetch(tags, ahead)
+        prefetch(last_positions, ahead)
+        prefetch(last_positions, ahead + _BUCKET_SIZE - 1)
+        prefetch(last_counts, ahead)
+        tag, distance, count = np.uint32(key) | np.uint32(1), np.inf, 0.0
+        entry = start = _find_bucket(key, len(tags))
+        for candidate in range(start, start + _BUCKET_SIZE):
+            if tags[candidate] == tag:
+                entry, distance = candidate, abs(positions[index] - last_positions[candidate])
+                count = last_counts[entry] * math.exp(-distance / decay_distance)
+                break
+            if last_positions[candidate] < last_positions[entry]:
+                entry = candidate
+        tags[entry], last_positions[entry], last_counts[entry] = tag, positions[index], count + 1
+        distances[index], counts[index] = distance, count
+    return distances, counts
+
+
+@compile_kernel
+def _find_bucket(key: np.uint64, size: int) -> int:
+    """Return the first entry of the bucket of `key`."""
+    return (int(np.int64(key >> np.uint64(33))) * (size // _BUCKET_SIZE) >> 31) * _BUCKET_SIZE

@@ -1,0 +1,167 @@
+"""Follows one bank's stream from delivery to delivery, in memory."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+import msgspec
+import numpy as np
+
+from fedspectra.detection.incidents import get_open_incident
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
+from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, Baseline
+from fedspectra.signature.stream.profile import Profile
+from fedspectra.signature.stream.reader import ReadPlan, RowReader
+from fedspectra.signature.stream.report import create_intervals, merge_intervals, round_time
+from fedspectra.signature.stream.slots import (
+    DAY_SECONDS,
+    HOUR_SECONDS,
+    MAX_SLOT_COUNT,
+    Clock,
+    Floats,
+    is_clock_change,
+)
+from fedspectra.signature.stream.summaries import (
+    STATISTIC_INDICES,
+    Summaries,
+    create_summaries,
+    find_healthy_slots,
+)
+
+PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
+"""Slots after which the profile is fitted again; sooner if that doubles the history."""
+_WARM_UP_SLOT_COUNT = 24
+_PARTIAL_SLOT_WEIGHT = 0.25
+_MAX_ACCOUNT_GROWTH = 1.02
+_NOVELTY_INDICES = [STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs", "dense_block")]
+
+
+class MonitorState(msgspec.Struct, kw_only=True):
+    """All that cannot be derived from the graph once the healthy rows have left the window."""
+
+    plan: ReadPlan
+    clock: Clock
+    profile: Profile
+    profile_expiry: int
+    """The value of `clock.slot_count` from which the profile is due to be fitted again."""
+    history: Summaries
+    """The healthy slots up to the last fit of the baseline."""
+    recent: list[Summaries]
+    """The slots since then, by delivery."""
+    baseline: Baseline
+    excluded_periods: list[tuple[int | None, int | None]]
+    """The incidents that the baseline was fitted without."""
+    stratum_means: Floats
+    account_count: int
+    """0 after a merger, whose accounts are unknown to the profile."""
+
+
+class StreamMonitor:
+    """Turns each delivery of a bank's rows into intervals of standardized scores.
+
+    Example:
+        monitor, intervals = StreamMonitor.fit(graph, graph.new_row_start, incidents)
+        intervals += monitor.add_rows(graph, graph.new_row_start, graph.row_count, incidents)
+    """
+
+    def __init__(self, state: MonitorState, reader: RowReader) -> None:
+        self.state, self._reader = state, reader
+
+    @classmethod
+    def fit(
+        cls, graph: Graph, stop: int, incidents: Sequence[Incident], start: int = 0
+    ) -> tuple[Self, list[Interval]]:
+        """Learn from the rows `start:stop`. Return the monitor and their last two hours' scores."""
+        reader = RowReader(ReadPlan.create(graph, start, stop), graph)
+        sample, rows = reader.read_rows(graph, start, stop, None)
+        edges = rows.slots.edges
+        is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
+        profile = Profile.fit(sample, rows, is_healthy, reader.plan.is_date_only)
+        if any(incident.is_accepted for incident in incidents):
+            profile.ceilings = {}
+        summaries = create_summaries(rows, profile.measure_rows(sample, rows, False))
+        lifetime = min(max(int(is_healthy.sum()), _WARM_UP_SLOT_COUNT), PROFILE_LIFETIME)
+        baseline = Baseline.fit(summaries[is_healthy], profile.ceilings)
+        state = MonitorState(
+            plan=reader.plan,
+            clock=rows.slots.clock,
+            profile=profile,
+            profile_expiry=rows.slots.count + lifetime,
+            history=summaries[is_healthy],
+            recent=[],
+            baseline=baseline,
+            excluded_periods=_list_periods(incidents),
+            stratum_means=np.zeros_like(baseline.rates),
+            account_count=graph.account_count,
+        )
+        deviations = baseline.standardize(summaries[-_WARM_UP_SLOT_COUNT:], state.stratum_means)
+        edges = edges[-_WARM_UP_SLOT_COUNT - 1 :]
+        return cls(state, reader), create_intervals(edges, deviations, 1.0, snapshot=1)
+
+    def is_fit_due(self, incidents: Sequence[Incident]) -> bool:
+        """Return whether to replace this monitor with a new `fit`. Never during an incident."""
+        state = self.state
+        is_accepted = any(
+            incident.is_accepted and period not in state.excluded_periods
+            for incident, period in zip(incidents, _list_periods(incidents), strict=True)
+        )
+        is_expired = state.clock.slot_count >= state.profile_expiry
+        return is_accepted or (is_expired and not get_open_incident(incidents))
+
+    def add_rows(
+        self, graph: Graph, start: int, stop: int, incidents: Sequence[Incident]
+    ) -> tuple[Interval, ...]:
+        """Return the scores of the next delivery, the rows `start:stop` of `graph`."""
+        state = self.state
+        if start == stop or not (delivery := self._reader.read_rows(graph, start, stop, state.clock)):
+            return ()
+        self._update_baseline(incidents)
+        sample, rows = delivery
+        moments = state.profile.measure_rows(sample, rows, bool(get_open_incident(incidents)))
+        summaries = create_summaries(rows, moments)
+        is_merged = graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count
+        state.account_count = 0 if is_merged else graph.account_count
+        if is_merged:
+            summaries["moments"][:, _NOVELTY_INDICES] = 0
+        state.clock = rows.slots.clock
+        state.recent.append(summaries)
+        deviations = state.baseline.standardize(summaries, state.stratum_means)
+        edges = rows.slots.edges
+        weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
+        intervals = create_intervals(edges, deviations, weight, graph.snapshot)
+        return merge_intervals(intervals, SLOTS_PER_DAY)
+
+    def describe_feed(self, window_start: float) -> FeedStatus:
+        """Return the feed's status after the last delivery."""
+        state, clock = self.state, self.state.clock
+        if state.profile.calendar is None:
+            pause = 100 / state.plan.rows_per_slot
+        else:
+            pause = state.profile.calendar.predict_pauses(np.full(2, clock.time))[0]
+        return FeedStatus(
+            window_start=HOUR_SECONDS * round(window_start / HOUR_SECONDS),
+            latest_time=None if state.plan.is_date_only else round_time(clock.latest_time),
+            clock_jump=0 if is_clock_change(clock.jump) else round_time(clock.jump),
+            max_pause=SLOT_SECONDS * 2 ** math.ceil(math.log2(pause)) if pause >= 1 else 0,
+            has_baseline=len(state.history) >= MIN_HISTORY_SLOT_COUNT,
+        )
+
+    def _update_baseline(self, incidents: Sequence[Incident]) -> None:
+        """Fit the baseline again once a day, and when an incident has opened or closed."""
+        state, periods = self.state, _list_periods(incidents)
+        if periods == state.excluded_periods and sum(map(len, state.recent)) < SLOTS_PER_DAY:
+            return
+        summaries = np.concatenate([state.history, *state.recent])
+        is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
+        state.history, state.recent = summaries[is_healthy][-MAX_SLOT_COUNT:], []
+        state.baseline = Baseline.fit(state.history, state.profile.ceilings)
+        state.excluded_periods = periods
+
+    def _is_partial_slot(self, edges: Floats, row_count: int) -> bool:
+        """Return whether a delivery has less than half of a slot's duration and of its rows."""
+        calendar = self.state.profile.calendar
+        if calendar is None or edges[-1] - edges[0] >= SLOT_SECONDS / 2:
+            return False
+        return bool(row_count < calendar.predict_row_counts(edges)[0] / 2)

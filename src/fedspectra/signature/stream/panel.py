@@ -1,0 +1,118 @@
+"""The slices of a bank's traffic that have rows regularly: busy accounts, counterparties, rails."""
+
+from functools import lru_cache
+from typing import Self
+
+import msgspec
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
+from fedspectra.graph.ids import compute_node_keys, mix_codes
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import Floats, Mask
+
+GROUP_NAMES = ("silent_accounts", "silent_counterparties", "silent_banks", "silent_channels")
+"""Own accounts and external ones, as sender or receiver; counterparty banks by direction; and the
+combinations of direction and channel, each cut into `_CHANNEL_PART_COUNT` parts."""
+_CHANNEL_PART_COUNT = 16
+_MAX_SLICE_COUNT = 4096
+_MIN_ROW_COUNT = 30
+_MIN_ROWS_PER_SLOT = 0.02
+_MAX_REVERSE_SHARE = 0.15
+_TABLE_SIZE = 4 * _MAX_SLICE_COUNT
+
+
+class Panel(msgspec.Struct, frozen=True):
+    """The slices with the most rows in the history."""
+
+    table_keys: NDArray[np.uint64]
+    table_slices: NDArray[np.int16]
+    """With `table_keys`, a hash table from key to slice index; -1 is an empty entry."""
+    groups: NDArray[np.uint8]
+    """Per slice: its index in `GROUP_NAMES`."""
+    is_one_way: Mask
+    """Per slice: whether it is an account that rarely has the opposite role. A last element,
+    False, serves the index -1."""
+
+    @classmethod
+    def fit(cls, history: Rows, is_healthy: Mask) -> Self:
+        """Select the slices from the rows of `history` that `is_healthy` selects."""
+        used_rows = np.flatnonzero(is_healthy & history.is_routine)
+        min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)
+        all_keys, candidates = list_slice_keys(history), []
+        for column in range(all_keys.shape[1]):
+            row_groups = np.full(len(used_rows), 5 - column)
+            if column < 2:
+                row_groups = 1 - history.is_own[used_rows, column]
+            for group in range(len(GROUP_NAMES)):
+                keys, counts = np.unique_counts(all_keys[used_rows[row_groups == group], column])
+                candidates.append((keys, counts, np.full(len(keys), group, np.uint8)))
+        keys, counts, groups = (np.concatenate(each) for each in zip(*candidates, strict=True))
+        selected = np.flatnonzero(counts >= min_count)
+        selected = selected[np.argsort(-counts[selected], kind="stable")[:_MAX_SLICE_COUNT]]
+        table = _build_table(keys[selected])
+        opposites = _find_slices(*table, ~keys)
+        reverse_counts = np.bincount(opposites + 1, counts, len(selected) + 1)[1:]
+        is_one_way = reverse_counts < _MAX_REVERSE_SHARE * counts[selected]
+        return cls(*table, groups[selected], np.append(is_one_way, False))
+
+    def find_slices(self, keys: NDArray[np.uint64]) -> NDArray[np.int16]:
+        """Return the slice index of each of `keys`, or -1, in the shape of `keys`."""
+        return _find_slices(self.table_keys, self.table_slices, keys.ravel()).reshape(keys.shape)
+
+
+def list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
+    """Return `[n, 3 or 4]`: the keys of each row's sender, receiver, channel and counterparty bank.
+
+    The key of an account in one role is the complement of its key in the other.
+    """
+    senders, receivers = rows.endpoint_keys.T
+    transfers, directions = rows.transfers, rows.is_own[:, 0] + 2 * rows.is_own[:, 1]
+    parts = ((senders + receivers) >> np.uint64(40)).view(np.int64) % _CHANNEL_PART_COUNT
+    channels = 4 * parts + directions
+    if transfers.channel is not None:
+        channels = channels * 256 + transfers.channel
+    columns = [senders, ~receivers, mix_codes(channels.view(np.uint64) + np.uint64(1 << 63))]
+    if transfers.src_bank is not None and transfers.dst_bank is not None:
+        bank_keys = _hash_bank_codes(rows.bank_codes)
+        columns.append(
+            np.where(rows.is_own[:, 0], bank_keys[transfers.dst_bank], ~bank_keys[transfers.src_bank])
+        )
+    return np.column_stack(columns)
+
+
+@lru_cache(maxsize=1024)
+def _hash_bank_codes(codes: tuple[str, ...]) -> NDArray[np.uint64]:
+    return mix_codes(compute_node_keys(pl.Series(codes)))
+
+
+@compile_kernel
+def _build_table(keys: NDArray[np.uint64]) -> tuple[NDArray[np.uint64], NDArray[np.int16]]:
+    table_keys, slices = np.zeros(_TABLE_SIZE, np.uint64), np.full(_TABLE_SIZE, -1, np.int16)
+    for index, key in enumerate(keys):
+        entry = _probe_table(table_keys, slices, key)
+        table_keys[entry], slices[entry] = key, index
+    return table_keys, slices
+
+
+@compile_kernel
+def _find_slices(
+    table_keys: NDArray[np.uint64], table_slices: NDArray[np.int16], keys: NDArray[np.uint64]
+) -> NDArray[np.int16]:
+    slices = np.empty(len(keys), np.int16)
+    for index, key in enumerate(keys):
+        slices[index] = table_slices[_probe_table(table_keys, table_slices, key)]
+    return slices
+
+
+@compile_inline_kernel
+def _probe_table(
+    table_keys: NDArray[np.uint64], table_slices: NDArray[np.int16], key: np.uint64
+) -> int:
+    """Return the entry that has `key`, or the empty one where it belongs."""
+    entry = int(np.int64(key & np.uint64(_TABLE_SIZE - 1)))
+    while table_slices[entry] >= 0 and table_keys[entry] != key:
+        entry = (entry + 1) % _TABLE_SIZE
+    return entry

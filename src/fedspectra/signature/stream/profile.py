@@ -1,0 +1,97 @@
+"""All that is fitted to the rows of a bank's window, and the reduction of rows to sums per slot."""
+
+from typing import Self
+
+import msgspec
+import numpy as np
+
+from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
+from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.duplicates import fit_ceilings, measure_duplicates
+from fedspectra.signature.stream.gaps import (
+    IdSequence,
+    fit_id_sequence,
+    measure_id_gaps,
+    measure_time_gaps,
+)
+from fedspectra.signature.stream.moments import Moments
+from fedspectra.signature.stream.novelty import NoveltyModel
+from fedspectra.signature.stream.panel import Panel, list_slice_keys
+from fedspectra.signature.stream.roles import measure_roles
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.sample import Sample
+from fedspectra.signature.stream.silence import Silence, find_presence
+from fedspectra.signature.stream.slots import Floats, Mask
+from fedspectra.signature.stream.volume import create_volume_state, measure_volume
+
+
+class Profile(msgspec.Struct, kw_only=True):
+    """A bank's models, with the runs and levels that they carry from slot to slot."""
+
+    ceilings: dict[str, float]
+    novelty: NoveltyModel
+    amount_quantiles: Floats | None
+    id_sequence: IdSequence | None
+    calendar: Calendar | None
+    """None if the timestamps are dates."""
+    median_row_count: float
+    panel: Panel
+    silence: Silence
+    volume_state: Floats
+    last_seconds: Floats
+
+    @classmethod
+    def fit(cls, sample: Sample, history: Rows, is_healthy_slot: Mask, is_date_only: bool) -> Self:
+        """Fit every model to the slots of `history` that `is_healthy_slot` selects."""
+        is_healthy = is_healthy_slot[history.slot_indices]
+        counts = history.sum_by_slot(history.is_routine)
+        median_row_count = float(np.median(counts))
+        calendar = None if is_date_only else Calendar.fit(history, is_healthy_slot)
+        _, exposure = _measure_exposure(history, calendar, median_row_count, create_volume_state())
+        panel = Panel.fit(history, is_healthy)
+        presence = find_presence(history, panel, panel.find_slices(list_slice_keys(history)))
+        return cls(
+            ceilings=fit_ceilings(history),
+            novelty=NoveltyModel.fit(history, is_healthy),
+            amount_quantiles=fit_amount_quantiles(history, is_healthy),
+            id_sequence=fit_id_sequence(sample, history.slots, is_healthy_slot),
+            calendar=calendar,
+            median_row_count=median_row_count,
+            panel=panel,
+            silence=Silence.fit(presence, exposure * is_healthy_slot),
+            volume_state=create_volume_state(),
+            last_seconds=np.empty(0),
+        )
+
+    def measure_rows(self, sample: Sample, rows: Rows, is_incident_open: bool) -> dict[str, Moments]:
+        """Return the moments of the next `rows`, which were taken from `sample`.
+
+        A key is the name of a statistic, followed by `/` and the stratum if it has strata.
+        """
+        moments, exposure = _measure_exposure(
+            rows, self.calendar, self.median_row_count, self.volume_state
+        )
+        strata, keys = self.novelty.split_strata(rows), list_slice_keys(rows)
+        slices = self.panel.find_slices(keys)
+        presence = find_presence(rows, self.panel, slices)
+        moments |= measure_duplicates(rows)
+        moments |= self.novelty.measure_rows(rows, strata)
+        moments |= measure_roles(rows, self.panel, keys, slices, strata)
+        moments |= self.silence.measure_slots(self.panel, presence, exposure, is_incident_open)
+        moments["time_gaps"], self.last_seconds = measure_time_gaps(rows, self.last_seconds)
+        if self.id_sequence is not None:
+            moments["id_gaps"] = measure_id_gaps(sample, rows.slots, self.id_sequence)
+        if self.amount_quantiles is not None and rows.transfers.amount is not None:
+            moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
+        return moments
+
+
+def _measure_exposure(
+    rows: Rows, calendar: Calendar | None, median_row_count: float, volume_state: Floats
+) -> tuple[dict[str, Moments], Floats]:
+    """Return the moments of the volume, and each slot's routine rows without any surge or batch."""
+    counts = rows.sum_by_slot(rows.is_routine)
+    if calendar is None:
+        return {}, np.minimum(counts, median_row_count / 2)
+    moments, expected = measure_volume(rows, calendar, volume_state)
+    return moments, np.minimum(counts, expected)

@@ -1,0 +1,77 @@
+"""Reads ranges of a graph's rows: samples them, cuts them into slots and indexes them."""
+
+import math
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.rows import RowIndex, Rows
+from fedspectra.signature.stream.sample import Sample, draw_sample
+from fedspectra.signature.stream.slots import (
+    Clock,
+    Floats,
+    assign_dated_slots,
+    assign_timed_slots,
+    is_calendar_time,
+)
+
+MAX_SAMPLE_ROW_COUNT = 12_000_000
+MAX_LOOKBACK_SLOT_COUNT = 14 * SLOTS_PER_DAY
+_PROBE_COUNT = 1024
+
+
+class ReadPlan(NamedTuple):
+    """The sizes that suit a bank's history."""
+
+    stride: int
+    rows_per_slot: float
+    """Mean number of sampled rows."""
+    lookback: int
+    is_date_only: bool
+
+    @classmethod
+    def create(cls, graph: Graph, start: int, stop: int) -> Self:
+        """Return the plan for a history of the rows `start:stop`."""
+        stride = 1 << max(math.ceil(math.log2((stop - start) / MAX_SAMPLE_ROW_COUNT)), 0)
+        row_count = (stop - start) / stride
+        # The standard deviation of a uniform distribution is its span over sqrt(12).
+        times = probe_times(graph, start, stop)
+        span = math.sqrt(12) * times.clip(*np.quantile(times, [0.02, 0.98])).std()
+        rows_per_slot = max(row_count / max(float(span) / SLOT_SECONDS, 1), 0.01)
+        lookback = min(row_count / 2, MAX_LOOKBACK_SLOT_COUNT * rows_per_slot)
+        lookback = max(lookback, min(24 * rows_per_slot, MAX_SAMPLE_ROW_COUNT / 2), 100)
+        return cls(stride, rows_per_slot, int(lookback), graph.time_kind == "date")
+
+
+class RowReader:
+    """Reads consecutive deliveries. Every graph must number its nodes as the first one does."""
+
+    def __init__(self, plan: ReadPlan, graph: Graph) -> None:
+        self.plan = plan
+        self._index = RowIndex(plan.lookback, plan.rows_per_slot, graph)
+
+    def read_rows(
+        self, graph: Graph, start: int, stop: int, clock: Clock | None
+    ) -> tuple[Sample, Rows] | None:
+        """Read the rows `start:stop`, which follow `clock`. Return None if none is sampled."""
+        if start == stop:
+            return None
+        sample = draw_sample(graph, start, stop, self.plan.stride)
+        timestamps = sample.transfers.timestamp
+        if timestamps is None or not sample.has_sampled_pair.any():
+            return None
+        if self.plan.is_date_only:
+            rows_per_slot = self.plan.rows_per_slot / sample.has_sampled_pair.mean()
+            slots = assign_dated_slots(timestamps, clock, rows_per_slot)
+        else:
+            slots = assign_timed_slots(timestamps, clock)
+        return sample, self._index.add_rows(graph, sample, slots)
+
+
+def probe_times(graph: Graph, start: int, stop: int) -> Floats:
+    """Return the valid timestamps among evenly spaced rows of `start:stop`."""
+    rows = np.arange(start, stop, max((stop - start) // _PROBE_COUNT, 1))
+    timestamps = graph.read_transfers(rows, ("timestamp",)).timestamp
+    return np.empty(0) if timestamps is None else timestamps[is_calendar_time(timestamps)]

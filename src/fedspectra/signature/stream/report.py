@@ -1,0 +1,117 @@
+"""From deviations to the intervals that a bank publishes. They do not give away its row counts."""
+
+import math
+import secrets
+from collections import defaultdict
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedspectra.detection.cursor import find_first_uncounted
+from fedspectra.detection.stream_statistics import STREAM_STATISTICS
+from fedspectra.protocol.evidence import (
+    MAX_INTERVAL_COUNT,
+    SLOT_SECONDS,
+    SLOTS_PER_DAY,
+    Cursor,
+    Evidence,
+    FeedStatus,
+    Interval,
+    Score,
+)
+from fedspectra.signature.stream.baseline import Deviations
+from fedspectra.signature.stream.slots import Floats
+
+_DEVIATION_RANGE = (-3.0, 8.0)
+_MIN_RATE_DEVIATION = 3.0
+"""A rate over its deviation is the exact standard error, so a healthy slot has no rate."""
+
+
+class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
+    """What a bank can report about its stream at one snapshot."""
+
+    intervals: tuple[Interval, ...] = ()
+    """The most recent ones, whether they have been counted or not."""
+    feed: FeedStatus | None = None
+
+    def select_evidence(self, cursor: Cursor | None) -> Evidence:
+        """Return the intervals after `cursor`, the last one that the bank has seen."""
+        start = find_first_uncounted(self.intervals, None, cursor)
+        return Evidence(
+            previous_token=self.intervals[start - 1].token if start else None,
+            intervals=merge_intervals(self.intervals[start:], MAX_INTERVAL_COUNT),
+        )
+
+
+def create_intervals(
+    edges: Floats, deviations: Deviations, weight: float, snapshot: int
+) -> list[Interval]:
+    """Return an interval for each slot between `edges`, with rounded `deviations`."""
+    values = (np.rint(4 * deviations.values.clip(*_DEVIATION_RANGE)) / 4 + 0.0).tolist()
+    errors = (2 ** np.rint(np.log2(deviations.standard_errors).clip(-8, 4))).tolist()
+    rates = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.rates, 0).tolist()
+    times = [round_time(edge) for edge in edges.tolist()]
+    return [
+        Interval(
+            token=secrets.token_hex(5),
+            snapshot=snapshot,
+            start_time=times[slot],
+            end_time=times[slot + 1],
+            weight=weight,
+            scores={
+                statistic.name: Score(value, error, rate and _convert_rate(statistic.kind, rate))
+                for statistic, value, error, rate in zip(STREAM_STATISTICS, *columns, strict=True)
+                if not math.isnan(value)
+            },
+        )
+        for slot, columns in enumerate(zip(values, errors, rates, strict=True))
+    ]
+
+
+def round_time(time: float) -> int:
+    """Round `time` to a slot. The second of a part's last row would tell the rate of rows."""
+    return SLOT_SECONDS * round(time / SLOT_SECONDS)
+
+
+def merge_intervals(intervals: Sequence[Interval], max_count: int) -> tuple[Interval, ...]:
+    """Return at most `max_count` intervals, by merging equal numbers of consecutive ones."""
+    if len(intervals) <= max_count:
+        return tuple(intervals)
+    size = math.ceil(len(intervals) / max_count)
+    starts = range(0, len(intervals), size)
+    return tuple(_merge_group(intervals[start : start + size]) for start in starts)
+
+
+def _merge_group(group: Sequence[Interval]) -> Interval:
+    """Return one interval with the mean scores of `group`, and the sum of its weights."""
+    sums: dict[str, list[float]] = defaultdict(lambda: [0.0, 0.0, 0.0])
+    for interval in group:
+        for name, score in interval.scores.items():
+            precision = interval.weight / score.standard_error
+            sums[name][0] += interval.weight * score.deviation
+            sums[name][1] += precision
+            sums[name][2] += precision * (score.rate or score.deviation * score.standard_error)
+    weight = sum(interval.weight for interval in group)
+    scores = {
+        name: Score(
+            round(deviation / weight, 2),
+            round(weight / precision, 4),
+            round(min(max(rate / precision, 0.0), 1.0), 3),
+        )
+        for name, (deviation, precision, rate) in sums.items()
+    }
+    return replace(
+        group[0],
+        token=group[-1].token,
+        end_time=group[-1].end_time,
+        weight=min(weight, SLOTS_PER_DAY),
+        scores=scores,
+    )
+
+
+def _convert_rate(kind: str, share: float) -> float:
+    """Return the affected rows over the true rows, given their `share` of the delivered rows."""
+    rate = share / max(1 - share, 0.5) if kind in ("duplicate", "phantom") else share
+    return round(min(rate, 1.0), 3 if rate < 0.05 else 2)

@@ -1,0 +1,141 @@
+"""Relates each row to the rows before it, in the same way for the history and for new rows."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.ids import mix_codes
+from fedspectra.graph.row_keys import hash_rows
+from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.version import Graph
+from fedspectra.signature.stream.counter import DecayingCounter
+from fedspectra.signature.stream.sample import Sample
+from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats, Mask, Slots
+
+_BURST_SLOT_COUNT = 3
+_PARTNER_SLOT_COUNT = 12
+_BURST_MULTIPLE = 3.0
+_MAX_ORDINARY_SHARE = 0.01
+
+
+@dataclass(frozen=True)
+class Rows:
+    """The rows of a delivery's sampled pairs, in slot order. `[n, 2]` is sender, receiver."""
+
+    slots: Slots
+    transfers: Transfers
+    slot_indices: NDArray[np.intp]
+    times: Floats
+    is_timed: Mask
+    is_current: Mask
+    endpoint_keys: NDArray[np.uint64]
+    """`[n, 2]` node keys."""
+    is_own: Mask
+    """`[n, 2]`: whether the endpoint is an account of this bank."""
+    bank_codes: tuple[str, ...]
+    copy_delays: Floats
+    """Seconds since the last row of the same pair, amount and end-to-end id, or infinity."""
+    copy_counts: Floats
+    """Number of such rows in about the last day."""
+    has_repeated_id: Mask
+    has_lookback: Mask
+    """Whether a whole lookback precedes the row, which the next two fields need."""
+    is_new_pair: Mask
+    activities: Floats
+    """`[n, 2]`: the endpoint's rows in about the last third of the lookback."""
+    partner_counts: Floats
+    """`[n, 2]`: its distinct partners in about the last hour; 0 if the pair is one of them."""
+    is_routine: Mask
+    """Whether the row is current, and neither endpoint is far busier than usual. A payroll, a
+    sale or a billing run is such a burst."""
+    is_ordinary: Mask
+    """Whether it is routine, and neither endpoint has several percent of the recent rows."""
+
+    def sum_by_slot(self, values: NDArray[Any]) -> Floats:
+        """Return the sum of the per-row `values` in each slot."""
+        if self.slots.count == 1:
+            return values.sum(dtype=np.float64, keepdims=True)
+        return np.bincount(self.slot_indices, values, self.slots.count).astype(np.float64)
+
+
+class RowIndex:
+    """The recent rows of one bank. It is derived from the graph, so it is never stored.
+
+    Distances are numbers of rows, not times, so that a change of volume changes no feature.
+
+    Args:
+        lookback: Number of sampled rows among which a pair counts as known.
+        rows_per_slot: Mean number of sampled rows in a slot.
+    """
+
+    def __init__(self, lookback: int, rows_per_slot: float, graph: Graph) -> None:
+        self._lookback, self._row_count = lookback, 0
+        self._partner_distance = _PARTNER_SLOT_COUNT * rows_per_slot
+        self._pairs = DecayingCounter(lookback, lookback)
+        self._copies = DecayingCounter(lookback, DAY_SECONDS)
+        self._ids = DecayingCounter(lookback * graph.has_column("transfer_key"), DAY_SECONDS)
+        self._activities = DecayingCounter(min(lookback, 2 * graph.node_count), lookback / 3)
+        self._bursts = DecayingCounter(32 * rows_per_slot, _BURST_SLOT_COUNT * rows_per_slot)
+        self._partners = DecayingCounter(8 * self._partner_distance, self._partner_distance)
+
+    def add_rows(self, graph: Graph, sample: Sample, slots: Slots) -> Rows:
+        """Add the rows of `sample`, which `slots` has ordered, and return their features."""
+        is_sampled = sample.has_sampled_pair[slots.order]
+        transfers = sample.transfers.select_rows(slots.order[is_sampled])
+        times, is_current = slots.times[is_sampled], slots.is_current[is_sampled]
+        numbers = self._row_count + np.arange(1.0, len(transfers) + 1)
+        self._row_count += len(transfers)
+        nodes = np.column_stack([transfers.src, transfers.dst])
+        endpoint_keys = graph.node_keys[nodes]
+
+        copy_keys = hash_rows(transfers, ("amount",))
+        if transfers.end_to_end_key is not None:
+            copy_keys ^= mix_codes(transfers.end_to_end_key)
+        copy_delays, copy_counts = self._copies.add_keys(copy_keys, times)
+        has_repeated_id = np.zeros(len(transfers), np.bool_)
+        if transfers.transfer_key is not None:
+            delays, _ = self._ids.add_keys(hash_rows(transfers, ("amount", "transfer_key")), times)
+            has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
+
+        pair_distances, _ = self._pairs.add_keys(hash_rows(transfers, ()), numbers)
+        is_partner = pair_distances > self._partner_distance
+        partner_counts = np.zeros(nodes.shape)
+        partner_counts[is_partner] = _count_endpoints(
+            self._partners, endpoint_keys[is_partner], numbers[is_partner]
+        )
+        activities = _count_endpoints(self._activities, endpoint_keys, numbers)
+        usual_shares = activities / np.minimum(numbers, self._activities.decay_distance)[:, None]
+        recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers)
+        recent_shares = (recent_counts - 2) / (_BURST_MULTIPLE * self._bursts.decay_distance)
+        is_routine = is_current & _holds_for_both(recent_shares <= usual_shares)
+        return Rows(
+            slots=slots,
+            transfers=transfers,
+            slot_indices=slots.indices[is_sampled],
+            times=times,
+            is_timed=slots.is_timed[is_sampled],
+            is_current=is_current,
+            endpoint_keys=endpoint_keys,
+            is_own=graph.account_rows[nodes] >= 0,
+            bank_codes=graph.bank_codes,
+            copy_delays=copy_delays,
+            copy_counts=copy_counts,
+            has_repeated_id=has_repeated_id,
+            has_lookback=numbers > self._lookback,
+            is_new_pair=pair_distances > self._lookback,
+            activities=activities,
+            partner_counts=partner_counts,
+            is_routine=is_routine,
+            is_ordinary=is_routine & _holds_for_both(recent_shares <= _MAX_ORDINARY_SHARE),
+        )
+
+
+def _count_endpoints(counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Floats) -> Floats:
+    """Add the `[n, 2]` `keys` of the rows `numbers`, and return their earlier counts."""
+    return counter.add_keys(keys.ravel(), numbers.repeat(2))[1].reshape(-1, 2)
+
+
+def _holds_for_both(condition: Mask) -> Mask:
+    return condition[:, 0] & condition[:, 1]

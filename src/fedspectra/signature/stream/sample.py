@@ -1,0 +1,61 @@
+"""A consistent sample of a large bank's rows, which bounds the time and memory of every step."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel, view_read_only
+from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS, Transfers
+from fedspectra.graph.version import Graph
+
+ID_BLOCK_BITS = 10
+"""Transfer ids are sampled in blocks, so that the gaps between consecutive ids remain."""
+_COLUMNS = ALL_COLUMNS + ROUTING_COLUMNS
+
+
+@dataclass(frozen=True)
+class Sample:
+    """The union of two samples, in row order."""
+
+    transfers: Transfers
+    has_sampled_pair: NDArray[np.bool_]
+    """All rows of a sampled pair are included, so a row's copies and earlier rows are too."""
+    has_sampled_id: NDArray[np.bool_]
+
+
+def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
+    """Sample one in `stride` pairs and id blocks of the rows `start:stop`; a power of 2."""
+    if stride == 1:
+        is_sampled = np.ones(stop - start, np.bool_)
+        return Sample(graph.slice_transfers(start, stop, _COLUMNS), is_sampled, is_sampled)
+
+    def select_chunk(first: int, last: int) -> tuple[NDArray[np.uint32], NDArray[np.uint8]]:
+        chunk = graph.slice_transfers(start + first, start + last, ("transfer_key",))
+        ids = np.empty(0, np.uint64) if chunk.transfer_key is None else chunk.transfer_key
+        columns = [view_read_only(each) for each in (graph.node_keys, chunk.src, chunk.dst, ids)]
+        flags = _flag_rows(np.uint64(stride - 1), *columns)
+        selected = np.flatnonzero(flags)
+        return chunk.row[selected], flags[selected]
+
+    chunks = run_in_parallel(select_chunk, stop - start, chunk_size=1 << 20)
+    rows, flags = (np.concatenate(column) for column in zip(*chunks, strict=True))
+    return Sample(graph.read_transfers(rows, _COLUMNS), flags & 1 > 0, flags & 2 > 0)
+
+
+@compile_kernel
+def _flag_rows(
+    mask: np.uint64,
+    node_keys: NDArray[np.uint64],
+    src: NDArray[np.uint32],
+    dst: NDArray[np.uint32],
+    ids: NDArray[np.uint64],
+) -> NDArray[np.uint8]:
+    """Return, per row, 1 if its pair is sampled plus 2 if its id is."""
+    flags = np.empty(len(src), np.uint8)
+    for row in range(len(src)):
+        pair_key = node_keys[src[row]] + (node_keys[dst[row]] >> np.uint64(20))
+        flags[row] = pair_key & mask == 0
+    for row in range(len(ids)):
+        flags[row] += 2 * (mix_bits(ids[row] >> np.uint64(ID_BLOCK_BITS)) & mask == 0)
+    return flags

@@ -1,0 +1,111 @@
+"""Slices of the panel that have stopped having rows, as after the loss of a shard or a feed."""
+
+import math
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.signature.stream.moments import Moments
+from fedspectra.signature.stream.panel import GROUP_NAMES, Panel
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import Floats, Mask
+
+_PRIOR_ODDS = 0.03
+"""That a slice is lost, when it has just had a row."""
+_IGNORED_SLICE_COUNT = 2.0
+"""One account or counterparty, which is two slices, can pause for reasons of its own."""
+_GROUP_COUNT = len(GROUP_NAMES)
+
+
+class Silence(msgspec.Struct, frozen=True):
+    """Per slice of a panel: its rate, and its current run of slots without a row."""
+
+    rates: Floats
+    """The slice has a row with probability `1 - exp(-rate * exposure)` in a slot."""
+    expected_counts: Floats
+    """Rows that were expected during the run."""
+    ages: NDArray[np.int32]
+    """Length of the run outside incidents. After a day the account counts as closed."""
+
+    @classmethod
+    def fit(cls, presence: Mask, exposure: Floats) -> Self:
+        """Fit the rates to a history's `[slot, slice]` `presence` and per-slot `exposure`.
+
+        The rate of a slice whose rows come in bursts is lowered until its longest run is likely.
+        """
+        presence, exposure = presence[exposure > 0], exposure[exposure > 0]
+        slice_count = presence.shape[1]
+        rates = np.zeros(slice_count)
+        if len(exposure):
+            counts = presence.sum(axis=0)
+            grid = np.geomspace(1e-4, 1e3, 100) / exposure.mean()
+            levels = np.quantile(exposure, (np.arange(50) + 0.5) / 50)
+            shares = -np.expm1(-grid[:, None] * levels).mean(axis=1)
+            rates = np.interp(counts / (len(exposure) + 3), shares, grid)
+            longest_runs = rates * _find_longest_runs(presence, exposure)
+            rates /= np.maximum(longest_runs / (np.log(counts + 2) + 1), 1)
+        return cls(rates, np.zeros(slice_count), np.full(slice_count, SLOTS_PER_DAY, np.int32))
+
+    def measure_slots(
+        self, panel: Panel, presence: Mask, exposure: Floats, is_incident_open: bool
+    ) -> dict[str, Moments]:
+        """Count, per group, the overdue slices that are again absent, and advance the runs."""
+        runs = (self.rates, self.expected_counts, self.ages)
+        sums = _track_runs(*runs, panel.groups, presence, exposure, is_incident_open)
+        return {name: Moments(*sums[group]) for group, name in enumerate(GROUP_NAMES)}
+
+
+def find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> Mask:
+    """Return `[slot, slice]`: whether a current row is in it. `slices` has those of each row."""
+    presence = np.zeros((rows.slots.count, len(panel.groups) + 1), np.bool_)
+    presence[rows.slot_indices[rows.is_current, None], slices[rows.is_current]] = True
+    return np.ascontiguousarray(presence[:, :-1])
+
+
+@compile_kernel
+def _find_longest_runs(presence: Mask, exposure: Floats) -> Floats:
+    """Return each slice's largest exposure between two slots in which it is present."""
+    longest, current = np.zeros(presence.shape[1]), np.full(presence.shape[1], -np.inf)
+    for slot in range(len(exposure)):
+        for index in range(len(longest)):
+            if presence[slot, index]:
+                longest[index], current[index] = max(longest[index], current[index]), 0.0
+            else:
+                current[index] += exposure[slot]
+    return longest
+
+
+@compile_kernel
+def _track_runs(
+    rates: Floats,
+    expected_counts: Floats,
+    ages: NDArray[np.int32],
+    groups: NDArray[np.uint8],
+    presence: Mask,
+    exposure: Floats,
+    is_incident_open: bool,
+) -> Floats:
+    """Return `[group, field of Moments, slot]`. A slice weighs its probability of being lost."""
+    sums = np.zeros((_GROUP_COUNT, 3, len(exposure)))
+    for slot in range(len(exposure)):
+        for index, group in enumerate(groups):
+            is_present, expected_count = presence[slot, index], rates[index] * exposure[slot]
+            if ages[index] < SLOTS_PER_DAY:
+                probability = 1 - math.exp(-expected_count)
+                weight = _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
+                sums[group, 0, slot] += weight * (probability - is_present)
+                sums[group, 1, slot] += probability
+                sums[group, 2, slot] += weight**2 * probability * (1 - probability)
+            if is_present:
+                expected_counts[index], ages[index] = 0.0, 0
+            else:
+                expected_counts[index] += expected_count
+                ages[index] += not is_incident_open
+        for group in range(_GROUP_COUNT):
+            total = sums[group, 0, slot]
+            sums[group, 0, slot] = min(total, max(total - _IGNORED_SLICE_COUNT, total / 4))
+    return sums

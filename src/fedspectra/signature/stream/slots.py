@@ -1,0 +1,144 @@
+"""Cuts a delivery, the rows that one ingest appended, into slots of the data's time."""
+
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+
+Floats = NDArray[np.float64]
+Mask = NDArray[np.bool_]
+
+HOUR_SECONDS = 3600
+DAY_SECONDS = 86_400
+MAX_SLOT_COUNT = 35 * SLOTS_PER_DAY
+LATE_SECONDS = 1500
+"""A row that is further behind the clock belongs to a backfill, a replay or a shifted clock."""
+MAX_LATE_DELIVERY_COUNT = 12
+"""After this many late deliveries in a row, each later than the last, the clock is set back."""
+_DATE_RESOLUTION = 1800
+"""Midnight is a multiple of this in nearly every time zone."""
+_CALENDAR_RANGE = (1e8, 4e9)
+
+
+class Clock(NamedTuple):
+    """How far a feed has come, in Unix seconds."""
+
+    time: float
+    """End of the last slot."""
+    latest_time: float
+    """End of the last delivery. It is before `time` if that delivery was late."""
+    jump: float = 0.0
+    """The last discontinuity of more than `LATE_SECONDS` between two deliveries."""
+    late_count: int = 0
+    slot_count: int = 0
+
+
+@dataclass(frozen=True)
+class Slots:
+    """The slots of one delivery. The per-row arrays are in slot order."""
+
+    edges: Floats
+    """The `count + 1` bounds. A late delivery has one slot without duration."""
+    order: NDArray[np.intp]
+    """Per row: its index in the delivery."""
+    indices: NDArray[np.intp]
+    """Per row: its slot."""
+    times: Floats
+    """Per row: its estimated time. With dates only, `SLOT_SECONDS` times its slot's number."""
+    is_timed: Mask
+    """Per row: whether `times` is its own timestamp."""
+    is_current: Mask
+    """Per row: whether it is not late."""
+    clock: Clock
+    """The clock after the delivery."""
+
+    @property
+    def count(self) -> int:
+        return len(self.edges) - 1
+
+
+def assign_timed_slots(timestamps: Floats, clock: Clock | None) -> Slots:
+    """Cut the time from `clock` to the end of the delivery into equal slots of about 5 minutes.
+
+    A row without a time of day takes that of the row before it. `clock` is None for a history.
+    """
+    times, is_timed = _estimate_times(timestamps, clock)
+    order = np.argsort(times, kind="stable")
+    times, is_timed = times[order], is_timed[order]
+    start, end = _find_extent(times)
+    times = np.minimum(times, end)
+    clock = clock or Clock(start, start)
+    gap = times[len(times) // 4] - clock.latest_time - (end - times[len(times) // 4]) / 3
+    is_late = end < clock.time - LATE_SECONDS
+    late_count = is_late * (clock.late_count + (end > clock.latest_time))
+    start = start if late_count >= MAX_LATE_DELIVERY_COUNT else clock.time
+    start = max(start, end - MAX_SLOT_COUNT * SLOT_SECONDS)
+    count = max(round((end - start) / SLOT_SECONDS), 1)
+    edges = start + np.arange(count + 1) * (max(end - start, 0) / count)
+    jump = float(gap) if abs(gap) > LATE_SECONDS and clock.slot_count else clock.jump
+    return Slots(
+        edges=edges,
+        order=order,
+        indices=edges[1:-1].searchsorted(times),
+        times=times,
+        is_timed=is_timed,
+        is_current=(times >= start - LATE_SECONDS) & (end > start),
+        clock=Clock(max(start, end), end, jump, late_count, clock.slot_count + count),
+    )
+
+
+def assign_dated_slots(dates: Floats, clock: Clock | None, rows_per_slot: float) -> Slots:
+    """Cut rows that have only a date into slots: one, unless they are those of several hours."""
+    dates = np.where(is_calendar_time(dates), dates, clock.time if clock else np.nanmedian(dates))
+    order = np.argsort(dates, kind="stable")
+    count = min(round(len(dates) / rows_per_slot), MAX_SLOT_COUNT)
+    count = count if count > SLOTS_PER_DAY // 2 else 1
+    indices = np.arange(len(dates)) * count // len(dates)
+    middle_rows = ((np.arange(count) + 0.5) * len(dates) / count).astype(np.intp)
+    ends = dates[order[middle_rows]]
+    clock = clock or Clock(float(ends[0]), float(ends[0]))
+    edges = np.maximum(np.concatenate([ends[:1], ends]), clock.time)
+    return Slots(
+        edges=edges,
+        order=order,
+        indices=indices,
+        times=(clock.slot_count + indices) * float(SLOT_SECONDS),
+        is_timed=np.zeros(len(dates), np.bool_),
+        is_current=dates[order] >= clock.time - DAY_SECONDS,
+        clock=Clock(float(edges[-1]), float(edges[-1]), slot_count=clock.slot_count + count),
+    )
+
+
+def is_calendar_time(timestamps: Floats) -> Mask:
+    """Return whether each of `timestamps` is neither missing nor a placeholder such as 0."""
+    return (timestamps > _CALENDAR_RANGE[0]) & (timestamps < _CALENDAR_RANGE[1])
+
+
+def is_clock_change(seconds: Any) -> Any:
+    """Return whether a jump of `seconds` can be the start or end of daylight saving time."""
+    return abs(abs(seconds) - HOUR_SECONDS) < SLOT_SECONDS
+
+
+def _estimate_times(timestamps: Floats, clock: Clock | None) -> tuple[Floats, Mask]:
+    """Return each row's time, and whether it is the row's own timestamp."""
+    is_valid = is_calendar_time(timestamps)
+    half_hours = timestamps / _DATE_RESOLUTION
+    is_timed = is_valid & (half_hours != np.floor(half_hours))
+    if is_timed.all():
+        return timestamps, is_timed
+    if not is_timed.any():
+        default_time = clock.time if clock else np.nanmedian(timestamps)
+        return np.where(is_valid, timestamps, default_time), is_timed
+    sources = np.where(is_timed, np.arange(len(timestamps)), is_timed.argmax())
+    return timestamps[np.maximum.accumulate(sources)], is_timed
+
+
+def _find_extent(times: Floats) -> tuple[float, float]:
+    """Return the first and last of the sorted `times`, without outliers such as future dates."""
+    low, high = times[len(times) // 10], times[(len(times) - 1) * 9 // 10]
+    margin = max(high - low, LATE_SECONDS)
+    first, stop = times.searchsorted([low - margin, high + margin])
+    return float(times[first]), float(times[stop - 1])

@@ -1,0 +1,63 @@
+"""The record of one slot, which is all that a baseline needs of its rows."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.detection.stream_statistics import STREAM_STATISTICS
+from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.moments import Moments
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import Floats, Mask
+
+STATISTIC_INDICES = {statistic.name: index for index, statistic in enumerate(STREAM_STATISTICS)}
+SUMMARY_DTYPE = np.dtype(
+    [
+        ("start", np.float64),
+        ("end", np.float64),
+        ("row_count", np.float32),
+        # By statistic, stratum and field of `Moments`. Without strata, both are equal.
+        ("moments", np.float32, (len(STREAM_STATISTICS), 2, len(Moments._fields))),
+    ]
+)
+Summaries = NDArray[np.void]
+"""An array of `SUMMARY_DTYPE`, in slot order."""
+
+_ONSET_MARGIN = 3 * SLOT_SECONDS
+
+
+def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
+    """Return the summaries of the slots of `rows`, given `Profile.measure_rows` of them."""
+    summaries = np.zeros(rows.slots.count, SUMMARY_DTYPE)
+    summaries["start"], summaries["end"] = rows.slots.edges[:-1], rows.slots.edges[1:]
+    summaries["row_count"] = np.bincount(rows.slot_indices, minlength=rows.slots.count)
+    target = summaries["moments"].transpose(1, 3, 2, 0)
+    for key, values in moments.items():
+        name, _, stratum = key.partition("/")
+        for field, value in enumerate(values):
+            target[STATISTIC_INDICES[name], field, int(stratum) if stratum else ...] = value
+    return summaries
+
+
+def list_row_incidents(incidents: Sequence[Incident]) -> list[Incident]:
+    """Return those of `incidents` during which transfers were wrong or missing."""
+    return [each for each in incidents if each.kind not in ("labels", "features")]
+
+
+def find_healthy_slots(starts: Floats, ends: Floats, incidents: Sequence[Incident]) -> Mask:
+    """Return whether each slot belongs in the baseline.
+
+    It does unless it overlaps an incident, or precedes a change that an operator has accepted.
+    """
+    is_healthy = np.ones(len(starts), np.bool_)
+    for incident in incidents:
+        if incident.started_at is None:
+            continue
+        if incident.is_accepted:
+            is_healthy &= starts >= incident.started_at
+        else:
+            ended_at = np.inf if incident.ended_at is None else incident.ended_at
+            is_healthy &= (ends < incident.started_at - _ONSET_MARGIN) | (starts > ended_at)
+    return is_healthy

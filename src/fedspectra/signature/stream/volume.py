@@ -1,0 +1,88 @@
+"""Fewer rows than the calendar and the last hours predict, and pauses without a backlog."""
+
+import numpy as np
+
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.moments import Moments
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats
+
+_LEVEL_SLOT_COUNT = 48
+_EMPTY_SHARE = 0.08
+"""A slot with at most this share of its expected rows has only rows that committed late."""
+_MIN_MISSING_COUNT = 40
+_CATCH_UP_SLOT_COUNT = 6
+_MIN_RECOVERED_SHARE = 0.4
+_PAUSE_FIELD_COUNT = 6
+
+
+def create_volume_state() -> Floats:
+    """Return the fields of the current pause, then the recent ratios of rows to expected rows."""
+    return np.concatenate([np.zeros(_PAUSE_FIELD_COUNT), np.ones(_LEVEL_SLOT_COUNT)])
+
+
+def measure_volume(
+    rows: Rows, calendar: Calendar, state: Floats
+) -> tuple[dict[str, Moments], Floats]:
+    """Return the moments and each slot's expected routine rows, and advance `state`."""
+    edges = rows.slots.edges
+    counts = rows.sum_by_slot(rows.is_routine)
+    seasonal_counts = calendar.predict_row_counts(edges) * (edges[1:] - edges[:-1]) / SLOT_SECONDS
+    expected = _track_level(counts, seasonal_counts, state[_PAUSE_FIELD_COUNT:])
+    # Daylight saving time skips an hour of the night.
+    is_night = (edges[:-1] + HOUR_SECONDS / 2) % DAY_SECONDS < 4 * HOUR_SECONDS
+    pauses = np.maximum(calendar.predict_pauses(edges), is_night * HOUR_SECONDS / SLOT_SECONDS)
+    missing_counts = _track_pauses(counts, expected, pauses, state[:_PAUSE_FIELD_COUNT])
+    moments = {
+        "volume": Moments(np.maximum(expected - counts, -expected / 2), expected, expected),
+        "missing_backlog": Moments(missing_counts, np.where(missing_counts, missing_counts, counts)),
+    }
+    return moments, expected
+
+
+@compile_kernel
+def _track_level(counts: Floats, seasonal_counts: Floats, ratios: Floats) -> Floats:
+    """Return `seasonal_counts` times the second lowest of the last four hours' mean `ratios`."""
+    expected = np.empty(len(counts))
+    for slot in range(len(counts)):
+        lowest = level = np.inf
+        for hour in range(4):
+            mean = 0.0
+            for index in range(12 * hour, 12 * hour + 12):
+                mean += ratios[index] / 12
+            lowest, level = min(lowest, mean), min(level, max(lowest, mean))
+        expected[slot] = level * seasonal_counts[slot]
+        if seasonal_counts[slot] >= 1 and (counts[slot] > 0 or expected[slot] < 5):
+            for index in range(1, len(ratios)):
+                ratios[index - 1] = ratios[index]
+            max_count = 1.3 * expected[slot] + 2 * seasonal_counts[slot] ** 0.5
+            ratios[-1] = min(counts[slot], max_count) / seasonal_counts[slot]
+    return expected
+
+
+@compile_kernel
+def _track_pauses(counts: Floats, expected: Floats, pauses: Floats, state: Floats) -> Floats:
+    """Return the rows of an unusual pause, in the two slots after its backlog was due."""
+    missing_counts = np.zeros(len(counts))
+    length, routine_length, missing, age, recovered, capacity = state
+    for slot in range(len(counts)):
+        if expected[slot] <= 0:
+            continue
+        is_empty = counts[slot] <= _EMPTY_SHARE * expected[slot]
+        if is_empty and age == 0:
+            routine_length = routine_length if length else pauses[slot]
+            length, missing = length + 1, missing + expected[slot]
+            continue
+        is_unusual = length > routine_length + 1 and missing >= _MIN_MISSING_COUNT
+        age, capacity = age + 1, capacity + expected[slot]
+        recovered += counts[slot] - expected[slot]
+        is_lost = recovered < _MIN_RECOVERED_SHARE * min(missing, capacity)
+        if is_unusual and is_lost and age >= _CATCH_UP_SLOT_COUNT:
+            missing_counts[slot] = missing
+        if not (is_unusual and is_lost) or age > _CATCH_UP_SLOT_COUNT:
+            length = missing = age = recovered = capacity = 0.0
+    state[0], state[1], state[2] = length, routine_length, missing
+    state[3], state[4], state[5] = age, recovered, capacity
+    return missing_counts
