@@ -44,8 +44,12 @@ class MonitorState(msgspec.Struct, kw_only=True):
     plan: ReadPlan
     clock: Clock
     profile: Profile
+    profile_slot_count: int
+    """Number of healthy slots that the profile was fitted to."""
     profile_expiry: int
-    """The value of `clock.slot_count` from which the profile is due to be fitted again."""
+    """The value of `clock.slot_count` from which it is due to be fitted again."""
+    fitted_periods: list[tuple[int | None, int | None]]
+    """The incidents that the profile was fitted without."""
     history: Summaries
     """The healthy slots up to the last fit of the baseline."""
     recent: list[Summaries]
@@ -75,7 +79,9 @@ class StreamMonitor:
     ) -> tuple[Self, list[Interval]]:
         """Learn from the rows `start:stop`. Return the monitor and their last two hours' scores."""
         reader = RowReader(ReadPlan.create(graph, start, stop), graph)
-        sample, rows = reader.read_rows(graph, start, stop, None)
+        delivery = reader.read_rows(graph, start, stop, None)
+        assert delivery is not None, "the caller checks that the rows have timestamps"
+        sample, rows = delivery
         edges = rows.slots.edges
         is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
         profile = Profile.fit(sample, rows, is_healthy, reader.plan.is_date_only)
@@ -88,7 +94,9 @@ class StreamMonitor:
             plan=reader.plan,
             clock=rows.slots.clock,
             profile=profile,
+            profile_slot_count=int(is_healthy.sum()),
             profile_expiry=rows.slots.count + lifetime,
+            fitted_periods=_list_periods(incidents),
             history=summaries[is_healthy],
             recent=[],
             baseline=baseline,
@@ -100,15 +108,20 @@ class StreamMonitor:
         edges = edges[-_WARM_UP_SLOT_COUNT - 1 :]
         return cls(state, reader), create_intervals(edges, deviations, 1.0, snapshot=1)
 
-    def is_fit_due(self, incidents: Sequence[Incident]) -> bool:
-        """Return whether to replace this monitor with a new `fit`. Never during an incident."""
+    def is_fit_due(self, window_start: float, incidents: Sequence[Incident]) -> bool:
+        """Return whether to replace this monitor with a `fit` to the window since `window_start`.
+
+        The profile is kept during an incident, and while the window has too few healthy slots.
+        """
         state = self.state
-        is_accepted = any(
-            incident.is_accepted and period not in state.excluded_periods
-            for incident, period in zip(incidents, _list_periods(incidents), strict=True)
-        )
-        is_expired = state.clock.slot_count >= state.profile_expiry
-        return is_accepted or (is_expired and not get_open_incident(incidents))
+        periods = zip(incidents, _list_periods(incidents), strict=True)
+        if any(each.is_accepted and period not in state.fitted_periods for each, period in periods):
+            return True
+        if state.clock.slot_count < state.profile_expiry or get_open_incident(incidents):
+            return False
+        times = np.arange(window_start, state.clock.time + 1, SLOT_SECONDS)[-MAX_SLOT_COUNT:]
+        healthy_count = find_healthy_slots(times, times, incidents).sum()
+        return bool(healthy_count >= 0.75 * min(state.profile_slot_count, len(times)))
 
     def add_rows(
         self, graph: Graph, start: int, stop: int, incidents: Sequence[Incident]
@@ -165,3 +178,7 @@ class StreamMonitor:
         if calendar is None or edges[-1] - edges[0] >= SLOT_SECONDS / 2:
             return False
         return bool(row_count < calendar.predict_row_counts(edges)[0] / 2)
+
+
+def _list_periods(incidents: Sequence[Incident]) -> list[tuple[int | None, int | None]]:
+    return [(incident.started_at, incident.ended_at) for incident in incidents]

@@ -1,0 +1,1 @@
+"""Detection on streams of part files, replayed offline through the product's own functions."""

@@ -1,0 +1,85 @@
+"""A bank's stream with its ground truth, and the reader of a dataset directory."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+_KINDS_BY_PREFIX = {
+    "drop_and_duplicate": ("drop", "duplicate"),
+    "drop_and_phantom": ("drop", "phantom"),
+    "stalled_job": ("stale", "drop"),
+    "stalled_cursor": ("duplicate", "stale", "drop"),
+    "replay": ("duplicate",),
+    "join_fanout": ("duplicate",),
+    "wrong_join": ("phantom",),
+    "test": ("phantom",),
+    "": ("drop",),
+}
+
+
+@dataclass(frozen=True)
+class TrueIncident:
+    """An injected fault. Step 0 is the history, and `last_step` is inclusive."""
+
+    name: str
+    kinds: tuple[str, ...]
+    """The diagnoses that are right."""
+    first_step: int
+    last_step: int
+    rate: float
+    changed_row_count: int
+
+
+@dataclass(frozen=True)
+class Feed:
+    """One bank's history and part files, one part every 5 minutes."""
+
+    bank_id: str
+    account_ids: pl.Series
+    transfers: pl.DataFrame
+    """All rows in the order of delivery, with the `step` that delivered each."""
+    step_count: int
+    start_time: float
+    """The end of the history, on the bank's clock."""
+    incidents: tuple[TrueIncident, ...] = ()
+    event: str | None = None
+    """A benign event that the benchmark has added."""
+
+    def list_part_stops(self) -> list[int]:
+        """Return the number of rows that have been delivered after each step, from step 0."""
+        steps = np.arange(self.step_count + 1)
+        return self.transfers["step"].to_numpy().searchsorted(steps, "right").tolist()
+
+
+def read_feed(bank_directory: Path) -> Feed:
+    """Read `DATASET/banks/BANK_ID`, and that bank's incidents in `DATASET/truth.json`."""
+    paths = sorted(bank_directory.glob("*/*transfers.parquet"))
+    parts = [pl.read_parquet(path).with_columns(step=step) for step, path in enumerate(paths)]
+    accounts = pl.read_parquet(paths[0].with_name("accounts.parquet"), columns=["account_id"])
+    truth = json.loads((bank_directory.parents[1] / "truth.json").read_text())
+    return create_feed(truth, bank_directory.name, accounts["account_id"], pl.concat(parts))
+
+
+def create_feed(truth: dict, bank_id: str, account_ids: pl.Series, transfers: pl.DataFrame) -> Feed:
+    """Return the feed of `bank_id`, with its entry of a `truth.json`."""
+    bank = truth["banks"][bank_id]
+    incidents = tuple(
+        TrueIncident(
+            name=each["fault"],
+            kinds=next(
+                kinds for name, kinds in _KINDS_BY_PREFIX.items() if each["fault"].startswith(name)
+            ),
+            first_step=each["first_changed_step"],
+            last_step=each["last_step"],
+            rate=each["realized_rate"],
+            changed_row_count=each["changed_rows"],
+        )
+        for each in bank["incidents"]
+    )
+    conventions = bank.get("conventions", {})
+    is_local = conventions.get("timestamp_format") == "local_time"
+    start_time = truth["stream_start"] + (conventions["utc_offset_seconds"] if is_local else 0)
+    return Feed(bank_id, account_ids, transfers, len(bank["snapshots"]) - 1, start_time, incidents)

@@ -1,0 +1,97 @@
+"""Runs the bank's monitor on each feed, and then the coordinators' detector on all their reports."""
+
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+import polars as pl
+
+from benchmarks.stream_detection.feeds import Feed
+from benchmarks.stream_detection.volume_monitor import score_volume_monitor
+from fedspectra.detection.detector import Detector
+from fedspectra.detection.state import DetectorState
+from fedspectra.graph.build import build_graph
+from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE
+from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.signature.stream.monitor import StreamMonitor
+from fedspectra.signature.stream.reader import probe_times
+from fedspectra.signature.stream.report import StreamReport
+
+
+@dataclass
+class BankRun:
+    """One bank's reports, and the decisions on them. Index 0 of a list is the history."""
+
+    feed: Feed
+    """Without its rows."""
+    contributions: list[Contribution]
+    monitor_scores: dict[str, np.ndarray]
+    flags: list[bool] = field(default_factory=list)
+    trusts: list[float] = field(default_factory=list)
+    incidents: dict[tuple, Incident] = field(default_factory=dict)
+    """Their versions are steps."""
+
+
+def report_feed(feed: Feed) -> BankRun:
+    """Return the bank's report after each part, on a window that slides.
+
+    The incidents that the bank learns of come from a detector that sees this bank alone, so that
+    banks can be replayed in separate processes.
+    """
+    graph = build_graph(feed.account_ids.to_frame("account_id"), feed.transfers.drop("step"))
+    stops = feed.list_part_stops()
+    first_time = float(probe_times(graph, 0, stops[0]).min())
+    monitor, intervals = StreamMonitor.fit(graph, stops[0], ())
+    state, incidents, contributions = DetectorState(), (), [_create_contribution(feed, 0)]
+    for step in range(1, len(stops)):
+        intervals += monitor.add_rows(graph, stops[step - 1], stops[step], incidents)
+        window_start = first_time + step * SLOT_SECONDS
+        report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(window_start))
+        evidence = {STREAM_SOURCE: report.select_evidence(None)}
+        contributions.append(_create_contribution(feed, step, evidence=evidence, feed=report.feed))
+        intervals = []
+        (decision,) = Detector(state, WeightingPolicy(), step).decide_contributions(
+            contributions[-1:]
+        )
+        state = DetectorState(banks={feed.bank_id: decision.bank})
+        incidents = decision.bank.incidents
+        if monitor.is_fit_due(window_start, incidents):
+            start = (feed.transfers["timestamp"] < window_start).sum()
+            monitor, _ = StreamMonitor.fit(graph, stops[step], incidents, start)
+    without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame())
+    return BankRun(without_rows, contributions, score_volume_monitor(feed))
+
+
+def decide_consortium(runs: list[BankRun], policy: WeightingPolicy) -> None:
+    """Run one round per step, and record the decisions in `runs`."""
+    state = DetectorState()
+    for step, contributions in enumerate(zip(*(run.contributions for run in runs), strict=True)):
+        detector = Detector(state, policy, step)
+        banks = {}
+        for run, decision in zip(runs, detector.decide_contributions(contributions), strict=True):
+            banks[run.feed.bank_id] = decision.bank
+            run.flags.append(decision.diagnosis is not None)
+            run.trusts.append(decision.trust)
+            for incident in decision.bank.incidents:
+                run.incidents[incident.opened_version, incident.started_at] = incident
+        state = detector.advance_state(banks, ())
+
+
+def _create_contribution(feed: Feed, step: int, /, **fields) -> Contribution:
+    return Contribution(
+        client_id=feed.bank_id,
+        update_id="",
+        update_digest="",
+        base_version=step,
+        graph_version="",
+        account_count=len(feed.account_ids),
+        snapshot=step + 1,
+        snapshot_id="",
+        scores={},
+        repaired_scores=None,
+        update_norm=1.0,
+        validation=ValidationMetrics(auprc=None, loss=None),
+        **fields,
+    )
