@@ -1,4 +1,4 @@
-"""Runs the bank's monitor on each feed, and then the coordinators' detector on all their reports."""
+"""Runs the bank's monitor on each feed, and then the detector on all their reports."""
 
 from dataclasses import dataclass, field, replace
 
@@ -45,18 +45,19 @@ def report_feed(feed: Feed) -> BankRun:
     first_time = float(probe_times(graph, 0, stops[0]).min())
     monitor, intervals = StreamMonitor.fit(graph, stops[0], ())
     state, incidents, contributions = DetectorState(), (), [_create_contribution(feed, 0)]
+    cursor = None
     for step in range(1, len(stops)):
         intervals += monitor.add_rows(graph, stops[step - 1], stops[step], incidents)
         window_start = first_time + step * SLOT_SECONDS
         report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(window_start))
-        evidence = {STREAM_SOURCE: report.select_evidence(None)}
+        evidence = {STREAM_SOURCE: report.select_evidence(cursor)}
         contributions.append(_create_contribution(feed, step, evidence=evidence, feed=report.feed))
-        intervals = []
+        del intervals[:-1]
         (decision,) = Detector(state, WeightingPolicy(), step).decide_contributions(
             contributions[-1:]
         )
         state = DetectorState(banks={feed.bank_id: decision.bank})
-        incidents = decision.bank.incidents
+        incidents, cursor = decision.bank.incidents, decision.bank.cursors[STREAM_SOURCE]
         if monitor.is_fit_due(window_start, incidents):
             start = (feed.transfers["timestamp"] < window_start).sum()
             monitor, _ = StreamMonitor.fit(graph, stops[step], incidents, start)

@@ -88,5 +88,9 @@ def summarize_outcomes(outcomes_by_bank: list[dict[str, list]]) -> dict:
         "false_incidents": false_count,
         "false_incidents_per_400_bank_days": round(400 * false_count / bank_days, 2),
         "incidents": len(pooled["caught"]),
-        **{name: round(float(np.mean(values)), 4) for name, values in sorted(pooled.items()) if values},
+        **{
+            name: round(float(np.mean(values)), 4)
+            for name, values in sorted(pooled.items())
+            if values
+        },
     }

@@ -10,7 +10,11 @@ STEPS_PER_HOUR = 12
 SETTINGS = {
     "usual defaults": {"volume": 3, "freshness": 13, "repeated_ids": 1},
     **{
-        f"volume drop of {deviation}": {"volume_drop": deviation, "freshness": 24, "repeated_keys": 1}
+        f"volume drop of {deviation}": {
+            "volume_drop": deviation,
+            "freshness": 24,
+            "repeated_keys": 1,
+        }
         for deviation in (4, 6, 9, 14, np.inf)
     },
 }
@@ -27,7 +31,10 @@ def score_volume_monitor(feed: Feed) -> dict[str, np.ndarray]:
     part_counts = np.bincount(rows["step"].to_numpy(), minlength=len(steps))
     scores = {"freshness": steps - np.maximum.accumulate(steps * (part_counts > 0))}
     if "transfer_id" in rows.columns:
-        keys = {"repeated_ids": ["transfer_id"], "repeated_keys": ["transfer_id", "src", "dst", "timestamp"]}
+        keys = {
+            "repeated_ids": ["transfer_id"],
+            "repeated_keys": ["transfer_id", "src", "dst", "timestamp"],
+        }
         for name, columns in keys.items():
             repeated = rows.filter(~pl.struct(columns).hash().is_first_distinct())["step"]
             scores[name] = np.bincount(repeated.to_numpy(), minlength=len(steps)) * (steps > 0)

@@ -1,15 +1,19 @@
 """What a bank derives from each ingested snapshot and keeps outside the graph store."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.store import StreamStore
 
 
 @dataclass(frozen=True, kw_only=True)
 class DerivedData:
     """Immutable values that describe one snapshot. A round pins them together with its graph."""
+
+    stream: StreamReport = field(default_factory=StreamReport)
 
 
 class DerivedStores:
@@ -19,7 +23,7 @@ class DerivedStores:
     """
 
     def __init__(self, state_directory: Path) -> None:
-        self._state_directory = state_directory
+        self._stream = StreamStore(state_directory / "stream")
 
     def record_snapshot(
         self, snapshot: Graph, previous: Graph | None, model_version: ModelVersion
@@ -34,8 +38,9 @@ class DerivedStores:
                 None for the first snapshot of a graph store, and for a repeated call.
             model_version: The latest version that the bank has received.
         """
-        return DerivedData()
+        incidents = model_version.entry.incidents if model_version.entry else None
+        return DerivedData(stream=self._stream.record_snapshot(snapshot, incidents))
 
     def load_snapshot(self, snapshot: Graph) -> DerivedData:
         """Return what was recorded for `snapshot`, or empty values, without writing."""
-        return DerivedData()
+        return DerivedData(stream=self._stream.load_report(snapshot))

@@ -24,6 +24,7 @@ from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import (
     MIN_ACCOUNT_COUNT,
+    ROW_FAULT_KINDS,
     Diagnosis,
     ScoreReport,
     check_reportable,
@@ -141,6 +142,8 @@ class ScoredGraphs:
 
     def repair_snapshot(self, diagnosis: Diagnosis, model_version: ModelVersion) -> None:
         """Replace the current overlay with a new repair, unless a later snapshot comes first."""
+        if diagnosis.kind not in ROW_FAULT_KINDS:
+            return
         with lock_whole_graph_work(self._record_path.parent), use_background_pool():
             self._repair_snapshot(diagnosis, model_version)
 

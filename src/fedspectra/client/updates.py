@@ -2,9 +2,14 @@
 
 import zlib
 
+from msgspec.structs import replace
+
 from fedspectra.client.scored_graphs import ScoredGraph
 from fedspectra.learning import train_update
 from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.evidence import STREAM_SOURCE
+from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.update import ModelVersion, Update
 
 
@@ -15,4 +20,14 @@ def create_update(pinned: ScoredGraph, model_version: ModelVersion, client_id: C
     result = train_update(
         pinned.graph, model_version.parameters, policy.model, policy.training, seed
     )
-    return Update(pinned.graph.version, result.delta, pinned.report, result.validation)
+    report = create_report(pinned, model_version.entry)
+    return Update(pinned.graph.version, result.delta, report, result.validation)
+
+
+def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport:
+    """Return the scores of `pinned`, with its evidence since the cursor in the bank's `entry`."""
+    report, stream = pinned.report, pinned.derived.stream
+    if not stream.intervals:
+        return report
+    evidence = stream.select_evidence(entry.cursors.get(STREAM_SOURCE) if entry else None)
+    return replace(report, evidence=report.evidence | {STREAM_SOURCE: evidence}, feed=stream.feed)

@@ -12,9 +12,10 @@ INITIAL_PERIOD = 3600
 """The export period that is assumed until one has been measured."""
 MAX_ROUND_SECONDS = 3600
 """One report adds at most this much staleness, since a bank that was away may still be reading."""
-MIN_SHIFT = 1500
-"""A smaller change of a feed's offset is jitter of its export job."""
+MIN_SHIFT = 5400
+"""A smaller change of a feed's offset is daylight saving time, or jitter of its export job."""
 _PAUSE_COUNT = 5
+_JITTER, _OFFSET_STEP = 900, 60
 _FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
 
 
@@ -60,6 +61,7 @@ def observe_feed(
         has_delivered=has_delivered,
     )
     pause = now - previous.delivered_at
+    period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
     if has_delivered or feed.max_pause is None:
         clock = replace(
             clock,
@@ -68,9 +70,9 @@ def observe_feed(
             longest_pause=max(clock.longest_pause - pause // 24, pause),
         )
         scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if clock.is_shifted else _HEALTHY}
-        return clock, replace(template, weight=1.0 if clock.is_shifted else 4.0, scores=scores)
+        weight = 1.0 if clock.is_shifted else max(min(pause, period) / SLOT_SECONDS, 1.0)
+        return clock, replace(template, weight=weight, scores=scores)
 
-    period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
     # A bank that has only dates cannot tell its routine pauses from its history.
     routine_pause = max(feed.max_pause, clock.longest_pause if feed.latest_time is None else 0)
     overdue = min(pause - period - routine_pause, now - previous.reported_at, MAX_ROUND_SECONDS)
@@ -101,8 +103,9 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    is_explained = abs(shift - clock.jump) < MIN_SHIFT + abs(clock.jump) // 4
+    is_explained = abs(clock.jump) >= MIN_SHIFT and abs(shift - clock.jump) < MIN_SHIFT // 2
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return replace(clock, is_shifted=True)
-    step = max(min(shift, SLOT_SECONDS // 5), -SLOT_SECONDS // 5)
+    # Following jitter too would let all offsets drift together.
+    step = 0 if abs(shift) <= _JITTER else max(min(shift, _OFFSET_STEP), -_OFFSET_STEP)
     return replace(clock, is_shifted=False, offset=clock.offset + step)

@@ -73,7 +73,9 @@ class Detector:
             banks[client_id] = replace(bank, clock=bank.clock and align_clock(bank.clock, now))
         return DetectorState(time=now, banks=dict(sorted(banks.items())))
 
-    def _copy_bank(self, client_id: ClientId, accepted_baselines: Collection[ClientId]) -> BankState:
+    def _copy_bank(
+        self, client_id: ClientId, accepted_baselines: Collection[ClientId]
+    ) -> BankState:
         """Return a copy of a bank's record in the parent, after any acceptance by an operator."""
         bank = self.parent.banks.get(client_id, BankState()).copy()
         if client_id in accepted_baselines:

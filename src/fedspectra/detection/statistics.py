@@ -4,6 +4,10 @@ from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import CLOCK_STATISTICS, STREAM_STATISTICS
 
 STATISTICS: dict[str, Statistic] = {
-    statistic.name: statistic for statistic in (*STREAM_STATISTICS, *CLOCK_STATISTICS,)
+    statistic.name: statistic
+    for statistic in (
+        *STREAM_STATISTICS,
+        *CLOCK_STATISTICS,
+    )
 }
 SOURCES = frozenset(statistic.source for statistic in STATISTICS.values())

@@ -128,7 +128,7 @@ STREAM_STATISTICS = (
         meaning="Ordinary amounts have been replaced by far larger or far smaller ones.",
         kind="amount_scale",
         advice="Check the unit and the decimal separator of the amount column.",
-        min_error=0.08,
+        min_error=0.2,
         has_common_mode=True,
     ),
 )
@@ -143,8 +143,7 @@ CLOCK_STATISTICS = (
         advice="Check that the export job runs, and the client's log for a failed ingest.",
         source=CLOCK_SOURCE,
         threshold=22.0,
-        drift=1.0,
-        closing_slots=1.0,
+        closing_slots=9.0,
         half_trust_level=0.2,
     ),
     Statistic(
@@ -154,8 +153,6 @@ CLOCK_STATISTICS = (
         advice="Check the time zone and the unit of the timestamp column.",
         source=CLOCK_SOURCE,
         threshold=3.0,
-        drift=1.0,
-        closing_slots=2.0,
     ),
 )
 """Computed by the coordinators, from the banks' clocks."""

@@ -23,7 +23,9 @@ def compute_trust(
     if get_open_incident(bank.incidents):
         trust, max_trust = policy.flagged_trust, 1.0
     else:
-        share = _compute_faulty_share(bank, contribution.feed.window_start) if contribution.feed else 0
+        share = (
+            _compute_faulty_share(bank, contribution.feed.window_start) if contribution.feed else 0
+        )
         trust = max(1 - share / DISTRUSTED_SHARE, policy.flagged_trust)
         max_trust = min((finding.trust for finding in findings), default=1.0)
     unrepaired_share = (contribution.repaired_scores or {}).get(UNREPAIRED_SHARE, 1.0)

@@ -53,8 +53,8 @@ class Baseline(msgspec.Struct, frozen=True):
         shape = moments.shape[1:3]
         baseline = cls(np.full(shape, np.nan), np.zeros(shape), np.ones(shape))
         if len(summaries) >= MIN_HISTORY_SLOT_COUNT:
-            for index in np.ndindex(shape):
-                baseline.rates[index], baseline.tolerances[index] = _fit_rate(moments[:, *index])
+            for cell in np.ndindex(shape):
+                baseline.rates[cell], baseline.tolerances[cell] = _fit_rate(moments[:, *cell])
         for index, statistic in enumerate(STREAM_STATISTICS):
             baseline.tolerances[index] = np.hypot(baseline.tolerances[index], statistic.min_error)
         deviations = baseline.standardize(summaries, np.zeros(shape)).values

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
 from fedspectra.signature.stream.slots import Floats
 
+HORIZON = 3
+"""A key that has not occurred for this many decay distances has a count of 0."""
 _BUCKET_SIZE = 8
 _LOAD_FACTOR = 0.7
 
@@ -59,7 +61,8 @@ def _add_keys(
         for candidate in range(start, start + _BUCKET_SIZE):
             if tags[candidate] == tag:
                 entry, distance = candidate, abs(positions[index] - last_positions[candidate])
-                count = last_counts[entry] * math.exp(-distance / decay_distance)
+                if distance <= HORIZON * decay_distance:
+                    count = last_counts[entry] * math.exp(-distance / decay_distance)
                 break
             if last_positions[candidate] < last_positions[entry]:
                 entry = candidate

@@ -40,7 +40,9 @@ def fit_ceilings(history: Rows) -> dict[str, float]:
     if transfers.amount is None or history.is_ordinary.mean() < _MIN_ORDINARY_SHARE:
         return ceilings
     delays = history.copy_delays
-    chance = float(np.mean((delays > SLOT_SECONDS) & (delays <= _CONTROL_SLOT_COUNT * SLOT_SECONDS)))
+    chance = float(
+        np.mean((delays > SLOT_SECONDS) & (delays <= _CONTROL_SLOT_COUNT * SLOT_SECONDS))
+    )
     if transfers.end_to_end_key is not None and np.mean(transfers.end_to_end_key > 0) > 0.5:
         ceilings["near_copies"] = 0.005 + chance
     elif has_seconds:

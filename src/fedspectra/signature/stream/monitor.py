@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple, Self
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -16,12 +16,10 @@ from fedspectra.signature.stream.profile import Profile
 from fedspectra.signature.stream.reader import ReadPlan, RowReader
 from fedspectra.signature.stream.report import create_intervals, merge_intervals, round_time
 from fedspectra.signature.stream.slots import (
-    DAY_SECONDS,
     HOUR_SECONDS,
     MAX_SLOT_COUNT,
     Clock,
     Floats,
-    is_clock_change,
 )
 from fedspectra.signature.stream.summaries import (
     STATISTIC_INDICES,
@@ -35,7 +33,9 @@ PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 _WARM_UP_SLOT_COUNT = 24
 _PARTIAL_SLOT_WEIGHT = 0.25
 _MAX_ACCOUNT_GROWTH = 1.02
-_NOVELTY_INDICES = [STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs", "dense_block")]
+_NOVELTY_INDICES = [
+    STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs", "dense_block")
+]
 
 
 class MonitorState(msgspec.Struct, kw_only=True):
@@ -108,6 +108,14 @@ class StreamMonitor:
         edges = edges[-_WARM_UP_SLOT_COUNT - 1 :]
         return cls(state, reader), create_intervals(edges, deviations, 1.0, snapshot=1)
 
+    @classmethod
+    def resume(cls, state: MonitorState, graph: Graph, stop: int) -> Self:
+        """Return the monitor of a stored `state` that has scored the rows before `stop`."""
+        reader = RowReader(state.plan, graph)
+        start = max(stop - 2 * state.plan.lookback * state.plan.stride, 0)
+        reader.read_rows(graph, start, stop, None)
+        return cls(state, reader)
+
     def is_fit_due(self, window_start: float, incidents: Sequence[Incident]) -> bool:
         """Return whether to replace this monitor with a `fit` to the window since `window_start`.
 
@@ -128,7 +136,9 @@ class StreamMonitor:
     ) -> tuple[Interval, ...]:
         """Return the scores of the next delivery, the rows `start:stop` of `graph`."""
         state = self.state
-        if start == stop or not (delivery := self._reader.read_rows(graph, start, stop, state.clock)):
+        if start == stop or not (
+            delivery := self._reader.read_rows(graph, start, stop, state.clock)
+        ):
             return ()
         self._update_baseline(incidents)
         sample, rows = delivery
@@ -156,7 +166,7 @@ class StreamMonitor:
         return FeedStatus(
             window_start=HOUR_SECONDS * round(window_start / HOUR_SECONDS),
             latest_time=None if state.plan.is_date_only else round_time(clock.latest_time),
-            clock_jump=0 if is_clock_change(clock.jump) else round_time(clock.jump),
+            clock_jump=round_time(clock.jump),
             max_pause=SLOT_SECONDS * 2 ** math.ceil(math.log2(pause)) if pause >= 1 else 0,
             has_baseline=len(state.history) >= MIN_HISTORY_SLOT_COUNT,
         )

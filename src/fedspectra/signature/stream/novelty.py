@@ -13,7 +13,7 @@ from fedspectra.signature.stream.slots import Floats, Mask
 STRATUM_COUNT = 2
 _AMOUNT_CLASS_COUNT = 6
 _COARSE_CELL_COUNT = 4 * _AMOUNT_CLASS_COUNT
-_ACTIVITY_EDGES = np.array([0.05, 1.0, 4.0, 30.0])
+_ACTIVITY_EDGES = np.array([0.01, 1.0, 4.0, 30.0])
 _FINE_CELL_COUNT = _COARSE_CELL_COUNT * (len(_ACTIVITY_EDGES) + 1) ** 2
 _MIN_CELL_ROW_COUNT = 50
 _MIN_CELL_MEAN = 0.05
@@ -58,7 +58,9 @@ class NoveltyModel(msgspec.Struct, frozen=True):
         if rows.transfers.amount is None or not len(self.amount_edges):
             is_small = (rows.endpoint_keys[:, 0] ^ rows.endpoint_keys[:, 1]) >> np.uint64(63) == 0
         else:
-            is_small = np.abs(rows.transfers.amount) <= self.amount_edges[_AMOUNT_CLASS_COUNT // 2 - 1]
+            is_small = (
+                np.abs(rows.transfers.amount) <= self.amount_edges[_AMOUNT_CLASS_COUNT // 2 - 1]
+            )
         return is_small, ~is_small
 
     def measure_rows(self, rows: Rows, strata: tuple[Mask, Mask]) -> dict[str, Moments]:
@@ -85,6 +87,9 @@ class NoveltyModel(msgspec.Struct, frozen=True):
         activity_cells = levels[:, 0] * (len(_ACTIVITY_EDGES) + 1) + levels[:, 1]
         products = (rows.activities[:, 0] + 1) * (rows.activities[:, 1] + 1)
         return {
-            "new_pairs": (1.0 * rows.is_new_pair, cells + _COARSE_CELL_COUNT * activity_cells),
+            "new_pairs": (
+                rows.is_new_pair.astype(float),
+                cells + _COARSE_CELL_COUNT * activity_cells,
+            ),
             "dormant_pairs": (rows.is_new_pair / np.sqrt(np.sqrt(products)), cells),
         }

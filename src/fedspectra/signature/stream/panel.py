@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
 from fedspectra.graph.ids import compute_node_keys, mix_codes
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats, Mask
+from fedspectra.signature.stream.slots import Mask
 
 GROUP_NAMES = ("silent_accounts", "silent_counterparties", "silent_banks", "silent_channels")
 """Own accounts and external ones, as sender or receiver; counterparty banks by direction; and the
@@ -78,7 +78,9 @@ def list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
     if transfers.src_bank is not None and transfers.dst_bank is not None:
         bank_keys = _hash_bank_codes(rows.bank_codes)
         columns.append(
-            np.where(rows.is_own[:, 0], bank_keys[transfers.dst_bank], ~bank_keys[transfers.src_bank])
+            np.where(
+                rows.is_own[:, 0], bank_keys[transfers.dst_bank], ~bank_keys[transfers.src_bank]
+            )
         )
     return np.column_stack(columns)
 

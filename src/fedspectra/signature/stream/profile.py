@@ -63,7 +63,9 @@ class Profile(msgspec.Struct, kw_only=True):
             last_seconds=np.empty(0),
         )
 
-    def measure_rows(self, sample: Sample, rows: Rows, is_incident_open: bool) -> dict[str, Moments]:
+    def measure_rows(
+        self, sample: Sample, rows: Rows, is_incident_open: bool
+    ) -> dict[str, Moments]:
         """Return the moments of the next `rows`, which were taken from `sample`.
 
         A key is the name of a statistic, followed by `/` and the stratum if it has strata.

@@ -10,7 +10,7 @@ from fedspectra.graph.ids import mix_codes
 from fedspectra.graph.row_keys import hash_rows
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.signature.stream.counter import DecayingCounter
+from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
 from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats, Mask, Slots
 
@@ -56,7 +56,8 @@ class Rows:
     def sum_by_slot(self, values: NDArray[Any]) -> Floats:
         """Return the sum of the per-row `values` in each slot."""
         if self.slots.count == 1:
-            return values.sum(dtype=np.float64, keepdims=True)
+            total = np.count_nonzero(values) if values.dtype == np.bool_ else values.sum()
+            return np.array([total], np.float64)
         return np.bincount(self.slot_indices, values, self.slots.count).astype(np.float64)
 
 
@@ -76,7 +77,9 @@ class RowIndex:
         self._pairs = DecayingCounter(lookback, lookback)
         self._copies = DecayingCounter(lookback, DAY_SECONDS)
         self._ids = DecayingCounter(lookback * graph.has_column("transfer_key"), DAY_SECONDS)
-        self._activities = DecayingCounter(min(lookback, 2 * graph.node_count), lookback / 3)
+        self._activities = DecayingCounter(
+            1.5 * min(lookback, graph.node_count), lookback / HORIZON
+        )
         self._bursts = DecayingCounter(32 * rows_per_slot, _BURST_SLOT_COUNT * rows_per_slot)
         self._partners = DecayingCounter(8 * self._partner_distance, self._partner_distance)
 
@@ -106,7 +109,8 @@ class RowIndex:
             self._partners, endpoint_keys[is_partner], numbers[is_partner]
         )
         activities = _count_endpoints(self._activities, endpoint_keys, numbers)
-        usual_shares = activities / np.minimum(numbers, self._activities.decay_distance)[:, None]
+        activities /= -np.expm1(-numbers / self._activities.decay_distance)[:, None]
+        usual_shares = activities / self._activities.decay_distance
         recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers)
         recent_shares = (recent_counts - 2) / (_BURST_MULTIPLE * self._bursts.decay_distance)
         is_routine = is_current & _holds_for_both(recent_shares <= usual_shares)

@@ -1,7 +1,7 @@
 """Cuts a delivery, the rows that one ingest appended, into slots of the data's time."""
 
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -105,7 +105,7 @@ def assign_dated_slots(dates: Floats, clock: Clock | None, rows_per_slot: float)
         edges=edges,
         order=order,
         indices=indices,
-        times=(clock.slot_count + indices) * float(SLOT_SECONDS),
+        times=((clock.slot_count + indices) * SLOT_SECONDS).astype(np.float64),
         is_timed=np.zeros(len(dates), np.bool_),
         is_current=dates[order] >= clock.time - DAY_SECONDS,
         clock=Clock(float(edges[-1]), float(edges[-1]), slot_count=clock.slot_count + count),
@@ -115,11 +115,6 @@ def assign_dated_slots(dates: Floats, clock: Clock | None, rows_per_slot: float)
 def is_calendar_time(timestamps: Floats) -> Mask:
     """Return whether each of `timestamps` is neither missing nor a placeholder such as 0."""
     return (timestamps > _CALENDAR_RANGE[0]) & (timestamps < _CALENDAR_RANGE[1])
-
-
-def is_clock_change(seconds: Any) -> Any:
-    """Return whether a jump of `seconds` can be the start or end of daylight saving time."""
-    return abs(abs(seconds) - HOUR_SECONDS) < SLOT_SECONDS
 
 
 def _estimate_times(timestamps: Floats, clock: Clock | None) -> tuple[Floats, Mask]:

@@ -137,7 +137,8 @@ class StreamStore:
         """Replace the monitor with one that has read the rows before `stop`."""
 
         def scan_rows() -> None:
-            assert (log := self._log) is not None
+            log = self._log
+            assert log is not None
             is_date_only = snapshot.time_kind == "date"
             self._monitor = self._graph = None
             if log.state and log.state.plan.is_date_only == is_date_only and not must_fit:

@@ -37,7 +37,9 @@ def measure_volume(
     missing_counts = _track_pauses(counts, expected, pauses, state[:_PAUSE_FIELD_COUNT])
     moments = {
         "volume": Moments(np.maximum(expected - counts, -expected / 2), expected, expected),
-        "missing_backlog": Moments(missing_counts, np.where(missing_counts, missing_counts, counts)),
+        "missing_backlog": Moments(
+            missing_counts, np.where(missing_counts, missing_counts, counts)
+        ),
     }
     return moments, expected
 

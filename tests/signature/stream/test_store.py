@@ -1,0 +1,124 @@
+import shutil
+
+import polars as pl
+import pytest
+
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.tables import BankSource
+from fedspectra.signature.stream import files, store
+from fedspectra.signature.stream.store import StreamStore
+from tests.signature.stream.feeds import HISTORY_END, create_feed
+
+
+class Bank:
+    def __init__(self, directory):
+        self.directory, self.feed = directory, create_feed(history_days=2)
+        (directory / "parts").mkdir(parents=True)
+        self.feed.account_ids.to_frame("account_id").write_parquet(directory / "accounts.parquet")
+        self.source = BankSource(
+            accounts=directory / "accounts.parquet", transfers=directory / "parts"
+        )
+        self.restart()
+        self.append_part(0)
+
+    def restart(self):
+        self.graphs = GraphStore(self.directory / "graphs")
+        self.stream = StreamStore(self.directory / "stream")
+
+    def write_part(self, step, suffix=""):
+        rows = self.feed.transfers.filter(pl.col("step") == step).drop("step")
+        rows.write_parquet(self.directory / "parts" / f"{step}{suffix}.parquet")
+
+    def record_snapshot(self):
+        snapshot = self.graphs.ingest(self.source) or self.graphs.get_latest()
+        return self.stream.record_snapshot(snapshot, ())
+
+    def append_part(self, step, suffix=""):
+        self.write_part(step, suffix)
+        return self.record_snapshot()
+
+
+@pytest.fixture
+def bank(tmp_path):
+    return Bank(tmp_path / "bank")
+
+
+def list_scored_steps(report):
+    steps = [(interval.end_time - HISTORY_END) // 300 for interval in report.intervals]
+    return [step for step in steps if step > 0]
+
+
+def test_bank_without_an_append_stores_and_reports_nothing(bank):
+    assert bank.record_snapshot().feed is None
+    assert not (bank.directory / "stream").exists()
+
+
+def test_restart_repeats_the_report_and_continues_with_the_same_scores(bank, tmp_path):
+    report = bank.append_part(1)
+    bank.restart()
+    assert bank.stream.load_report(bank.graphs.get_latest()) == report == bank.record_snapshot()
+    uninterrupted = Bank(tmp_path / "other")
+    uninterrupted.append_part(1)
+    scores, expected = (each.append_part(2).intervals[-1].scores for each in (bank, uninterrupted))
+    assert scores.keys() == expected.keys()
+    assert all(abs(scores[name].deviation - expected[name].deviation) <= 0.5 for name in scores)
+
+
+def test_rebuilt_graph_store_scores_exactly_the_parts_that_are_new(bank):
+    bank.append_part(1)
+    bank.append_part(2)
+    shutil.rmtree(bank.directory / "graphs")
+    bank.write_part(2, "_again")
+    bank.restart()
+    report = bank.record_snapshot()
+    assert list_scored_steps(report) == [1, 2, 2]
+    assert report.intervals[-1].scores["identical_rows"].rate == 1.0
+
+
+def test_rewritten_part_is_not_scored_again_and_leaves_no_gap(bank):
+    bank.append_part(1)
+    bank.feed = type(bank.feed)(**vars(bank.feed) | {"transfers": bank.feed.transfers.reverse()})
+    bank.write_part(1)
+    assert bank.append_part(2).feed.max_pause is None
+    assert list_scored_steps(bank.append_part(3)) == [1, 2, 3]
+
+
+def test_expiry_of_the_history_changes_no_position(bank):
+    bank.append_part(1)
+    (bank.directory / "parts" / "0.parquet").unlink()
+    assert list_scored_steps(bank.append_part(2)) == [1, 2]
+    bank.restart()
+    report = bank.append_part(3)
+    assert list_scored_steps(report) == [1, 2, 3]
+    assert report.feed.has_baseline
+
+
+@pytest.mark.parametrize("pattern", ["stream.msgpack", "history-*"])
+def test_damaged_log_is_learned_again(bank, pattern, caplog):
+    bank.append_part(1)
+    (path,) = (bank.directory / "stream").glob(pattern)
+    path.write_bytes(path.read_bytes()[:-1] + b"?")
+    bank.restart()
+    assert list_scored_steps(bank.append_part(2)) == [1, 2]
+    assert "Learning the baseline again" in caplog.text
+
+
+def test_failed_write_scores_the_part_once_when_it_is_retried(bank, monkeypatch):
+    bank.append_part(1)
+
+    def fail_write(*_):
+        raise OSError("no space left")
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="no space"):
+        patch.setattr(files, "write_atomically", fail_write)
+        bank.append_part(2)
+    report = bank.record_snapshot()
+    assert list_scored_steps(report) == [1, 2]
+    assert report.intervals[-1].scores["identical_rows"].deviation <= 0
+
+
+def test_large_history_is_read_in_the_background(bank, monkeypatch):
+    monkeypatch.setattr(store, "MAX_SAMPLE_ROW_COUNT", 1000)
+    assert not bank.append_part(1).intervals
+    bank.stream._scan.result()
+    assert list_scored_steps(bank.append_part(2)) == [1, 2]
