@@ -31,12 +31,12 @@ from fedspectra.coordinator.pipeline.publication import (
 )
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.pki.tls import create_client_context
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.transport import ConnectionPool
 from fedspectra.weighting import create_initial_state
 
 BANK_COUNT = 20
@@ -79,7 +79,7 @@ class ReplicaProcesses:
     async def _wait_until_ready(self, index: int) -> None:
         address = self.addresses[index]
         context = create_client_context(self.directory / "operator")
-        with contextlib.closing(ConnectionPool(address.host, address.port, context)) as pool:
+        async with ConnectionPool(address.host, address.port, context) as pool:
             while True:
                 with contextlib.suppress(OSError):
                     response = await pool.send_request("GET", "/readyz", inactivity_timeout=1)

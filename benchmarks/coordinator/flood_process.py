@@ -13,8 +13,8 @@ import uvloop
 
 from benchmarks.coordinator.workload import Workload
 from fedspectra.pki.tls import create_client_context
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
+from fedspectra.transport import ConnectionPool
 
 FLOODING_CLIENT = "flooding-bank"
 _DOWNLOAD_CONNECTION_COUNT = 100

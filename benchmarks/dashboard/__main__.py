@@ -20,7 +20,6 @@ import uvloop
 
 from benchmarks.dashboard.history import compute_signatures, write_history
 from benchmarks.replicas import create_replica_command
-from fedspectra.client.transport import Transport
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.dashboard.budget import TIME_SHARE
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
@@ -28,6 +27,7 @@ from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import ScoreReport, Signature
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import encode_update
+from fedspectra.transport import Transport
 
 PARAMETERS = {"weight": np.ones(16_384, np.float32)}
 PAGES = {

@@ -58,8 +58,9 @@ def report_run(options: argparse.Namespace) -> None:
     async def read_all_versions() -> None:
         history = WallClockHistory(options.directory / "history")
         observer = Observer(options.directory / "kits" / "operator", history)
-        with contextlib.closing(history), contextlib.closing(observer):
-            await observer.read_all_versions(list(observer.pools))
+        with contextlib.closing(history):
+            async with contextlib.aclosing(observer):
+                await observer.read_all_versions(list(observer.pools))
 
     asyncio.run(read_all_versions())
     summary = summarize_run(options.directory, options.dataset)

@@ -6,14 +6,12 @@ import contextlib
 import msgspec
 import numpy as np
 
-from fedspectra.client.transport import Transport
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.server import serve_https
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol import wire
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
@@ -21,6 +19,7 @@ from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.status import ClusterStatus
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import Receipt, decode_message
+from fedspectra.transport import ConnectionPool, Transport
 from tests.polling import TIMEOUT, wait_until
 
 INITIAL_PARAMETERS = {"bias": np.zeros(3, np.float32), "weight": np.zeros((4, 5), np.float32)}
@@ -92,7 +91,7 @@ class Cluster:
     async def request_replica(self, index, name, method, path, body=b""):
         address = self.addresses[index]
         context = create_client_context(self.get_kit_directory(name))
-        with contextlib.closing(ConnectionPool(address.host, address.port, context)) as pool:
+        async with ConnectionPool(address.host, address.port, context) as pool:
             return await pool.send_request(method, path, [body], inactivity_timeout=TIMEOUT)
 
     async def revoke(self, client_id):

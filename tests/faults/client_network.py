@@ -5,7 +5,7 @@ import contextlib
 import contextvars
 import random
 
-from fedspectra.protocol.connection import ConnectionPool, Response
+from fedspectra.transport import ConnectionPool, Response
 from tests.faults.failpoints import replace_function
 from tests.faults.history import HistoryWriter
 from tests.faults.recorder import UPDATES_PATH, send_recorded_request
@@ -23,7 +23,7 @@ class ClientNetwork:
         self._duplicates: set[asyncio.Task] = set()
         self.impair_requests()
         replace_function(
-            "fedspectra.protocol.connection:ConnectionPool.send_request",
+            "fedspectra.transport:ConnectionPool.send_request",
             lambda _: lambda *arguments, **options: self._send_request(*arguments, **options),
         )
 

@@ -219,7 +219,7 @@ async def observe_cluster(directory: Path, settings: ClusterSettings) -> AsyncIt
     """Yield the cluster in `directory` with its observer running. No process outlives the block."""
     cluster = Cluster(directory, settings)
     observation = asyncio.create_task(cluster.observer.run())
-    cluster.resources.callback(cluster.observer.close)
+    cluster.resources.push_async_callback(cluster.observer.aclose)
     cluster.resources.push_async_callback(asyncio.wait, [observation])
     cluster.resources.callback(observation.cancel)
     try:

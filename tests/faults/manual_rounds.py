@@ -29,7 +29,7 @@ class ManualBank(DirectClient):
     def __init__(self, cluster: Cluster, name: str) -> None:
         super().__init__(cluster.directory / "kits" / "banks" / name, cluster.history)
         self._parameters = cluster.settings.parameters
-        cluster.resources.callback(self.close)
+        cluster.resources.push_async_callback(self.aclose)
 
     def create_body(self, base_version: int, **overrides) -> bytes:
         """Return a new update. `overrides` replace fields of `Update`."""

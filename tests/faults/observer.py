@@ -9,8 +9,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from fedspectra.pki.tls import create_client_context
-from fedspectra.protocol.connection import ConnectionPool, Response
 from fedspectra.protocol.kit import read_kit
+from fedspectra.transport import ConnectionPool, Response
 from tests.faults.history import FinalRead, HistoryWriter
 from tests.faults.recorder import format_replica, send_recorded_request
 
@@ -62,9 +62,9 @@ class DirectClient:
         description = f"{replica} answers {path}"
         return await wait_until(description, lambda: self.try_request(replica, path, body))
 
-    def close(self) -> None:
+    async def aclose(self) -> None:
         for pool in self.pools.values():
-            pool.close()
+            await pool.close()
 
 
 class Observer(DirectClient):

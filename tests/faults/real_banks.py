@@ -13,9 +13,9 @@ from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
 from fedspectra.graph.tables import BankSource
 from fedspectra.learning import create_initial_parameters
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
+from fedspectra.transport import ConnectionPool
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 from tests.faults.cluster import Cluster, ClusterSettings
 from tests.faults.observer import POLL_INTERVAL

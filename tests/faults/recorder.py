@@ -2,9 +2,9 @@
 
 import time
 
-from fedspectra.protocol.connection import ConnectionPool, Response
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import MODEL_LENGTH_HEADER
+from fedspectra.transport import ConnectionPool, Response
 from tests.faults.history import Exchange, HistoryWriter, Submission
 
 UPDATES_PATH = "/v1/updates"

@@ -6,10 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.client.transport import Transport
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import Digest, compute_digest
-from fedspectra.protocol.connection import Response
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import decode_tensors
@@ -21,8 +19,9 @@ from fedspectra.protocol.wire import (
     SignedHeader,
     VersionHeader,
     VersionNotice,
-    decode_message,
+    decode_reply,
 )
+from fedspectra.transport import Response, Transport
 
 
 @dataclass(frozen=True)
@@ -36,7 +35,7 @@ class KnownVersion:
     @classmethod
     def from_signed_header(cls, signed_header: SignedHeader) -> "KnownVersion":
         """Parse `signed_header`, whose signature the caller has checked."""
-        header = decode_message(signed_header.header, VersionHeader)
+        header = decode_reply(signed_header.header, VersionHeader)
         return cls(signed_header, header, compute_digest(signed_header.header.encode()))
 
 
@@ -102,9 +101,9 @@ class VersionClient:
         return download
 
     async def _verify_download(self, response: Response, timeout: float | None) -> Download:
-        model_length = int(response.headers[MODEL_LENGTH_HEADER.lower()])
+        model_length = int(response.headers[MODEL_LENGTH_HEADER])
         model = response.body[:model_length]
-        notice = decode_message(response.body[model_length:], VersionNotice)
+        notice = decode_reply(response.body[model_length:], VersionNotice)
         signed = notice.signed_header
         if not self._verifier.is_valid(signed.header.encode(), signed.signature):
             raise VerificationError("the version header's signature is invalid")
@@ -115,7 +114,7 @@ class VersionClient:
             path = f"/v1/versions/{header.version}/policy"
             content = (await self.request("GET", path, timeout=timeout)).body
             _check_digest(content, header.policy_digest, f"the policy of version {header.version}")
-            self._policies[header.policy_digest] = decode_message(content, Policy)
+            self._policies[header.policy_digest] = decode_reply(content, Policy)
         model_version = ModelVersion(
             version=header.version,
             policy=self._policies[header.policy_digest],

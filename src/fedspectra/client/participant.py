@@ -9,15 +9,16 @@ from typing import NoReturn, Self
 
 from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
-from fedspectra.client.transport import Transport
 from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import (
     Receipt,
     RejectedError,
-    decode_message,
+    decode_reply,
     encode_update,
 )
+from fedspectra.transport import Transport
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +38,11 @@ class Participant:
         self._versions = VersionClient(self._transport, kit_directory)
         self._outbox = Outbox(state_directory)
         self.client_id: ClientId = self._transport.kit.name
+
+    @property
+    def last_contact_at(self) -> float | None:
+        """Unix time of the latest reply of any replica, or None before the first."""
+        return self._transport.last_contact_at
 
     async def __aenter__(self) -> Self:
         return self
@@ -73,7 +79,11 @@ class Participant:
                 if (start_delay := download.round_starts_at - time.monotonic()) > 0:
                     await asyncio.sleep(start_delay)
                 record = self._create_record(download, await produce_update(download.model_version))
-                await asyncio.to_thread(self._outbox.save, record)
+                try:
+                    await asyncio.to_thread(self._outbox.save, record)
+                except StorageError as error:
+                    # After a restart the bank would train again, and only one update would count.
+                    logger.warning("%s: %s; sending it unsaved", self.client_id, error)
                 download = await self._deliver_update(record.body)
 
     async def _resume(self) -> Download:
@@ -114,4 +124,4 @@ class Participant:
 
     async def _send_update(self, body: bytes) -> Receipt:
         response = await self._versions.request("POST", "/v1/updates", body)
-        return decode_message(response.body, Receipt)
+        return decode_reply(response.body, Receipt)

@@ -6,9 +6,11 @@ from pathlib import Path
 from typing import Literal
 
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, read_kit_file
 from fedspectra.protocol.policy import Policy
+from fedspectra.transport import ConnectionPool
 
 GENESIS_FILE = "genesis.json"
 
@@ -55,6 +57,11 @@ class ReplicaConfig:
         if is_loopback(host):
             return "127.0.0.1" if host == "localhost" else host
         return "::" if ":" in host else "0.0.0.0"
+
+    def create_peer_pools(self) -> dict[str, ConnectionPool]:
+        """Return a connection pool for each other replica, by name. Peers use no proxy."""
+        context = create_client_context(self.kit_directory)
+        return {peer.name: ConnectionPool(peer.host, peer.port, context) for peer in self.peers}
 
 
 def is_loopback(host: str) -> bool:

@@ -20,9 +20,7 @@ from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.repair import Repairer
 from fedspectra.coordinator.storage.replication import ReplicatedStore
-from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import Digest
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
 from fedspectra.protocol.wire import VersionHeader
@@ -45,8 +43,7 @@ class Replica:
         self.metadata = MetadataStore(self.member.gateway)
         names = [address.name for address in config.replicas]
         self.health = HealthMonitor(config.name, names, self.metadata, self._create_heartbeat)
-        context = create_client_context(config.kit_directory)
-        pools = {peer.name: ConnectionPool(peer.host, peer.port, context) for peer in config.peers}
+        pools = config.create_peer_pools()
         disk = DiskStore(config.data_directory)
         self.store = ReplicatedStore(disk, pools, self.health)
         self.chain = VersionChain(self.store)

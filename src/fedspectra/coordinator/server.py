@@ -27,7 +27,6 @@ _COLLECTION_INTERVAL = 60.0
 """The traceback of a failed request is a reference cycle of a few objects that can hold megabytes
 of payload, so the threshold alone does not bound the memory."""
 _DESCRIPTOR_LIMIT = 1 << 16
-_CONNECTION_BACKLOG = 4096
 
 
 def serve_replica(config: ReplicaConfig) -> None:
@@ -79,7 +78,7 @@ def _open_listener(config: ReplicaConfig) -> socket.socket:
     host, port = config.listen_host, config.address.port
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        return socket.create_server((host, port), family=family, backlog=_CONNECTION_BACKLOG)
+        return socket.create_server((host, port), family=family)
     except OSError as error:
         raise ConfigurationError(
             f"{config.name} cannot listen on {host}:{port}: {error}"

@@ -13,6 +13,17 @@ from fedspectra.pki.keys import CertificateError, read_private_key
 logger = logging.getLogger(__name__)
 
 
+class _LoggedHandshake(ssl.SSLObject):
+    """Logs a refused client certificate, which the event loop would drop silently."""
+
+    def do_handshake(self) -> None:
+        try:
+            super().do_handshake()
+        except ssl.SSLCertVerificationError as error:
+            logger.warning("refused a client's certificate: %s", error.verify_message)
+            raise
+
+
 class _KitContext(ssl.SSLContext):
     """A context that checks the kit's certificate file before each new connection."""
 
@@ -31,23 +42,17 @@ class _KitContext(ssl.SSLContext):
         self.loaded_certificate = certificate
 
     def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
-        self._refresh_certificate()
-        return super().wrap_bio(*arguments, **options)
-
-    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
-        self._refresh_certificate()
-        return super().wrap_socket(*arguments, **options)
-
-    def _refresh_certificate(self) -> None:
         try:
             self.load_changed_certificate()
         except OSError as error:
             logger.warning("keeping the loaded certificate of %s: %s", self.kit_directory, error)
+        return super().wrap_bio(*arguments, **options)
 
 
 def create_server_context(kit_directory: Path) -> ssl.SSLContext:
     """Return a context that accepts only clients with a certificate of the consortium."""
     context = _create_context(kit_directory, ssl.PROTOCOL_TLS_SERVER)
+    context.sslobject_class = _LoggedHandshake
     context.num_tickets = 0  # No client resumes a session, and tickets add 15% to a handshake.
     return context
 

@@ -4,6 +4,7 @@ import hashlib
 
 import msgspec
 
+Buffer = bytes | memoryview
 ClientId = str
 Digest = str
 """SHA-256 as 64 lowercase hexadecimal digits."""

@@ -1,5 +1,6 @@
 """The messages of the HTTP protocol. docs/protocol.md describes the endpoints."""
 
+import importlib.metadata
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -10,9 +11,13 @@ from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.unknown_fields import remove_unknown_fields
 from fedspectra.protocol.update import Update
 
 HEADER_FORMAT_VERSION = 1
+
+RELEASE = importlib.metadata.version("fedspectra")
+USER_AGENT = f"fedspectra/{RELEASE}"
 
 KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"
 MODEL_LENGTH_HEADER = "Fedspectra-Model-Length"
@@ -139,3 +144,12 @@ def decode_message(content: bytes | memoryview | str, message_type: type[Decoded
         return msgspec.json.decode(content, type=message_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ProtocolError(f"malformed {message_type.__name__}: {error}") from error
+
+
+def decode_reply(content: bytes | memoryview | str, message_type: type[Decoded]) -> Decoded:
+    """Like `decode_message`, but ignore unknown fields, which a later release may have added."""
+    try:
+        return msgspec.json.decode(content, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        known = remove_unknown_fields(decode_message(content, object), message_type)
+        return decode_message(msgspec.json.encode(known), message_type)

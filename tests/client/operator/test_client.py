@@ -7,10 +7,10 @@ from fedspectra.client.operator import OperatorClient
 from fedspectra.client.operator.certificates import enroll_bank, renew_certificate, write_request
 from fedspectra.pki.authority import read_certificate
 from fedspectra.pki.tls import create_client_context
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import EnrollmentChange, RollbackRequest
 from fedspectra.protocol.wire import RejectedError
+from fedspectra.transport import ConnectionPool
 from tests.coordinator.cluster import run_cluster
 from tests.polling import TIMEOUT
 
@@ -65,7 +65,7 @@ async def test_revocation_reaches_open_connections_at_every_replica(cluster, ope
         assert await request_all("/v1/versions/0/model") == [403] * 3
     finally:
         for pool in pools:
-            pool.close()
+            await pool.close()
 
 
 async def test_new_key_needs_a_revocation_and_does_not_revive_the_old_key(cluster, operator):
@@ -164,7 +164,7 @@ async def test_etcd_peer_port_answers_replicas_only(cluster):
         try:
             return await pool.send_request("GET", "/version", inactivity_timeout=TIMEOUT)
         finally:
-            pool.close()
+            await pool.close()
 
     assert (await request_version(cluster.directory / "replicas" / "replica-2")).status == 200
     for name in ("a", "operator"):

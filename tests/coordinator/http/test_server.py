@@ -14,12 +14,12 @@ from fedspectra.protocol.policy import Policy
 from tests.coordinator.cluster import INITIAL_PARAMETERS
 from tests.polling import TIMEOUT
 
-LAST_REQUEST = b"GET /last HTTP/1.1\r\nConnection: close\r\n\r\n"
+LAST_REQUEST = b"GET /last HTTP/1.1\r\nHost: replica\r\nConnection: close\r\n\r\n"
 
 
 async def echo_request(request):
     body = [] if request.path == "/ignore" else await request.read_parts(1 << 30)
-    return Response([f"<{request.path} {request.query}>".encode(), *body])
+    return Response([f"<{request.path} {dict(request.query)}>".encode(), *body])
 
 
 @contextlib.asynccontextmanager
@@ -44,7 +44,7 @@ async def connect(directory, handle_request=echo_request):
 
 
 async def test_pipelined_requests_split_at_every_byte_are_answered_in_order(tmp_path):
-    first = b"PUT /a%20b?x=1%262 HTTP/1.1\r\ncontent-LENGTH: 6\r\n\r\n\r\n\r\nhi"
+    first = b"PUT /a%20b?x=1%262 HTTP/1.1\r\nHost: replica\r\ncontent-LENGTH: 6\r\n\r\n\r\n\r\nhi"
     async with connect(tmp_path) as (reader, writer):
         for byte in first:
             writer.write(bytes([byte]))
@@ -66,9 +66,11 @@ async def test_large_body_arrives_intact_after_100_continue(tmp_path):
 
 
 async def test_unread_body_is_not_taken_for_a_request(tmp_path):
-    body = b"GET /inner HTTP/1.1\r\n\r\n" * 50_000
+    body = b"GET /inner HTTP/1.1\r\nHost: replica\r\n\r\n" * 50_000
     async with connect(tmp_path) as (reader, writer):
-        writer.write(b"PUT /ignore HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body))
+        writer.write(
+            b"PUT /ignore HTTP/1.1\r\nHost: replica\r\nContent-Length: %d\r\n\r\n" % len(body)
+        )
         writer.write(body + LAST_REQUEST)
         replies = await reader.read()
     assert replies.count(b"200 OK") == 2
@@ -78,28 +80,37 @@ async def test_unread_body_is_not_taken_for_a_request(tmp_path):
 async def test_reply_to_head_has_a_length_and_no_body(tmp_path):
     async with connect(tmp_path) as (reader, writer):
         writer.write(b"HEAD / HTTP/1.0\r\n\r\n")
-        assert (await reader.read()).endswith(b"Length: 6\r\nConnection: close\r\n\r\n")
+        reply = await reader.read()
+    assert b"Content-Length: 6\r\n" in reply
+    assert reply.endswith(b"\r\n\r\n")
 
 
 @pytest.mark.parametrize(
-    ("head", "message"),
+    "header",
     [
-        (b"GET /", b"is not an HTTP/1.1 request"),
-        (b"GET / HTTP/1.1\r\nno colon", b"is not an HTTP header"),
-        (b"GET / HTTP/1.1\r\nContent-Length : 1", b"is not an HTTP header"),
-        (b"PUT / HTTP/1.1\r\nContent-Length: -1", b"Content-Length is '-1'"),
-        (b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2", b"Content-Length is '1, 2'"),
-        (b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked", b"send Content-Length"),
-        (b"GET / HTTP/1.1\r\nName: " + b"x" * 20_000, b"the headers exceed 16384 bytes"),
+        b"Content-Length: -1",
+        b"Content-Length: 1\r\nContent-Length: 2",
+        b"Transfer-Encoding: chunked",
+        b"Name: " + b"x" * 20_000,
     ],
-    ids=range(7),
+    ids=range(4),
 )
-async def test_malformed_request_gets_an_error_and_ends_the_connection(tmp_path, head, message):
+async def test_request_without_a_bounded_length_is_refused(tmp_path, header):
     async with connect(tmp_path) as (reader, writer):
-        writer.write(head + b"\r\n\r\n")
-        reply = await reader.read()
-    assert reply.startswith(b"HTTP/1.1 4")
-    assert message in reply
+        writer.write(b"PUT / HTTP/1.1\r\nHost: replica\r\n%s\r\n\r\n" % header)
+        assert b" 400 " in await reader.readline()
+
+
+@pytest.mark.parametrize(
+    ("user_agent", "expected"), [(b"fedspectra/1.2.3", b"1.2.3"), (b"fedspectra/<b>", b"None")]
+)
+async def test_release_comes_from_the_user_agent(tmp_path, user_agent, expected):
+    async def echo_release(request):
+        return Response([str(request.release).encode()])
+
+    async with connect(tmp_path, echo_release) as (reader, writer):
+        writer.write(b"GET / HTTP/1.0\r\nUser-Agent: %s\r\n\r\n" % user_agent)
+        assert (await reader.read()).endswith(b"\r\n\r\n" + expected)
 
 
 async def test_handler_is_cancelled_when_its_client_disconnects(tmp_path):

@@ -7,7 +7,6 @@ from typing import Self, TypeVar
 
 import msgspec
 
-from fedspectra.client.transport import Transport
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import InputError, VerificationError
@@ -19,7 +18,8 @@ from fedspectra.protocol.operator import (
     RollbackRequest,
 )
 from fedspectra.protocol.status import ClusterStatus
-from fedspectra.protocol.wire import SIGNATURE_HEADER, SignedHeader, VersionHeader, decode_message
+from fedspectra.protocol.wire import SIGNATURE_HEADER, SignedHeader, VersionHeader, decode_reply
+from fedspectra.transport import Transport
 
 Reply = TypeVar("Reply")
 
@@ -57,7 +57,7 @@ class OperatorClient:
         path = f"/v1/versions/next/header?after={version - 1}"
         while (response := await self._transport.request("GET", path)).status == 204:
             pass
-        return decode_message(response.body, VersionHeader)
+        return decode_reply(response.body, VersionHeader)
 
     async def get_signed_header(self, version: int | None = None) -> SignedHeader:
         """Return the header of `version`, or of the latest one, after checking its signature."""
@@ -66,7 +66,7 @@ class OperatorClient:
         signature = base64.b64decode(response.headers.get(SIGNATURE_HEADER.lower(), ""))
         if not self._verifier.is_valid(response.body, signature):
             raise VerificationError(
-                f"version {decode_message(response.body, VersionHeader).version}: the header's "
+                f"version {decode_reply(response.body, VersionHeader).version}: the header's "
                 f"signature does not match the verification key in {self.kit_directory}"
             )
         return SignedHeader(header=response.body.decode(), signature=signature)
@@ -162,4 +162,4 @@ class OperatorClient:
     ) -> Reply:
         body = b"" if request is None else msgspec.json.encode(request)
         response = await self._transport.request(method, path, body, self._timeout)
-        return decode_message(response.body, reply_type)
+        return decode_reply(response.body, reply_type)

@@ -7,10 +7,10 @@ from pathlib import Path
 
 from aiohttp import web
 
-from fedspectra.client.transport import Transport
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.wire import RejectedError
+from fedspectra.transport import Transport
 
 _REQUEST_TIMEOUT = 10.0
 _FORWARDED_HEADERS = ("content-type", "content-security-policy", "cache-control")

@@ -115,7 +115,7 @@ async def post_proof(context: ApiContext, request: Request) -> Response:
 
 async def check_known_version(replica: Replica, request: Request) -> None:
     """Return once this replica has the version that the client says it has seen."""
-    if (value := request.headers.get(KNOWN_VERSION_HEADER.lower())) is None:
+    if (value := request.headers.get(KNOWN_VERSION_HEADER)) is None:
         return
     if not (match := _KNOWN_VERSION_PATTERN.fullmatch(value)):
         raise ProtocolError(f"{KNOWN_VERSION_HEADER} is {value!r}; use '<version> <header digest>'")

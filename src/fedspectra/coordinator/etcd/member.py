@@ -6,6 +6,7 @@ the same state. Monitoring: a failure leads back to admission.
 """
 
 import asyncio
+import contextlib
 import logging
 
 import aiohttp
@@ -19,7 +20,6 @@ from fedspectra.coordinator.etcd.process import EtcdExitedError, create_session,
 from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
-from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.errors import unwrap_exception_group
 
 logger = logging.getLogger(__name__)
@@ -68,13 +68,11 @@ class EtcdMember:
         caller's memory may hold it. The next start then rejoins.
         """
         config = self._config
-        context = create_client_context(config.kit_directory)
         async with (
             open_member_storage(config.data_directory) as self._storage,
-            aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as peer_session,
+            contextlib.aclosing(PeerClient(config)) as peers,
         ):
             self._storage_opened.set()
-            peers = PeerClient(config, peer_session)
             admission = MemberAdmission(config, self._storage, peers)
             verifier = MemberVerifier(
                 config, self._unverified_gateway, self._storage, peers, self._read_status

@@ -5,9 +5,6 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-import aiohttp
-import msgspec
-
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd import membership
 from fedspectra.coordinator.etcd.gateway import (
@@ -20,6 +17,7 @@ from fedspectra.coordinator.etcd.start_rule import MemberStatus
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.http.server import RequestHandler
 from fedspectra.protocol.kit import ReplicaAddress
+from fedspectra.protocol.wire import decode_reply
 
 STATUS_TIMEOUT = 1.5
 
@@ -68,26 +66,28 @@ def _create_text_response(message: str, status: int) -> Response:
 class PeerClient:
     """Calls the `/etcd/` endpoints of the other replicas."""
 
-    def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession) -> None:
-        self._addresses = {address.name: address for address in config.peers}
-        self._session = session
+    def __init__(self, config: ReplicaConfig) -> None:
+        self._pools = config.create_peer_pools()
+
+    async def aclose(self) -> None:
+        """Close the connections."""
+        await asyncio.gather(*(pool.close() for pool in self._pools.values()))
 
     async def call_peer(
         self, name: str, method: str, reply_type: type[Reply], revision: int = 0
     ) -> Reply:
         """Return the reply of replica `name`; raise EtcdUnavailableError on any failure."""
-        url = f"{self._addresses[name].url}/etcd/{method}?revision={revision}"
+        timeout = STATUS_TIMEOUT if method == "status" else REQUEST_TIMEOUT
         try:
-            async with (
-                asyncio.timeout(STATUS_TIMEOUT if method == "status" else REQUEST_TIMEOUT),
-                self._session.post(url) as response,
-            ):
-                body = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
+            async with asyncio.timeout(timeout):
+                response = await self._pools[name].send_request(
+                    "POST", f"/etcd/{method}?revision={revision}", inactivity_timeout=timeout
+                )
+        except OSError as error:
             raise EtcdUnavailableError(f"replica {name}: {error!r}") from error
-        if not response.ok:
-            raise EtcdUnavailableError(f"replica {name}: {body.decode(errors='replace')}")
-        return msgspec.json.decode(body, type=reply_type)
+        if response.status != 200:
+            raise EtcdUnavailableError(f"replica {name}: {response.body.decode(errors='replace')}")
+        return decode_reply(response.body, reply_type)
 
     async def call_peers(
         self,
@@ -103,7 +103,7 @@ class PeerClient:
             with contextlib.suppress(EtcdUnavailableError):
                 replies[name] = await self.call_peer(name, method, reply_type, revision)
 
-        pending = {asyncio.create_task(collect_reply(name)) for name in self._addresses}
+        pending = {asyncio.create_task(collect_reply(name)) for name in self._pools}
         try:
             while pending and not is_sufficient(replies):
                 done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)

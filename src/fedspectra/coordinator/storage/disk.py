@@ -16,8 +16,7 @@ from pathlib import Path
 import xxhash
 
 from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
-from fedspectra.protocol.base import Digest, compute_digest
-from fedspectra.protocol.connection import Buffer
+from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
 from fedspectra.protocol.wire import VersionHeader, decode_message

@@ -10,11 +10,11 @@ from typing import TypeVar
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
-from fedspectra.protocol.base import Digest, compute_digest
-from fedspectra.protocol.connection import Buffer, ConnectionPool
+from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.transport import ConnectionPool
 
 logger = logging.getLogger(__name__)
 
@@ -127,7 +127,7 @@ class ReplicatedStore:
             request.cancel()
         await asyncio.gather(*self._requests, return_exceptions=True)
         for pool in self._pools.values():
-            pool.close()
+            await pool.close()
 
     async def _replicate(
         self,

@@ -19,6 +19,7 @@ from fedspectra.simulation.cluster.worker import BankPlan, run_banks
 from fedspectra.simulation.dataset import SnapshotFiles, count_banks
 from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
+from fedspectra.transport.proxy import exclude_loopback_from_proxy
 
 REPLICA_COUNT = 3
 _MEMORY_PER_PROCESS = 500 << 20
@@ -36,6 +37,7 @@ class LocalCluster:
         self.final_version_path = directory / "final_version"
         self._etcd_binary = find_etcd_binary(allow_install=True)
         self._addresses = allocate_local_addresses(REPLICA_COUNT)
+        exclude_loopback_from_proxy()
         parameters = create_initial_parameters(policy.model, seed)
         create_consortium(directory, policy, parameters, self._addresses, account_counts)
 

@@ -5,9 +5,9 @@ import pytest
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.pki.tls import create_client_context, create_server_context
-from fedspectra.protocol.connection import ConnectionPool
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
+from fedspectra.transport import ConnectionPool
 from tests.coordinator.cluster import INITIAL_PARAMETERS
 
 INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
@@ -35,7 +35,7 @@ async def serve_pieces(directory, pieces, delay=0.0):
     try:
         yield pool
     finally:
-        pool.close()
+        await pool.close()
         server.close()
         for writer in writers:
             writer.transport.abort()

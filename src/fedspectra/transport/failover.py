@@ -9,11 +9,12 @@ from pathlib import Path
 from typing import Self
 
 from fedspectra.pki.tls import create_client_context
-from fedspectra.protocol.connection import ConnectionPool, Response
 from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
-from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_message
+from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_reply
+from fedspectra.transport.pool import ConnectionPool, Response
+from fedspectra.transport.proxy import find_proxy
 
 logger = logging.getLogger(__name__)
 
@@ -53,9 +54,11 @@ class Transport:
             )
         context = create_client_context(kit_directory)
         self._pools = [
-            ConnectionPool(address.host, address.port, context)
+            ConnectionPool(address.host, address.port, context, find_proxy(address.host))
             for address in order_replicas(replicas, self.kit.name)
         ]
+        self.last_contact_at: float | None = None
+        """Unix time of the latest reply of any replica."""
         self._pool_index = 0
         self._probe: asyncio.Task[None] | None = None
 
@@ -67,13 +70,10 @@ class Transport:
 
     async def close(self) -> None:
         """Close the connections."""
-        for pool in self._pools:
-            pool.close()
         if self._probe:
             self._probe.cancel()
             await asyncio.wait([self._probe])
-        # A transport releases its socket in the next iteration of the event loop.
-        await asyncio.sleep(0)
+        await asyncio.gather(*(pool.close() for pool in self._pools))
 
     async def request(
         self,
@@ -98,7 +98,7 @@ class Transport:
                 + "".join(f"; {replica}: {cause}" for replica, cause in failures.items())
             ) from None
         if response.status >= 400:
-            reply = decode_message(response.body, ErrorReply)
+            reply = decode_reply(response.body, ErrorReply)
             raise RejectedError(reply.code, reply.message, reply.round)
         return response
 
@@ -121,9 +121,10 @@ class Transport:
                     method, path, [body], headers, inactivity_timeout=inactivity_timeout
                 )
             except OSError as error:
-                cause = str(error) or "connection timed out"
+                cause = str(error)
                 timeout_count += isinstance(error, TimeoutError)
             else:
+                self.last_contact_at = time.time()
                 if response.status == 429:
                     await asyncio.sleep(random.uniform(0.5, 1) * _MAX_BACKOFF)
                     continue
@@ -166,6 +167,6 @@ class Transport:
 
 def _describe_failure(response: Response) -> str:
     try:
-        return decode_message(response.body, ErrorReply).message
+        return decode_reply(response.body, ErrorReply).message
     except ProtocolError:
         return f"status {response.status}"

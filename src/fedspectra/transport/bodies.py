@@ -1,0 +1,22 @@
+"""Passing a message body to aiohttp without a copy of all of it per connection."""
+
+from collections.abc import AsyncIterator, Sequence
+
+from fedspectra.protocol.base import Buffer
+
+_CHUNK_BYTES = 128 << 10
+
+
+def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
+    """Return the concatenation of `parts` as aiohttp's `data` or `body`. Set Content-Length too.
+
+    A large body is written in chunks, because the event loop encrypts each write at once, into a
+    buffer that the connection keeps.
+    """
+    return b"".join(parts) if sum(map(len, parts)) <= _CHUNK_BYTES else _iterate_chunks(parts)
+
+
+async def _iterate_chunks(parts: Sequence[Buffer]) -> AsyncIterator[Buffer]:
+    for part in parts:
+        for start in range(0, len(part), _CHUNK_BYTES):
+            yield memoryview(part)[start : start + _CHUNK_BYTES]

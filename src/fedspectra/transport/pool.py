@@ -1,0 +1,123 @@
+"""The kept-alive connections to one replica."""
+
+import asyncio
+import ssl
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Self
+
+import aiohttp
+from yarl import URL
+
+from fedspectra.protocol.base import Buffer
+from fedspectra.protocol.kit import format_url
+from fedspectra.protocol.wire import USER_AGENT
+from fedspectra.transport.bodies import create_payload
+from fedspectra.transport.inactivity import InactivityTimer, TimedResponse
+
+_KEEPALIVE_TIMEOUT = 50.0
+"""Below the 60 s after which many proxies and load balancers drop an idle connection."""
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    """A complete reply. Header names are case-insensitive."""
+
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+
+class ConnectionPool:
+    """Sends requests to `host` and `port`, directly or through the CONNECT proxy `proxy`."""
+
+    def __init__(
+        self, host: str, port: int, context: ssl.SSLContext, proxy: URL | None = None
+    ) -> None:
+        self.host = host
+        self.port = port
+        self.url = format_url(host, port)
+        self._context = context
+        self._proxy = proxy
+        self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Sequence[Buffer] = (),
+        headers: Mapping[str, str] | None = None,
+        *,
+        inactivity_timeout: float,
+    ) -> Response:
+        """Send the concatenation of `body` to the percent-encoded `path`, and return the reply.
+
+        Raise `TimeoutError` after `inactivity_timeout` seconds without a received byte, and
+        another `OSError` if the connection fails.
+        """
+        try:
+            async with asyncio.timeout(None) as deadline:
+                with InactivityTimer(deadline, inactivity_timeout):
+                    async with self._get_session().request(
+                        method,
+                        URL(self.url + path, encoded=True),
+                        data=create_payload(body) or None,
+                        headers={**(headers or {}), "Content-Length": str(sum(map(len, body)))},
+                        proxy=self._proxy,
+                        allow_redirects=False,
+                    ) as response:
+                        return Response(response.status, response.headers, await response.read())
+        except TimeoutError:
+            raise TimeoutError(f"nothing received for {inactivity_timeout:g} s") from None
+        except aiohttp.ClientError as error:
+            raise ConnectionError(_describe_error(error)) from None
+
+    async def close(self) -> None:
+        """Close every connection. Requests in progress and later ones raise `OSError`."""
+        self._is_closed = True
+        if self._session:
+            await self._session.close()
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._is_closed:
+            raise ConnectionError("the connection pool is closed")
+        self._session = self._session or aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=self._context, limit=0, keepalive_timeout=_KEEPALIVE_TIMEOUT
+            ),
+            headers={"User-Agent": USER_AGENT, "Prefer": "processing"},
+            skip_auto_headers=("Accept", "Accept-Encoding", "Content-Type"),
+            auto_decompress=False,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(total=None),
+            response_class=TimedResponse,
+        )
+        return self._session
+
+
+def _describe_error(error: aiohttp.ClientError) -> str:
+    """Return the cause of `error`, without the proxy's URL, which may have a password."""
+    match error:
+        case aiohttp.ClientHttpProxyError():
+            return f"the proxy in HTTPS_PROXY answered {error.status} {error.message}"
+        case aiohttp.ClientProxyConnectionError():
+            return f"cannot connect to the proxy in HTTPS_PROXY: {error.os_error}"
+        case aiohttp.ClientConnectorCertificateError():
+            return str(error.certificate_error)
+        case aiohttp.ClientConnectorError():
+            return f"cannot connect to {error.host}: {error.os_error!r}"
+        case aiohttp.ClientResponseError():
+            return f"malformed HTTP reply: {error.message}"
+        case _:
+            # In TLS 1.3 a server checks the client's certificate after the client has connected.
+            return (
+                f"the connection was closed: {error} (a replica also does this if it does not "
+                "accept the kit's certificate)"
+            )
