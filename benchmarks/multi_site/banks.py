@@ -9,14 +9,13 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.multi_site.history import WallClockHistory
+from benchmarks.multi_site.synthetic import STRAGGLER_SLOWDOWN, STRAGGLER_STRIDE
 from fedspectra.client.operator import OperatorClient
 from fedspectra.graph.compute import set_thread_count
 from fedspectra.simulation.cluster.worker import BankPlan, SimulatedClient
 from fedspectra.simulation.dataset import list_banks
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 
-STRAGGLER_STRIDE = 50
-STRAGGLER_SLOWDOWN = 10.0
 _STOP_FILE = "stop"
 
 
