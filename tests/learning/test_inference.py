@@ -10,11 +10,10 @@ from fedspectra.learning import (
     predict_accounts,
     predict_scores,
     register_architecture,
-    train_update,
 )
 from fedspectra.learning.network import DefaultNetwork
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.model import ModelSpec
 from tests.file_limits import limit_file_size
 from tests.learning.small_banks import (
     MODEL,
@@ -42,7 +41,7 @@ def test_whole_graph_inference_matches_mini_batch_inference(parameters):
 
 
 class UnfusedNetwork(DefaultNetwork):
-    """Training and inference call the methods of a subclass."""
+    """Inference calls the methods of a subclass."""
 
 
 @pytest.mark.parametrize(
@@ -69,14 +68,6 @@ def test_fused_kernels_compute_the_default_network(
     )
     parameters = create_initial_parameters(model, seed=0)
     register_architecture("unfused", UnfusedNetwork)
-    fused_update, unfused_update = (
-        train_update(
-            graph, parameters, replace(model, architecture=name), TrainingSpec(local_steps=1), 0
-        )
-        for name in ("default", "unfused")
-    )
-    for name, delta in fused_update.delta.items():
-        np.testing.assert_allclose(delta, unfused_update.delta[name], atol=1e-5)
     fused = predict_scores(graph, parameters, model)
     unfused = predict_scores(graph, parameters, replace(model, architecture="unfused"))
     np.testing.assert_allclose(fused, unfused, rtol=2e-3)

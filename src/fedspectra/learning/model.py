@@ -9,10 +9,8 @@ from torch import Tensor, nn
 
 from fedspectra.learning.architectures import find_architecture
 from fedspectra.learning.dropout import apply_dropout, draw_dropout, gather_rows
-from fedspectra.learning.fused_encoder import encode_rows
 from fedspectra.learning.inputs.builder import get_link_input_size, get_network_shape
 from fedspectra.learning.inputs.subgraphs import Subgraph
-from fedspectra.learning.network import DefaultNetwork
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
@@ -75,10 +73,7 @@ class FederatedModel(nn.Module):
         inputs, indices = subgraph.shared_inputs, subgraph.input_indices
         generator = generator or np.random.default_rng(0)
         rows = draw_dropout(inputs, indices, subgraph.input_keys, dropout, generator)
-        if type(self.network) is DefaultNetwork:  # A subclass may override `encode`.
-            states = encode_rows(self.network, rows)
-        else:
-            states = self.network.encode(gather_rows(rows))
+        states = self.network.encode(gather_rows(rows))
         for hop, (target_indices, block) in enumerate(subgraph.hops):
             if dropout > 0:
                 edge_inputs = apply_dropout(
