@@ -23,13 +23,19 @@ _GRID = [
 
 
 def predict_with_trees(graphs: Sequence[Graph], inputs: TreeInputs, seed: int) -> list[np.ndarray]:
-    """Return each bank's fraud scores.
+    """Return each bank's fraud scores, from trees that are fitted to the labels of `graphs`."""
+    tables = [compute_tree_inputs(graph, inputs) for graph in graphs]
+    labels = np.concatenate([graph.labels for graph in graphs])
+    classifier = fit_trees(np.concatenate(tables), labels, seed)
+    return [classifier.predict_proba(table)[:, 1] for table in tables]
+
+
+def fit_trees(rows: np.ndarray, labels: np.ndarray, seed: int) -> HistGradientBoostingClassifier:
+    """Return a classifier of the `rows` whose `labels` are not -1.
 
     The tree size and count are chosen on a fifth of the labels; the final fit uses all of them.
     """
-    tables = [compute_tree_inputs(graph, inputs) for graph in graphs]
-    labels = np.concatenate([graph.labels for graph in graphs])
-    rows, labels = np.concatenate(tables)[labels >= 0], labels[labels >= 0]
+    rows, labels = rows[labels >= 0], labels[labels >= 0]
     is_validation = np.random.default_rng(seed).random(len(labels)) < 0.2
 
     def create_classifier(**settings: object) -> HistGradientBoostingClassifier:
@@ -51,8 +57,7 @@ def predict_with_trees(graphs: Sequence[Graph], inputs: TreeInputs, seed: int) -
         precision = average_precision_score(labels[is_validation], scores)
         candidates.append((precision, {**settings, "max_iter": classifier.n_iter_}))
     settings = max(candidates, key=lambda candidate: candidate[0])[1]
-    classifier = create_classifier(early_stopping=False, **settings).fit(rows, labels)
-    return [classifier.predict_proba(table)[:, 1] for table in tables]
+    return create_classifier(early_stopping=False, **settings).fit(rows, labels)
 
 
 def compute_tree_inputs(graph: Graph, inputs: TreeInputs) -> np.ndarray:

@@ -1,21 +1,26 @@
 import tomllib
+import uuid
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from sklearn.metrics import average_precision_score
+from torch import nn
 
 from fedspectra.graph.build import build_graph
 from fedspectra.learning import (
+    adapt_parameters,
     create_initial_parameters,
     predict_accounts,
     predict_scores,
     register_architecture,
+    train_update,
 )
 from fedspectra.learning.network import DefaultNetwork
-from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.errors import ConfigurationError, TrainingError
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.tensors import encode_tensors
 from tests.learning.small_banks import (
     MODEL,
     compute_log_odds,
@@ -72,23 +77,83 @@ def test_registered_name_cannot_be_replaced():
         register_architecture("default", lambda shape: DefaultNetwork(shape))
 
 
-def test_layer_with_batch_statistics_is_refused():
+class Function(nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.forward = function
+
+
+class Projection(nn.Module):
+    def __init__(self, matrix):
+        super().__init__()
+        self.register_buffer("matrix", matrix)
+
+    def forward(self, states):
+        return states @ self.matrix
+
+
+class CustomNetwork(DefaultNetwork):
+    pass
+
+
+class MeanNetwork(DefaultNetwork):
+    def propagate(self, hop, sources, targets, block):
+        degrees = block.segment_offsets[::2].diff()[:, None]
+        return super().propagate(hop, sources, targets, block) / (degrees - self.singular_degree)
+
+
+def register_variant(network_type=CustomNetwork, create_layer=nn.Identity, **attributes):
+    """Return the spec of `network_type` with one more layer before its classifier."""
+
     def create_network(shape):
-        network = DefaultNetwork(shape)
-        network.normalization = torch.nn.BatchNorm1d(shape.hidden_size)
+        network = network_type(shape)
+        network.classifier = nn.Sequential(create_layer(), network.classifier)
+        vars(network).update(attributes)
         return network
 
-    register_architecture("batch_normalized", create_network)
-    with pytest.raises(ConfigurationError, match=r"'network\.normalization' .* Use LayerNorm"):
-        create_initial_parameters(ModelSpec(feature_names=(), architecture="batch_normalized"), 0)
+    name = uuid.uuid4().hex
+    register_architecture(name, create_network)
+    return ModelSpec(feature_names=MODEL.feature_names, architecture=name)
 
 
-def test_logits_of_the_wrong_shape_are_refused():
-    class OneLogitNetwork(DefaultNetwork):
-        def classify(self, states):
-            return super().classify(states)[:, :1]
+@pytest.mark.parametrize(
+    ("variant", "message"),
+    [
+        ({"hop_count": 0}, "hop_count 0"),
+        ({"network_type": MeanNetwork, "singular_degree": 0}, "non-finite scores"),
+        ({"classify": lambda states: states[:, :1]}, r"shape \(6, 1\)"),
+        ({"create_layer": lambda: nn.BatchNorm1d(64)}, "'classifier.0'. Use LayerNorm"),
+        ({"create_layer": lambda: nn.LazyLinear(64)}, "lazy parameter 'classifier.0.weight'"),
+        ({"create_layer": lambda: nn.Linear(64, 64).bfloat16()}, "torch.bfloat16. Use float32"),
+        ({"create_layer": lambda: nn.Linear(3, 64)}, "fails on a test graph"),
+        ({"create_layer": lambda: nn.utils.spectral_norm(nn.Linear(64, 64))}, "weight_u, .*_v"),
+        ({"create_layer": lambda: Projection(torch.randn(64, 64))}, "classifier.0.matrix"),
+        ({"create_layer": lambda: Function(torch.randn(64).add)}, "in an attribute"),
+        ({"create_layer": lambda: Function(nn.functional.dropout)}, "other scores on each call"),
+        ({"create_layer": lambda: Function(lambda rows: rows - rows.mean(0))}, "other accounts"),
+    ],
+)
+def test_network_that_cannot_be_federated_is_refused_with_the_reason(variant, message):
+    with pytest.raises(ConfigurationError, match=message):
+        create_initial_parameters(register_variant(**variant), 0)
 
-    register_architecture("one_logit", OneLogitNetwork)
-    model = ModelSpec(feature_names=(), architecture="one_logit")
-    with pytest.raises(ConfigurationError, match=r"OneLogitNetwork.classify .* \(600, 1\)"):
-        predict_scores(create_graph(0), create_initial_parameters(model, 0), model)
+
+def test_network_with_dropout_and_a_constant_buffer_adapts_repeatably():
+    model = register_variant(
+        create_layer=lambda: nn.Sequential(nn.Dropout(), Projection(torch.eye(64)))
+    )
+    graph, parameters = create_graph(0), create_initial_parameters(model, 0)
+    results = set()
+    for seed in range(2):
+        torch.manual_seed(seed)
+        results.add(encode_tensors(adapt_parameters(graph, parameters, model, TrainingSpec())))
+    assert len(results) == 1
+
+
+def test_non_finite_scores_and_updates_that_only_real_data_causes_are_errors():
+    model = register_variant(MeanNetwork, singular_degree=11)
+    graph, parameters = create_graph(0), create_initial_parameters(model, 0)
+    with pytest.raises(TrainingError, match=r"non-finite scores to \d+ of the accounts, first to"):
+        predict_scores(graph, parameters, model)
+    with pytest.raises(TrainingError, match=r"MeanNetwork made parameter .* non-finite"):
+        train_update(graph, parameters, model, TrainingSpec(), 0)

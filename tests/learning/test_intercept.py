@@ -9,7 +9,7 @@ def fit_shift(account_count, labelled_count):
     logits = np.tile(np.log([0.98, 0.02], dtype=np.float32), (account_count, 1))
     labels = (np.arange(account_count) % 5 == 0).astype(np.int16)
     labels[labelled_count:] = -1
-    return float(fit_intercept(logits, labels).diff())
+    return float(fit_intercept(logits, labels, np.zeros(2)).diff())
 
 
 def test_many_labels_correct_the_rate_fully():

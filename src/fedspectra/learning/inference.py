@@ -14,17 +14,19 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
+from fedspectra.learning.bank_labels import BankLabels, read_bank_labels
+from fedspectra.learning.examples import Examples
 from fedspectra.learning.fused import FusedStages
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.sampling import FANOUT, Nodes
-from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraphs
+from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraph
 from fedspectra.learning.intercept import fit_intercept
-from fedspectra.learning.labels import AccountRows
+from fedspectra.learning.labels import AccountRows, count_other_labels
 from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.network import DefaultNetwork, NetworkShape
 from fedspectra.learning.record_file import RecordFile, Words
 from fedspectra.learning.stages import NetworkStages
-from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.errors import StorageError, TrainingError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
@@ -37,54 +39,77 @@ Floats = NDArray[np.float32]
 
 
 def predict_accounts(
-    graph: Graph, parameters: Tensors, model: ModelSpec, rows: AccountRows
+    graph: Graph,
+    parameters: Tensors,
+    model: ModelSpec,
+    rows: AccountRows,
+    examples: Examples | None = None,
 ) -> NDArray[np.float32]:
     """Return [row, class] probabilities of account `rows`, reading only their neighborhoods.
 
     They lack the bank's intercept, which does not change a binary ranking within the bank.
     """
     module = instantiate_model(model, parameters)
-    builder = InputBuilder(graph, model)
+    labels = read_bank_labels(graph, model.class_count, examples.log if examples else None)
+    builder = InputBuilder(graph, model, labels=labels.inputs)
+    class_counts = labels.target_counts + labels.pending_counts
 
     @torch.inference_mode()
-    def classify_accounts(subgraph: Subgraph) -> NDArray[np.float32]:
-        return torch.softmax(module(subgraph), dim=1).numpy()
+    def classify_accounts(start: int, stop: int, subgraph: Subgraph, group: AccountRows) -> Floats:
+        counts = count_other_labels(class_counts, labels.targets[group[start:stop]])
+        logits = module(subgraph.select_accounts(np.arange(start, stop)), counts)
+        return torch.softmax(logits, dim=1).numpy()
 
     size = _get_chunk_size(builder.shape) // 8  # Here every partner has node inputs too.
-    batches = np.split(rows, range(size, len(rows), size))
-    probabilities = []
-    for start in range(0, len(batches), _SHARED_BATCH_COUNT):
-        group = batches[start : start + _SHARED_BATCH_COUNT]
-        subgraphs = sample_subgraphs(builder, group, module.network.hop_count)
-        probabilities += run_concurrently(*(partial(classify_accounts, each) for each in subgraphs))
+    probabilities = [np.empty((0, model.class_count), np.float32)]
+    for start in range(0, len(rows), size * _SHARED_BATCH_COUNT):
+        group = rows[start : start + size * _SHARED_BATCH_COUNT]
+        subgraph = sample_subgraph(builder, group, module.network.hop_count)
+        probabilities += run_in_parallel(
+            classify_accounts, len(group), subgraph, group, chunk_size=size
+        )
     return np.concatenate(probabilities)
 
 
 def predict_scores(
-    graph: Graph, parameters: Tensors, model: ModelSpec, temporary_directory: Path | None = None
+    graph: Graph,
+    parameters: Tensors,
+    model: ModelSpec,
+    temporary_directory: Path | None = None,
+    examples: Examples | None = None,
 ) -> NDArray[np.float32]:
     """Return [account, class] probabilities.
 
     An account's own label only enters the intercept, which shifts all of the bank's logits alike.
     Large tables are in unnamed files in `temporary_directory`, by default the system's.
+    `examples` are those of `graph`; they supply the arrival times of its labels.
     """
     if graph.account_count == 0:
         return np.empty((0, model.class_count), np.float32)
-    module, builder = instantiate_model(model, parameters), InputBuilder(graph, model)
+    module = instantiate_model(model, parameters)
+    labels = read_bank_labels(graph, model.class_count, examples.log if examples else None)
+    builder = InputBuilder(graph, model, labels=labels.inputs)
     try:
-        scores = _compute_all_logits(module, builder, temporary_directory)
+        scores = _compute_all_logits(module, builder, labels, temporary_directory)
     except OSError as error:
         raise StorageError(
             f"{temporary_directory or gettempdir()}: cannot use the temporary files of inference "
             f"({error}). Check the disk's free space and permissions."
         ) from error
-    intercept = fit_intercept(scores, builder.labels).numpy()
+    if not np.isfinite(scores).all():
+        rows = np.flatnonzero(~np.isfinite(scores).all(axis=1))
+        raise TrainingError(
+            f"architecture {model.architecture!r} gives non-finite scores to {len(rows)} of the "
+            f"accounts, first to {graph.read_account_ids()[int(rows[0])]!r}. Check the network for "
+            "a division by 0 or an overflow."
+        )
+    intercept = fit_intercept(scores, labels.targets, labels.pending_counts).numpy()
     run_in_parallel(_convert_logits, len(scores), intercept, scores)
     return scores
 
 
 def _compute_all_logits(
-    module: FederatedModel, builder: InputBuilder, directory: Path | None
+    module: FederatedModel, builder: InputBuilder, labels: BankLabels, directory: Path | None
 ) -> Floats:
     """Compute each hop once for all nodes. Only one table of a cache line per node is in memory."""
     graph, network, class_count = builder.graph, module.network, builder.shape.class_count
@@ -122,14 +147,14 @@ def _compute_all_logits(
             )
         classify_accounts = _bind_states(partial(stages.classify_accounts, builder), *files)
         logits = np.empty((graph.account_count, class_count), np.float32)
-        with torch.inference_mode():
-            offsets = module.compute_offsets(
-                builder.count_other_labels(np.arange(-1, class_count))
-            ).numpy()
+        counts = count_other_labels(
+            labels.target_counts + labels.pending_counts, np.arange(-1, class_count)
+        )
+        offsets = module.compute_offsets(torch.from_numpy(counts)).detach().numpy()
 
         def write_logits(nodes: Nodes) -> None:
             rows = graph.account_rows[nodes]
-            _scatter_logits(classify_accounts(nodes), rows, builder.tables.labels, offsets, logits)
+            _scatter_logits(classify_accounts(nodes), rows, labels.targets, offsets, logits)
 
         _visit_nodes("Scoring accounts", write_logits, builder, is_account_only=True)
     return logits

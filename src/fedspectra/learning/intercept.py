@@ -15,14 +15,20 @@ _MAX_SAMPLE_SIZE = 1 << 17
 _NEWTON_STEP_COUNT = 12
 
 
-def fit_intercept(logits: NDArray[np.float32], labels: NDArray[np.int16]) -> Tensor:
-    """Return the most probable shift of each column of `logits`, given the `labels` from 0 up."""
-    rows = np.flatnonzero(labels >= 0)
+def fit_intercept(
+    logits: NDArray[np.float32], labels: NDArray[np.int16], pending_counts: NDArray[np.float64]
+) -> Tensor:
+    """Return the most probable shift of each column of [account, class] `logits`.
+
+    The accounts with `labels` from 0 up are expected to have the class counts of those labels plus
+    `pending_counts`.
+    """
+    rows, class_count = np.flatnonzero(labels >= 0), logits.shape[1]
     if len(rows) > _MAX_SAMPLE_SIZE:
+        pending_counts = pending_counts * _MAX_SAMPLE_SIZE / len(rows)
         rows = np.random.default_rng(0).choice(rows, _MAX_SAMPLE_SIZE)
-    class_count = logits.shape[1]
     sample = torch.from_numpy(logits[rows]).double()
-    counts = torch.from_numpy(np.bincount(labels[rows], minlength=class_count))
+    counts = torch.from_numpy(np.bincount(labels[rows], minlength=class_count) + pending_counts)
     intercept = sample.new_zeros(class_count)
     for _ in range(_NEWTON_STEP_COUNT):
         probabilities = torch.softmax(sample + intercept, dim=1)

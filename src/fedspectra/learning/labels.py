@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.errors import InputError
+from fedspectra.learning.bank_labels import read_bank_labels
+from fedspectra.learning.label_log import has_transfers
 
 HELD_OUT_PERCENT = 10
 
@@ -16,27 +17,23 @@ AccountRows = NDArray[np.int64]
 
 
 def resolve_labels(graph: Graph, class_count: int) -> NDArray[np.int16]:
-    """Return the label of each account, or -1.
+    """Return each account's label, or -1, for comparing versions of the same snapshot.
 
-    A bank that labels only its fraud cases leaves legitimate accounts empty, so in a binary task
-    without any label 0, empty labels count as 0.
+    It includes implied labels. In a graph with time, it omits fraud accounts without transfers.
     """
-    labels = np.asarray(graph.labels)
-    largest_label = labels.max(initial=-1)
-    if largest_label >= class_count:
-        row = int(labels.argmax())
-        raise InputError(
-            f"account {graph.read_account_ids()[row]!r} has label {largest_label}, but the model's "
-            f"class_count is {class_count}. Use labels 0 to {class_count - 1}, or an empty cell."
-        )
-    if class_count == 2 and largest_label == 1 and not (labels == 0).any():
-        return np.maximum(labels, 0)
-    return labels
+    labels = read_bank_labels(graph, class_count)
+    rows = np.flatnonzero(labels.inputs != labels.targets)
+    resolved = labels.inputs.copy()
+    resolved[rows[~has_transfers(graph, rows)]] = -1
+    return resolved
 
 
-def count_labels(labels: NDArray[np.int16], class_count: int) -> NDArray[np.int64]:
-    """Return the number of accounts of each class."""
-    return np.array([np.count_nonzero(labels == label) for label in range(class_count)])
+def count_other_labels(
+    class_counts: NDArray[np.number], labels: NDArray[np.integer]
+) -> NDArray[np.float32]:
+    """Return [label, class]: `class_counts` without an account's own, for each of `labels`."""
+    is_own_label = labels[:, None] == np.arange(len(class_counts))
+    return np.asarray(np.maximum(class_counts - is_own_label, 0), np.float32)
 
 
 def group_labelled_accounts(

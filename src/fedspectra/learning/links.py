@@ -15,6 +15,7 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 _LEARNING_RATE = 0.005
+_WEIGHT_DECAY = 0.05
 _PAIRS_PER_STEP = 256
 _CHUNK_SIZE = 8192
 
@@ -28,7 +29,7 @@ def train_link_head(
     """Train `link_head` on transfers between the bank's own accounts, if there are enough."""
     batches = _sample_link_batches(builder, step_count, generator)
     if batches is not None:
-        optimizer = Adam(link_head.parameters(), _LEARNING_RATE)
+        optimizer = Adam(link_head.parameters(), _LEARNING_RATE, weight_decay=_WEIGHT_DECAY)
         for pair_inputs in batches:
             optimizer.minimize_loss(_compute_link_loss(link_head, pair_inputs))
 
@@ -62,7 +63,7 @@ class LinkScorer:
     """The link head of one model version, applied to one graph version."""
 
     def __init__(self, graph: Graph, parameters: Tensors, model: ModelSpec) -> None:
-        self._builder = InputBuilder(graph, model)
+        self._builder = InputBuilder(graph, model, labels=graph.labels)
         head = instantiate_model(model, parameters).link_head
         self._hidden = pack_layer(head.hidden.weight, head.hidden.bias)
         self._output = pack_layer(head.output.weight, head.output.bias)

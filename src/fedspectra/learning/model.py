@@ -1,25 +1,26 @@
 """The federated model: a network, the class prior and the link head."""
 
 import threading
-from dataclasses import replace
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
+from fedspectra.learning.architecture_check import check_architecture
 from fedspectra.learning.architectures import find_architecture
-from fedspectra.learning.dropout import apply_dropout, draw_dropout, gather_rows
 from fedspectra.learning.inputs.builder import get_link_input_size, get_network_shape
-from fedspectra.learning.inputs.subgraphs import Subgraph
+from fedspectra.learning.inputs.subgraphs import Subgraph, apply_network
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 LINK_EMBEDDING_SIZE = 16
-_EDGE_DROPOUT_SHARE = 0.5
 
-# PyTorch layers initialize from the global generator, which all threads share.
-_construction_lock = threading.Lock()
+# PyTorch layers draw from the global generator, which all threads share.
+_generator_lock = threading.RLock()
 
 
 class ClassPrior(nn.Module):
@@ -66,24 +67,10 @@ class FederatedModel(nn.Module):
         # Dropout shifts the mean logit, so a bias is fitted without it, outside of training mode.
         self.calibration = nn.Parameter(torch.zeros(model.class_count))
 
-    def forward(
-        self, subgraph: Subgraph, dropout: float = 0.0, generator: np.random.Generator | None = None
-    ) -> Tensor:
-        """Return the logits of the subgraph's accounts. Only dropout needs `generator`."""
-        inputs, indices = subgraph.shared_inputs, subgraph.input_indices
-        generator = generator or np.random.default_rng(0)
-        rows = draw_dropout(inputs, indices, subgraph.input_keys, dropout, generator)
-        states = self.network.encode(gather_rows(rows))
-        for hop, (target_indices, block) in enumerate(subgraph.hops):
-            if dropout > 0:
-                edge_inputs = apply_dropout(
-                    block.edge_inputs, dropout * _EDGE_DROPOUT_SHARE, generator
-                )
-                block = replace(block, edge_inputs=edge_inputs)
-            targets = states.index_select(0, target_indices)
-            states = self.network.propagate(hop, states, targets, block)
-        logits: Tensor = self.network.classify(states)
-        return logits + self.compute_offsets(subgraph.other_label_counts)
+    def forward(self, subgraph: Subgraph, label_counts: NDArray[np.floating]) -> Tensor:
+        """Return [account, class] logits. `label_counts` is the input of the class prior."""
+        offsets = self.compute_offsets(torch.from_numpy(label_counts).float())
+        return apply_network(self.network, subgraph) + offsets
 
     def compute_offsets(self, other_label_counts: Tensor) -> Tensor:
         """Return what is added to the network's logits of accounts."""
@@ -92,14 +79,16 @@ class FederatedModel(nn.Module):
 
 
 def create_initial_parameters(model: ModelSpec, seed: int) -> Tensors:
-    """Return the parameters of version 0."""
-    module = _construct_model(model, seed)
+    """Return the parameters of version 0, or raise `ConfigurationError` for an unfit network."""
+    with seed_global_generator(seed):
+        check_architecture(model)
+    module = construct_model(model, seed)
     return {name: tensor.detach().numpy() for name, tensor in module.named_parameters()}
 
 
 def instantiate_model(model: ModelSpec, parameters: Tensors) -> FederatedModel:
     """Return a model in evaluation mode that holds a copy of `parameters`."""
-    module = _construct_model(model, seed=0)
+    module = construct_model(model, seed=0)
     expected = {name: tuple(tensor.shape) for name, tensor in module.named_parameters()}
     for name in sorted(expected.keys() | parameters.keys()):
         actual = parameters[name].shape if name in parameters else None
@@ -114,16 +103,17 @@ def instantiate_model(model: ModelSpec, parameters: Tensors) -> FederatedModel:
     return module.eval()
 
 
-def _construct_model(model: ModelSpec, seed: int) -> FederatedModel:
-    with _construction_lock, torch.random.fork_rng(devices=[]):
+def construct_model(model: ModelSpec, seed: int) -> FederatedModel:
+    """Return a model whose parameters are initialized from `seed`."""
+    with seed_global_generator(seed):
         # Callers spread chunks over the graph's thread pool, so each operation gets one thread.
         torch.set_num_threads(1)
+        return FederatedModel(model)
+
+
+@contextmanager
+def seed_global_generator(seed: int) -> Iterator[None]:
+    """Give this thread PyTorch's global generator, seeded, and restore its state afterwards."""
+    with _generator_lock, torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(seed)
-        module = FederatedModel(model)
-    for name, layer in module.named_modules():
-        if getattr(layer, "running_mean", None) is not None:
-            raise ConfigurationError(
-                f"layer {name!r} of architecture {model.architecture!r} keeps batch statistics, "
-                "which a model version does not carry. Use LayerNorm."
-            )
-    return module
+        yield

@@ -1,29 +1,28 @@
 """One round of local training: a fixed number of sampled, class-balanced mini-batches."""
 
+from contextlib import nullcontext
 from dataclasses import dataclass
 
 import numpy as np
 import torch
 from msgspec.structs import replace
-from torch import Tensor
+from numpy.typing import NDArray
 
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.subgraphs import sample_subgraphs
-from fedspectra.learning.labels import (
-    AccountRows,
-    BalancedSample,
-    draw_balanced_sample,
-    group_labelled_accounts,
-)
+from fedspectra.learning.batch import Batch
+from fedspectra.learning.examples import Examples
+from fedspectra.learning.inputs.subgraphs import Subgraph
 from fedspectra.learning.links import train_link_head
-from fedspectra.learning.model import FederatedModel, instantiate_model
+from fedspectra.learning.model import FederatedModel, instantiate_model, seed_global_generator
+from fedspectra.learning.network import DefaultNetwork
 from fedspectra.learning.optimizer import Adam
+from fedspectra.learning.training_set import TrainingSet
 from fedspectra.learning.validation import compute_metrics
+from fedspectra.protocol.errors import TrainingError
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.tensors import Tensors
 
-VALIDATION_SAMPLE_SIZE = 512
+_EDGE_DROPOUT_SHARE = 0.5
 # Undamped, a bank's few steps have full size in every coordinate, whether signal or noise.
 _DAMPING = 6.0
 _CALIBRATION_LEARNING_RATE = 2.0
@@ -45,104 +44,109 @@ class TrainingResult:
 
 
 def train_update(
-    graph: Graph, parameters: Tensors, model: ModelSpec, training: TrainingSpec, seed: int
+    graph: Graph,
+    parameters: Tensors,
+    model: ModelSpec,
+    training: TrainingSpec,
+    seed: int,
+    examples: Examples | None = None,
 ) -> TrainingResult:
-    """Validate `parameters` on `graph`, then train them. Equal arguments give equal results."""
+    """Validate `parameters` on `graph` and its `examples`, then train them.
+
+    Equal arguments give equal results. It raises `TrainingError` in place of a non-finite update.
+    """
     generator = np.random.default_rng(seed)
     module = instantiate_model(model, parameters)
-    builder = InputBuilder(graph, model, seed=int(generator.integers(2**31)))
-    training_rows, held_out_rows = group_labelled_accounts(graph, builder.labels, model.class_count)
-    validation = ValidationMetrics()
-    if any(map(len, held_out_rows)):
-        validation = _validate_and_calibrate(module, builder, held_out_rows)
-    module.train()
-    if any(map(len, training_rows)):
-        is_noisy = generator.random() < _NOISY_ROUND_SHARE
-        noisy_builder = builder.with_phantoms(training.phantom_rate * is_noisy)
-        _train_classifier(module, noisy_builder, training_rows, training, generator)
-    train_link_head(module.link_head, builder, training.local_steps, generator)
-
-    delta = {
-        name: tensor.detach().numpy() - parameters[name]
-        for name, tensor in module.named_parameters()
-    }
-    return TrainingResult(delta, validation)
+    training_set = TrainingSet(graph, model, module.network.hop_count, examples)
+    validation = _validate_and_calibrate(module, training_set.draw_validation_batch())
+    phantom_rate = training.phantom_rate * (generator.random() < _NOISY_ROUND_SHARE)
+    _train_classifier(module.train(), training_set, training, generator, phantom_rate)
+    train_link_head(module.link_head, training_set.builder, training.local_steps, generator)
+    return TrainingResult(_compute_delta(module, parameters), validation)
 
 
 def adapt_parameters(
-    graph: Graph, parameters: Tensors, model: ModelSpec, training: TrainingSpec
+    graph: Graph,
+    parameters: Tensors,
+    model: ModelSpec,
+    training: TrainingSpec,
+    examples: Examples | None = None,
 ) -> Tensors:
-    """Return `parameters` fine-tuned on `graph`, for the bank's own scores. They are never sent.
+    """Return `parameters` fine-tuned on `graph` and its `examples`, for the bank's own scores.
 
     The shared model fits the average bank, and not at all a downweighted one. A bank with few
     fraud labels would overfit, so the change shrinks with their number.
     """
     generator = np.random.default_rng(0)
-    builder = InputBuilder(graph, model)
-    class_rows, _ = group_labelled_accounts(graph, builder.labels, model.class_count)
-    minority_count = sum(map(len, class_rows)) - max(map(len, class_rows))
-    if minority_count == 0:
-        return parameters
     module = instantiate_model(model, parameters).train()
+    training_set = TrainingSet(graph, model, module.network.hop_count, examples)
+    if training_set.minority_count == 0:
+        return parameters
     training = replace(training, learning_rate=_ADAPTATION_RATE_SHARE * training.learning_rate)
     for _ in range(_ADAPTATION_ROUND_COUNT):
-        builder = builder.with_seed(int(generator.integers(2**31)))
-        _train_classifier(module, builder, class_rows, training, generator)
-    share = minority_count / (minority_count + _ADAPTATION_PRIOR_COUNT)
-    return {
-        name: parameters[name] + share * (tensor.detach().numpy() - parameters[name])
-        for name, tensor in module.named_parameters()
-    }
+        _train_classifier(module, training_set, training, generator, phantom_rate=0.0)
+    share = training_set.minority_count / (training_set.minority_count + _ADAPTATION_PRIOR_COUNT)
+    delta = _compute_delta(module, parameters)
+    return {name: parameters[name] + share * change for name, change in delta.items()}
+
+
+def _compute_delta(module: FederatedModel, parameters: Tensors) -> Tensors:
+    """Return the parameters of `module` minus `parameters`, which must be finite."""
+    delta = {}
+    for name, tensor in module.named_parameters():
+        delta[name] = tensor.detach().numpy() - parameters[name]
+        if not np.isfinite(delta[name]).all():
+            raise TrainingError(
+                f"training {type(module.network).__name__} made parameter {name!r} non-finite. "
+                "Check the network for a division by 0, or lower training.learning_rate."
+            )
+    return delta
 
 
 @torch.no_grad()
-def _validate_and_calibrate(
-    module: FederatedModel, builder: InputBuilder, class_rows: list[AccountRows]
-) -> ValidationMetrics:
-    """Return the metrics on held-out accounts, and take one step on the calibration bias."""
-    # The same sample in each round, so that the metrics of two versions compare.
-    sample = draw_balanced_sample(class_rows, VALIDATION_SAMPLE_SIZE, np.random.default_rng(0))
-    (subgraph,) = sample_subgraphs(builder, [sample.rows], module.network.hop_count)
-    logits = module(subgraph)
+def _validate_and_calibrate(module: FederatedModel, batch: Batch) -> ValidationMetrics:
+    """Return the metrics on the held-out `batch`, and take one step on the calibration bias."""
+    if len(batch.labels) == 0:
+        return ValidationMetrics()
+    logits = module(batch.subgraph, batch.label_counts)
     with torch.enable_grad():
-        loss = _compute_label_loss(logits.requires_grad_(), builder, sample)
+        loss = batch.compute_loss(logits.requires_grad_()) / len(logits)
     # Plain SGD: Adam would shrink the rare large gradients of banks that have a fraud case.
     module.calibration.sub_(
         _CALIBRATION_LEARNING_RATE * torch.autograd.grad(loss, logits)[0].sum(0)
     )
-    labels = builder.labels[sample.rows]
-    return compute_metrics(
-        labels, logits.softmax(dim=1).numpy(), 1 / sample.inclusion_rates[labels]
-    )
+    weights = 1 / batch.inclusion_rates[batch.labels]
+    return compute_metrics(batch.labels, logits.softmax(dim=1).numpy(), weights)
 
 
 def _train_classifier(
     module: FederatedModel,
-    builder: InputBuilder,
-    class_rows: list[AccountRows],
+    training_set: TrainingSet,
     training: TrainingSpec,
     generator: np.random.Generator,
+    phantom_rate: float,
 ) -> None:
-    batches = [
-        draw_balanced_sample(class_rows, training.batch_size, generator)
-        for _ in range(training.local_steps)
-    ]
-    subgraphs = sample_subgraphs(
-        builder, [batch.rows for batch in batches], module.network.hop_count
-    )
+    """Take `training.local_steps` steps on the network and the class prior."""
     parameters = [*module.network.parameters(), *module.prior.parameters()]
     optimizer = Adam(parameters, training.learning_rate, _DAMPING, training.weight_decay)
-    for batch, subgraph in zip(batches, subgraphs, strict=True):
-        logits = module(subgraph, training.dropout, generator)
-        optimizer.minimize_loss(_compute_label_loss(logits, builder, batch))
+    seed = int(generator.integers(2**31))
+    # A custom network may have random layers. The default one need not wait for the generator.
+    with nullcontext() if type(module.network) is DefaultNetwork else seed_global_generator(seed):
+        for batches in training_set.draw_steps(training, generator, phantom_rate):
+            loss = torch.zeros(())
+            for batch in batches:
+                _apply_dropout(batch.subgraph, training.dropout, generator)
+                loss = loss + batch.compute_loss(module(batch.subgraph, batch.label_counts))
+            optimizer.minimize_loss(loss / sum(len(batch.labels) for batch in batches))
 
 
-def _compute_label_loss(logits: Tensor, builder: InputBuilder, batch: BalancedSample) -> Tensor:
-    """Return the likelihood loss given that each account was sampled.
+def _apply_dropout(subgraph: Subgraph, rate: float, generator: np.random.Generator) -> None:
+    """Apply dropout to the inputs of `subgraph` in place, with `rate` on the node inputs."""
 
-    The offset undoes the balancing, so the logits stay calibrated to the true class frequencies
-    however unlike the banks' sampling rates are.
-    """
-    labels = torch.from_numpy(builder.labels[batch.rows].astype(np.int64))
-    offsets = torch.from_numpy(np.log(batch.inclusion_rates))
-    return torch.nn.functional.cross_entropy(logits + offsets, labels)
+    def drop_values(values: NDArray[np.float32], rate: float) -> None:
+        values *= generator.random(values.shape, np.float32) >= rate
+        values *= 1 / (1 - rate)
+
+    drop_values(subgraph.node_inputs, rate)
+    for hop in subgraph.hops:
+        drop_values(hop.edge_inputs, rate * _EDGE_DROPOUT_SHARE)

@@ -24,6 +24,10 @@ class StorageError(FedspectraError):
     """Stored data is damaged, has an unknown format version, or cannot be written."""
 
 
+class TrainingError(FedspectraError):
+    """The network computed an update or a score that is not finite."""
+
+
 class ProtocolError(FedspectraError):
     """A message violates the protocol."""
 

@@ -10,6 +10,8 @@ from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.simd import LANE_COUNT
 from fedspectra.graph.version import Graph
+from fedspectra.learning.bank_labels import Labels, read_bank_labels
+from fedspectra.learning.inputs.cutoff import estimate_degrees_until
 from fedspectra.learning.inputs.features import (
     create_feature_encoder,
     get_encoded_size,
@@ -29,12 +31,17 @@ from fedspectra.learning.inputs.node_inputs import (
     write_link_inputs,
     write_node_inputs,
 )
-from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample, TransferSampler
+from fedspectra.learning.inputs.sampling import (
+    Edges,
+    Nodes,
+    TransferSample,
+    TransferSampler,
+    sort_distinct,
+)
 from fedspectra.learning.inputs.transfer_statistics import (
     EDGE_STATISTIC_COUNT,
     NODE_STATISTIC_COUNT,
 )
-from fedspectra.learning.labels import count_labels, resolve_labels
 from fedspectra.learning.network import Block, NetworkShape
 from fedspectra.learning.record_file import RecordFile
 from fedspectra.protocol.model import ModelSpec
@@ -64,24 +71,32 @@ def get_link_input_size(model: ModelSpec) -> int:
 
 
 class InputBuilder:
-    """Holds one bank's normalization statistics. Its methods may run in several threads."""
+    """Holds one bank's normalization statistics. Its methods may run in several threads.
 
-    def __init__(self, graph: Graph, model: ModelSpec, seed: int = 0) -> None:
+    The inputs show `labels`, by default the bank's, and the transfers up to the data time `cutoff`.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        model: ModelSpec,
+        seed: int = 0,
+        labels: Labels | None = None,
+        cutoff: float | None = None,
+    ) -> None:
         self.graph = graph
-        self.labels = resolve_labels(graph, model.class_count)
         self.shape = get_network_shape(model)
         self._link_input_size = get_link_input_size(model)
-        self._sampler, self._seed, self._phantom_rate = TransferSampler(graph), seed, 0.0
+        self._sampler, self._seed, self._phantom_rate = TransferSampler(graph, cutoff), seed, 0.0
         self.tables = NodeTables(
             create_feature_encoder(graph, model.feature_names),
             graph.account_rows,
-            self.labels,
+            read_bank_labels(graph, model.class_count).inputs if labels is None else labels,
             (graph.out_degree, graph.in_degree),
             degree_factor=1.0,
             amount_level=float(np.log2(self._sampler.scale.median_amount) - 6) / 4,
             partner_records=np.empty((0, PARTNER_WORD_COUNT), np.uint32),
         )
-        self._class_counts = count_labels(self.labels, model.class_count)
 
     def with_seed(self, seed: int) -> "InputBuilder":
         """Return a builder that draws other samples."""
@@ -126,17 +141,19 @@ class InputBuilder:
         """Return the inputs and the label sets of `nodes`."""
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
-        tables = self.tables
-        if (
-            len(tables.partner_records) == 0
-            and len(nodes) > _MIN_TABLE_SHARE * self.graph.node_count
-        ):
-            tables = tables._replace(partner_records=self.create_partner_table())
+        builder = copy.copy(self)
+        if (cutoff := self._sampler.cutoff) is not None:
+            related = sort_distinct(nodes, self.sample_transfers(nodes).partners)
+            degrees = estimate_degrees_until(self.graph, related, cutoff)
+            builder.tables = self.tables._replace(degrees=degrees)
+        has_table = len(self.tables.partner_records) > 0
+        if not has_table and len(nodes) > _MIN_TABLE_SHARE * self.graph.node_count:
+            builder = builder.with_partner_table(builder.create_partner_table())
 
         def write_batch(start: int, stop: int) -> None:
             batch = slice(start, stop)
             sample = self.sample_transfers(nodes[batch])
-            arguments = (tables, nodes[batch], sample, inputs[batch], label_sets[batch])
+            arguments = (builder.tables, nodes[batch], sample, inputs[batch], label_sets[batch])
             run_in_parallel(write_node_inputs, stop - start, *arguments, chunk_size=_CHUNK_SIZE)
 
         is_large = self.graph.row_count >= _MIN_SINGLE_BATCH_ROW_COUNT
@@ -177,8 +194,3 @@ class InputBuilder:
         inputs = np.empty((len(nodes), self._link_input_size), np.float32)
         write_link_inputs(self.tables, nodes, inputs)
         return inputs
-
-    def count_other_labels(self, labels: NDArray[np.integer]) -> torch.Tensor:
-        """Return the bank's label counts without an account's own, for each of `labels`."""
-        is_own_label = labels[:, None] == np.arange(self.shape.class_count)
-        return torch.from_numpy((self._class_counts - is_own_label).astype(np.float32))

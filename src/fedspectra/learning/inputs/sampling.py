@@ -21,8 +21,9 @@ from fedspectra.graph.simd import (
     load,
     pack_mask,
 )
-from fedspectra.graph.transfers import Direction
+from fedspectra.graph.transfers import Direction, Neighborhoods
 from fedspectra.graph.version import Graph
+from fedspectra.learning.inputs.cutoff import sample_until
 from fedspectra.learning.inputs.transfer_codes import (
     AMOUNT_BIT_COUNT,
     COLUMNS,
@@ -62,17 +63,17 @@ class Edges(NamedTuple):
 
 
 class TransferSampler:
-    """Samples one graph version. A node's sample depends on the seed, and not on its batch."""
+    """Samples one graph version. A node's sample depends on the seed, and not on its batch.
 
-    def __init__(self, graph: Graph) -> None:
-        self._graph = graph
+    With a `cutoff`, it ignores the transfers whose timestamp is later.
+    """
+
+    def __init__(self, graph: Graph, cutoff: float | None = None) -> None:
+        self._graph, self.cutoff = graph, cutoff
         self._table: TransferRecords | None = None
         nodes = graph.account_nodes[:: max(graph.account_count // _CALIBRATION_ACCOUNT_COUNT, 1)]
         self.scale = estimate_scale(
-            [
-                graph.sample_transfers(nodes, each, FANOUT, 0, COLUMNS).transfers
-                for each in DIRECTIONS
-            ]
+            [self._sample_direction(nodes, each, 0).transfers for each in DIRECTIONS]
         )
 
     def with_table(self, file: RecordFile) -> "TransferSampler":
@@ -111,13 +112,24 @@ class TransferSampler:
         _sort_by_time(sample)
         return sample
 
+    def _sample_direction(self, nodes: Nodes, direction: Direction, seed: int) -> Neighborhoods:
+        if self.cutoff is None:
+            return self._graph.sample_transfers(nodes, direction, FANOUT, seed, COLUMNS)
+        return sample_until(self._graph, nodes, direction, FANOUT, seed, self.cutoff)
+
     def _select_records(self, nodes: Nodes, direction: Direction, seed: int) -> "_Selection":
         if self._table is not None:
             return _Selection(*self._graph.sample_rows(nodes, direction, FANOUT, seed), self._table)
-        found = self._graph.sample_transfers(nodes, direction, FANOUT, seed, COLUMNS)
+        found = self._sample_direction(nodes, direction, seed)
         records = encode_transfers(found.transfers, self.scale)
         owners = found.transfers.src if direction == "outgoing" else found.transfers.dst
         return _Selection(found.offsets, np.arange(len(records), dtype=np.uint32), owners, records)
+
+
+def sort_distinct(*arrays: Nodes) -> Nodes:
+    """Return the union of `arrays`, ascending. `np.unique` hashes, which is slower here."""
+    nodes = np.sort(np.concatenate(arrays))
+    return nodes[np.diff(nodes, prepend=-1) > 0]
 
 
 class _Selection(NamedTuple):

@@ -1,103 +1,126 @@
-"""Sampled mini-batches: the computation graph of a few accounts."""
+"""The computation graph of some accounts, which needs no graph version once it is sampled."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from fedspectra.graph.compute import run_in_parallel
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.sampling import (
-    Edges,
-    Nodes,
-    TransferSample,
-    merge_partners,
-    slice_sample,
-)
-from fedspectra.learning.labels import AccountRows
-from fedspectra.learning.network import Block
+from fedspectra.learning.inputs.sampling import merge_partners
+from fedspectra.learning.network import Block, Network
+
+Indices = NDArray[np.int64]
+
+
+class Hop(NamedTuple):
+    """The arrays of one `Block`, and the index of each target among the hop's sources."""
+
+    target_indices: Indices
+    source_indices: Indices
+    edge_inputs: NDArray[Any]
+    segment_offsets: Indices
 
 
 @dataclass(frozen=True)
 class Subgraph:
-    """Everything that the logits of some accounts depend on."""
+    """Everything that a network reads to classify some accounts, the targets of the last hop."""
 
-    shared_inputs: Tensor
-    input_indices: NDArray[np.int64]
-    """The rows of `shared_inputs` that are the sources of the first hop."""
-    input_keys: NDArray[np.uint64]
-    """Their node keys. Dropout by key is the same after an append and after a rebuild."""
-    hops: list[tuple[Tensor, Block]]
-    """Per hop: the index of each target among the hop's sources, and the edges."""
-    other_label_counts: Tensor
+    node_keys: NDArray[np.uint64]
+    node_inputs: NDArray[Any]
+    """[node, node_input_size]. These nodes are the sources of the first hop."""
+    hops: tuple[Hop, ...]
 
+    def select_accounts(self, indices: Indices) -> "Subgraph":
+        """Return the subgraph of the accounts at `indices`, without the nodes that none reads.
 
-@dataclass(frozen=True)
-class _Hop:
-    targets: Nodes
-    sample: TransferSample
-    edges: Edges
-    sources: Nodes
-    indices: NDArray[np.int64]
-    """The index in `sources` of each target, then of each edge's partner."""
+        Nodes are numbered by first use, so the result is independent of the graph's numbering.
+        """
+        hops = []
+        for hop in reversed(self.hops):
+            bounds = hop.segment_offsets[2 * indices[:, None] + np.arange(3)]
+            offsets = np.append(0, np.diff(bounds).cumsum())
+            edges = np.repeat(bounds[:, 0] - offsets[:-1:2], bounds[:, 2] - bounds[:, 0])
+            edges += np.arange(len(edges))
+            sources = np.concatenate([hop.target_indices[indices], hop.source_indices[edges]])
+            indices, inverse = _renumber_by_first_use(sources)
+            target_indices, source_indices = np.split(inverse, [len(bounds)])
+            hops.append(Hop(target_indices, source_indices, hop.edge_inputs[edges], offsets))
+        return Subgraph(self.node_keys[indices], self.node_inputs[indices], tuple(hops[::-1]))
 
+    def convert_inputs(self, convert: Callable[[NDArray[Any]], NDArray[Any]]) -> "Subgraph":
+        """Return the subgraph with `convert` applied to its node inputs and its edge inputs."""
+        hops = tuple(hop._replace(edge_inputs=convert(hop.edge_inputs)) for hop in self.hops)
+        return Subgraph(self.node_keys, convert(self.node_inputs), hops)
 
-def sample_subgraphs(
-    builder: InputBuilder, batches: Sequence[AccountRows], hop_count: int
-) -> list[Subgraph]:
-    """Return the subgraph of each batch of account rows.
-
-    The batches of a round overlap heavily, so each node's inputs are built once for all of them.
-    """
-    batch_hops = _expand_hops(builder, batches, hop_count)
-    nodes = np.sort(np.concatenate([hops[0].sources for hops in batch_hops]))
-    nodes = nodes[np.diff(nodes, prepend=-1) > 0]  # np.unique hashes, which is slower here.
-    inputs, label_sets = builder.build_node_inputs(nodes)
-
-    def build_subgraph(index: int, _: int) -> Subgraph:
-        hops = batch_hops[index]
-        blocks = []
-        for hop in hops:
-            target_indices, source_indices = np.split(hop.indices, [len(hop.targets)])
-            labels = None
-            if hop is hops[-1]:
-                labels = (
-                    label_sets,
-                    np.searchsorted(nodes, hop.sources).astype(np.uint32)[source_indices],
-                )
-            block = builder.build_block(hop.targets, hop.sample, hop.edges, source_indices, labels)
-            blocks.append((torch.from_numpy(target_indices), block))
-        input_indices = np.searchsorted(nodes, hops[0].sources)
-        label_counts = builder.count_other_labels(builder.labels[batches[index]])
-        keys = builder.graph.node_keys[hops[0].sources]
-        return Subgraph(torch.from_numpy(inputs), input_indices, keys, blocks, label_counts)
-
-    return run_in_parallel(build_subgraph, len(batches), chunk_size=1)
+    def find_dependent_accounts(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        """Return whether each account reads the inputs of a node whose key is in `keys`."""
+        is_dependent = np.isin(self.node_keys, keys)
+        for hop in self.hops:
+            counts = np.append(0, is_dependent[hop.source_indices].cumsum())
+            has_dependent_source = np.diff(counts[hop.segment_offsets[::2]]) > 0
+            is_dependent = is_dependent[hop.target_indices] | has_dependent_source
+        return is_dependent
 
 
-def _expand_hops(
-    builder: InputBuilder, batches: Sequence[AccountRows], hop_count: int
-) -> list[list[_Hop]]:
-    """Return the hops that end at each batch, in the order of their evaluation."""
-    targets = [builder.graph.account_nodes[rows] for rows in batches]
-    levels = []
+def sample_subgraph(builder: InputBuilder, rows: Indices, hop_count: int) -> Subgraph:
+    """Return the subgraph of the account `rows`. Each node's inputs are built once."""
+    nodes, levels = builder.graph.account_nodes[rows], []
     for _ in range(hop_count):
-        levels.append(_sample_hop(builder, targets))
-        targets = [hop.sources for hop in levels[-1]]
-    return [list(hops) for hops in zip(*levels[::-1], strict=True)]
-
-
-def _sample_hop(builder: InputBuilder, targets: list[Nodes]) -> list[_Hop]:
-    transfers = builder.sample_transfers(np.concatenate(targets))
-    offsets = np.cumsum([0, *map(len, targets)])
-
-    def create_hop(index: int, _: int) -> _Hop:
-        sample = slice_sample(transfers, offsets[index], offsets[index + 1])
+        sample = builder.sample_transfers(nodes)
         edges = merge_partners(sample)
-        nodes = np.concatenate([targets[index], edges.partners])
-        return _Hop(targets[index], sample, edges, *np.unique(nodes, return_inverse=True))
+        sources, indices = np.unique(np.concatenate([nodes, edges.partners]), return_inverse=True)
+        levels.append((nodes, sample, edges, indices))
+        nodes = sources
+    inputs, label_sets = builder.build_node_inputs(nodes)
+    hops: list[Hop] = []
+    for targets, sample, edges, indices in levels:
+        target_indices, source_indices = np.split(indices, [len(targets)])
+        labels = None if hops else (label_sets, nodes.searchsorted(edges.partners).astype("uint32"))
+        block = builder.build_block(targets, sample, edges, source_indices, labels)
+        hops.append(Hop(target_indices, source_indices, block.edge_inputs.numpy(), edges.offsets))
+    return Subgraph(builder.graph.node_keys[nodes], inputs, tuple(hops[::-1]))
 
-    return run_in_parallel(create_hop, len(targets), chunk_size=1)
+
+def apply_network(network: Network, subgraph: Subgraph) -> Tensor:
+    """Return the [account, class] logits of `network` for the accounts of `subgraph`."""
+    states = network.encode(torch.from_numpy(subgraph.node_inputs))
+    for index, hop in enumerate(subgraph.hops):
+        target_indices, *edges = map(torch.from_numpy, hop)
+        targets = states.index_select(0, target_indices)
+        states = network.propagate(index, states, targets, Block(*edges))
+    return network.classify(states)
+
+
+def concatenate_subgraphs(subgraphs: Sequence[Subgraph]) -> Subgraph:
+    """Return the disjoint union of one or more `subgraphs`, with their accounts in order."""
+    source_counts, hops = [len(each.node_keys) for each in subgraphs], []
+    for level in zip(*(each.hops for each in subgraphs), strict=True):
+        parts = list(zip(level, np.cumsum([0, *source_counts[:-1]]), strict=True))
+        sizes = np.concatenate([np.diff(hop.segment_offsets) for hop in level])
+        hops.append(
+            Hop(
+                np.concatenate([hop.target_indices + start for hop, start in parts]),
+                np.concatenate([hop.source_indices + start for hop, start in parts]),
+                np.concatenate([hop.edge_inputs for hop in level]),
+                np.append(0, sizes.cumsum()),
+            )
+        )
+        source_counts = [len(hop.target_indices) for hop in level]
+    return Subgraph(
+        np.concatenate([each.node_keys for each in subgraphs]),
+        np.concatenate([each.node_inputs for each in subgraphs]),
+        tuple(hops),
+    )
+
+
+def _renumber_by_first_use(indices: Indices) -> tuple[Indices, Indices]:
+    """Return the distinct `indices` in the order of first occurrence, and the inverse mapping."""
+    positions = np.arange(len(indices))
+    first_positions = np.full(indices.max(initial=0) + 1, len(indices))
+    np.minimum.at(first_positions, indices, positions)
+    is_first = first_positions[indices] == positions
+    return indices[is_first], is_first.cumsum()[first_positions[indices]] - 1

@@ -1,0 +1,1 @@
+"""Quality when fraud is labelled weeks late and its accounts are then closed."""

@@ -1,0 +1,132 @@
+"""The durable copy of a bank's examples, which the input files cannot rebuild.
+
+    index.npz   the label log, and a JSON header that names the segments
+    NAME.npz    one immutable segment
+
+A segment is durable before the index names it, and deleted only after the index no longer does.
+The ZIP container has a checksum for each array.
+"""
+
+import fcntl
+import logging
+import os
+import zipfile
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.learning.examples.history import Examples
+from fedspectra.learning.examples.segment import Segment
+from fedspectra.learning.label_log import LabelLog
+from fedspectra.learning.window import Window
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.files import replace_atomically, sync_directory
+from fedspectra.protocol.model import ModelSpec
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+_INDEX_NAME = "index"
+
+
+class _Header(Message, frozen=True):
+    segment_names: list[str]
+    window: Window | None
+    label_delay: float
+    cohort_time: float | None
+    model: ModelSpec | None
+
+
+class ExampleStore:
+    """A directory of examples. Any thread or process may call any method."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._segments: dict[str, Segment] = {}
+
+    def load_examples(self) -> Examples | None:
+        """Return the stored examples, or None if there are none. It writes nothing."""
+        if not self.directory.is_dir():
+            return None
+        with self._lock_directory(fcntl.LOCK_SH):
+            return self._read_examples()
+
+    def update_examples(self, update: Callable[[Examples | None], Examples]) -> Examples:
+        """Replace the stored examples durably with `update(load_examples())`, and return that."""
+        if not self.directory.is_dir():
+            self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            sync_directory(self.directory.parent)
+        with self._lock_directory(fcntl.LOCK_EX):
+            examples = update(self._read_examples())
+            self._segments = {segment.name: segment for segment in examples.segments}
+            for name, segment in self._segments.items():
+                if not self._get_path(name).exists():
+                    self._write_arrays(name, segment.export_arrays())
+            log = examples.log
+            header = _Header(
+                [*self._segments], log.window, log.label_delay, examples.cohort_time, examples.model
+            )
+            content = np.frombuffer(msgspec.json.encode(header), np.uint8)
+            self._write_arrays(_INDEX_NAME, {"header": content, "labels": log.entries})
+            for path in self.directory.iterdir():
+                if path.stem not in (_INDEX_NAME, *self._segments) and path.is_file():
+                    path.unlink()
+            sync_directory(self.directory)
+            return examples
+
+    def _read_examples(self) -> Examples | None:
+        if not self._get_path(_INDEX_NAME).exists():
+            return None
+        if (index := self._read_arrays(_INDEX_NAME)) is None:
+            return None
+        header = msgspec.json.decode(index["header"].tobytes(), type=_Header)
+        segments = []
+        for name in header.segment_names:
+            if name in self._segments:
+                segments.append(self._segments[name])
+            elif arrays := self._read_arrays(name):
+                segments.append(Segment.from_arrays(arrays, name))
+        self._segments = {segment.name: segment for segment in segments}
+        log = LabelLog(index["labels"], header.window, header.label_delay)
+        # Without a cohort time, the next snapshot refills the store from its whole window.
+        cohort_time = header.cohort_time if len(segments) == len(header.segment_names) else None
+        return Examples(log, tuple(segments), cohort_time, header.model)
+
+    def _read_arrays(self, name: str) -> dict[str, NDArray[Any]] | None:
+        """Return the arrays of the file `name`, or warn and return None if it is damaged."""
+        path = self._get_path(name)
+        try:
+            with path.open("rb") as file:
+                arrays = dict(np.load(file))
+            version = int(arrays["format_version"])
+        except (FileNotFoundError, EOFError, KeyError, ValueError, zipfile.BadZipFile) as error:
+            logger.warning("%s is damaged, so its training examples are lost: %s", path, error)
+            return None
+        if version != FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{path} has format version {version}, but this release reads version "
+                f"{FORMAT_VERSION}. Install the release that wrote it."
+            )
+        return arrays
+
+    def _write_arrays(self, name: str, arrays: Mapping[str, Any]) -> None:
+        with replace_atomically(self._get_path(name)) as path, path.open("wb") as file:
+            np.savez(file, format_version=FORMAT_VERSION, **arrays)
+
+    def _get_path(self, name: str) -> Path:
+        return self.directory / f"{name}.npz"
+
+    @contextmanager
+    def _lock_directory(self, mode: int) -> Iterator[None]:
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, mode)
+            yield
+        finally:
+            os.close(descriptor)

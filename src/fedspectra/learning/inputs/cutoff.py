@@ -1,0 +1,54 @@
+"""Reads a graph as it was at a cutoff time, at a cost that depends only on the nodes read."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.transfers import Direction, Neighborhoods
+from fedspectra.graph.version import Graph
+from fedspectra.learning.inputs.transfer_codes import COLUMNS
+
+_DEGREE_SAMPLE_SIZE = 32
+
+Words = NDArray[np.uint32]
+
+
+def sample_until(
+    graph: Graph, nodes: Words, direction: Direction, fanout: int, seed: int, cutoff: float
+) -> Neighborhoods:
+    """Return at most `fanout` transfers of each of `nodes` that are not later than `cutoff`."""
+    found = graph.sample_transfers(nodes, direction, 2 * fanout, seed, COLUMNS)
+    indices = _find_transfers_until(found, cutoff)
+    bounds = indices.searchsorted(found.offsets)
+    counts = np.minimum(np.diff(bounds), fanout)
+    offsets, owners = np.append(0, counts.cumsum()), np.repeat(np.arange(len(nodes)), counts)
+    # A node with more than `fanout` of them keeps evenly spaced ones.
+    ranks = (np.arange(len(owners)) - offsets[owners]) * np.diff(bounds)[owners] // counts[owners]
+    return Neighborhoods(offsets, found.transfers.select_rows(indices[bounds[owners] + ranks]))
+
+
+def estimate_degrees_until(graph: Graph, nodes: Words, cutoff: float) -> tuple[Words, Words]:
+    """Return the out-degrees and the in-degrees at `cutoff` by node, with 0 outside `nodes`.
+
+    They are exact for a node with up to 32 transfers in that direction, and sampled otherwise.
+    """
+    out_degree, in_degree = np.zeros((2, graph.node_count), np.uint32)
+
+    def estimate_degrees(chunk: Words, direction: Direction, totals: Words) -> NDArray[np.int64]:
+        found = graph.sample_transfers(chunk, direction, _DEGREE_SAMPLE_SIZE, 0, ("timestamp",))
+        counts = np.diff(_find_transfers_until(found, cutoff).searchsorted(found.offsets))
+        return np.asarray(counts * totals[chunk] // np.diff(found.offsets).clip(min=1))
+
+    def write_degrees(start: int, stop: int) -> None:
+        chunk = nodes[start:stop]
+        out_degree[chunk] = estimate_degrees(chunk, "outgoing", graph.out_degree)
+        in_degree[chunk] = estimate_degrees(chunk, "incoming", graph.in_degree)
+
+    run_in_parallel(write_degrees, len(nodes), chunk_size=1 << 14)
+    return out_degree, in_degree
+
+
+def _find_transfers_until(found: Neighborhoods, cutoff: float) -> NDArray[np.int64]:
+    """Return the indices of the transfers that are not later than `cutoff`, or are undated."""
+    assert found.transfers.timestamp is not None
+    return np.flatnonzero(~(found.transfers.timestamp > cutoff))

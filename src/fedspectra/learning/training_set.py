@@ -1,0 +1,107 @@
+"""What a bank trains on: its current graph under static labels, and its stored examples."""
+
+from collections.abc import Iterator
+from functools import cached_property
+
+import numpy as np
+
+from fedspectra.graph.version import Graph
+from fedspectra.learning.bank_labels import read_bank_labels
+from fedspectra.learning.batch import Batch
+from fedspectra.learning.examples.history import Examples, advance_examples
+from fedspectra.learning.examples.stratum import StoredStratum
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.subgraphs import sample_subgraph
+from fedspectra.learning.label_log import LabelLog, update_label_log
+from fedspectra.learning.labels import (
+    AccountRows,
+    count_other_labels,
+    draw_balanced_sample,
+    group_labelled_accounts,
+)
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
+
+VALIDATION_SAMPLE_SIZE = 512
+
+
+class TrainingSet:
+    """Draws from both strata, in proportion to the fraud accounts that each has.
+
+    Without `examples`, they are captured from the history within `graph`.
+    """
+
+    def __init__(
+        self, graph: Graph, model: ModelSpec, hop_count: int, examples: Examples | None
+    ) -> None:
+        if examples is None:
+            examples = Examples(update_label_log(LabelLog(), graph, None, model.class_count))
+            if examples.log.entries["is_late"].any():
+                examples = advance_examples(Examples(), graph, None, model)
+        self._labels = read_bank_labels(graph, model.class_count, examples.log)
+        self._hop_count = hop_count
+        self.builder = InputBuilder(graph, model, labels=self._labels.inputs)
+        self._stored: StoredStratum | None = None
+        if examples.segments and examples.log.window:
+            self._stored = StoredStratum(examples, graph, self._labels)
+        stored_count = self._stored.fraud_count if self._stored else 0.0
+        counts = self._labels.target_counts
+        self.minority_count = float(counts.sum() - counts.max()) + stored_count
+        """The labelled accounts outside the largest class."""
+        self._stored_share = stored_count / max(self.minority_count, 1e-9)
+
+    def draw_steps(
+        self, training: TrainingSpec, generator: np.random.Generator, phantom_rate: float = 0.0
+    ) -> Iterator[list[Batch]]:
+        """Yield the non-empty batches of each local step. A bank without labels has no step."""
+        builder = self.builder.with_seed(int(generator.integers(2**31))).with_phantoms(phantom_rate)
+        stored_size = round(self._stored_share * training.batch_size)
+        strata = []
+        if current_size := training.batch_size - stored_size:
+            class_rows = self._class_rows[0]
+            strata.append(
+                self._draw_current(
+                    builder, class_rows, training.local_steps, current_size, generator
+                )
+            )
+        if self._stored and stored_size:
+            strata.append(
+                self._stored.draw_batches(
+                    training.local_steps, stored_size, generator, is_held_out=False
+                )
+            )
+        for step in zip(*strata, strict=True):
+            if batches := [batch for batch in step if len(batch.labels)]:
+                yield batches
+
+    def draw_validation_batch(self) -> Batch:
+        """Return held-out accounts of the larger stratum, the same ones in each round."""
+        generator, size = np.random.default_rng(0), VALIDATION_SAMPLE_SIZE
+        if self._stored and self._stored_share > 0.5:
+            return next(self._stored.draw_batches(1, size, generator, is_held_out=True))
+        return next(self._draw_current(self.builder, self._class_rows[1], 1, size, generator))
+
+    @cached_property
+    def _class_rows(self) -> tuple[list[AccountRows], list[AccountRows]]:
+        graph, class_count = self.builder.graph, self.builder.shape.class_count
+        return group_labelled_accounts(graph, self._labels.targets, class_count)
+
+    def _draw_current(
+        self,
+        builder: InputBuilder,
+        class_rows: list[AccountRows],
+        batch_count: int,
+        size: int,
+        generator: np.random.Generator,
+    ) -> Iterator[Batch]:
+        """Yield batches of `class_rows`. They overlap heavily, so their inputs are built once."""
+        samples = [draw_balanced_sample(class_rows, size, generator) for _ in range(batch_count)]
+        rows = np.unique(np.concatenate([sample.rows for sample in samples]))
+        subgraph = sample_subgraph(builder, rows, self._hop_count)
+        for sample in samples:
+            labels = self._labels.targets[sample.rows]
+            yield Batch(
+                subgraph.select_accounts(rows.searchsorted(sample.rows)),
+                labels,
+                count_other_labels(self._labels.target_counts, labels),
+                sample.inclusion_rates,
+            )
