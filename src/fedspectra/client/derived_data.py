@@ -3,7 +3,9 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from fedspectra.client.examples import open_example_store, record_examples
 from fedspectra.graph.version import Graph
+from fedspectra.learning.examples import Examples, ExampleSettings
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.store import StreamStore
@@ -14,6 +16,7 @@ class DerivedData:
     """Immutable values that describe one snapshot. A round pins them together with its graph."""
 
     stream: StreamReport = field(default_factory=StreamReport)
+    examples: Examples | None = None
 
 
 class DerivedStores:
@@ -22,8 +25,12 @@ class DerivedStores:
     Opening them writes nothing, because `predict` opens them beside a running client.
     """
 
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(
+        self, state_directory: Path, example_settings: ExampleSettings | None = None
+    ) -> None:
         self._stream = StreamStore(state_directory / "stream")
+        self._examples = open_example_store(state_directory)
+        self._example_settings = example_settings
 
     def record_snapshot(
         self, snapshot: Graph, previous: Graph | None, model_version: ModelVersion
@@ -39,8 +46,16 @@ class DerivedStores:
             model_version: The latest version that the bank has received.
         """
         incidents = model_version.entry.incidents if model_version.entry else None
-        return DerivedData(stream=self._stream.record_snapshot(snapshot, incidents))
+        return DerivedData(
+            stream=self._stream.record_snapshot(snapshot, incidents),
+            examples=record_examples(
+                self._examples, snapshot, previous, model_version, self._example_settings
+            ),
+        )
 
     def load_snapshot(self, snapshot: Graph) -> DerivedData:
         """Return what was recorded for `snapshot`, or empty values, without writing."""
-        return DerivedData(stream=self._stream.load_report(snapshot))
+        return DerivedData(
+            stream=self._stream.load_report(snapshot),
+            examples=self._examples.load_examples(),
+        )

@@ -4,6 +4,7 @@ import zlib
 
 from msgspec.structs import replace
 
+from fedspectra.client.examples import exclude_incidents
 from fedspectra.client.scored_graphs import ScoredGraph
 from fedspectra.learning import train_update
 from fedspectra.protocol.base import ClientId
@@ -17,8 +18,9 @@ def create_update(pinned: ScoredGraph, model_version: ModelVersion, client_id: C
     """Train `model_version` on `pinned`, and return the result with the scores of `pinned`."""
     policy = model_version.policy
     seed = zlib.crc32(f"{client_id} {model_version.version}".encode())
+    examples = exclude_incidents(pinned.derived.examples, model_version)
     result = train_update(
-        pinned.graph, model_version.parameters, policy.model, policy.training, seed
+        pinned.graph, model_version.parameters, policy.model, policy.training, seed, examples
     )
     report = create_report(pinned, model_version.entry)
     return Update(pinned.graph.version, result.delta, report, result.validation)

@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import Segment
-from fedspectra.learning.label_log import LabelLog
+from fedspectra.learning.label_log import Keys, LabelLog
 from fedspectra.learning.window import Window
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
@@ -79,6 +79,21 @@ class ExampleStore:
                     path.unlink()
             sync_directory(self.directory)
             return examples
+
+    def erase_accounts(self, keys: Keys) -> int:
+        """Delete every example that shows a node with one of `keys`, and return their number."""
+        erased_count = 0
+
+        def erase_keys(stored: Examples | None) -> Examples:
+            nonlocal erased_count
+            stored = stored or Examples()
+            remaining = stored.erase_accounts(keys)
+            erased_count = stored.count_examples() - remaining.count_examples()
+            return remaining
+
+        if self.directory.is_dir():
+            self.update_examples(erase_keys)
+        return erased_count
 
     def _read_examples(self) -> Examples | None:
         if not self._get_path(_INDEX_NAME).exists():
