@@ -93,7 +93,7 @@ def test_weight_is_proportional_to_accounts_and_staleness_discount():
         create_contribution("late", account_count=600, base_version=0),
     ]
     fresh, late = weigh_round(
-        contributions, create_initial_state(), create_policy(), 3
+        contributions, create_initial_state(), create_policy(), 3, absent_account_counts=[600] * 5
     ).contributors
     assert (fresh.weight, late.weight, late.staleness_discount) == (0.25, 0.75, 0.5)
 
@@ -107,7 +107,8 @@ def test_flagged_bank_with_most_of_the_data_keeps_under_a_tenth_of_its_share():
         ),
         create_contribution("small", account_count=2000),
     ]
-    large, _ = weigh_round(contributions, create_initial_state(), create_policy(), 0).contributors
+    policy = create_policy(max_size_share=1.0)
+    large, _ = weigh_round(contributions, create_initial_state(), policy, 0).contributors
     assert large.flagged
     assert large.weight < 0.1 * 0.8
 

@@ -82,4 +82,12 @@ def verify_versions(
         f"Verified {verifier.version_count:,} versions and {verifier.weight_count:,} weights: "
         "signature, hash chain, model digests, quorum, exactly-once, flags and weights."
     )
+    if earlier := verifier.earlier_versions:
+        from fedspectra.weighting.earlier_rules import EARLIER_RULES_COMMIT
+
+        print(
+            f"Versions {earlier[0]} to {earlier[-1]} were weighed by earlier rules, and were "
+            f"checked from their recorded suspicions onward. Commit {EARLIER_RULES_COMMIT} "
+            "recomputes those suspicions."
+        )
     print(f"Head manifest digest: {verifier.head_digest}")

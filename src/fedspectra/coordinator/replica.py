@@ -20,6 +20,7 @@ from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.repair import Repairer
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
@@ -86,7 +87,7 @@ class Replica:
                 self.is_caught_up = True
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
-                tasks.create_task(self.driver.run())
+                tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._repairer.run())
                 raise VerificationError(await self._halt_reasons.get())
         finally:
@@ -162,6 +163,10 @@ class Replica:
         if not self.metadata.is_initialized:
             content = await load_genesis(self.config, self.member.gateway)
             await genesis.initialize_cluster(content, self.metadata, self.store)
+
+    async def _drive_rounds(self) -> None:
+        await complete_upgrade(self.metadata, [each.name for each in self.config.replicas])
+        await self.driver.run()
 
     async def _follow_head(self) -> None:
         while True:

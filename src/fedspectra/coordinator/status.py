@@ -2,6 +2,7 @@
 
 from fedspectra.coordinator.rounds.sealing import SealDecision, find_overdue_clients
 from fedspectra.coordinator.rounds.state import RoundState
+from fedspectra.coordinator.upgrade import UPGRADE_REASON
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.policy import RoundPolicy
 from fedspectra.protocol.status import RoundStatus
@@ -33,6 +34,12 @@ def describe_round(
         reason = f"The round is sealed, and its {len(state.updates)} updates are being aggregated."
     elif not counts:
         reason = "No bank is enrolled."
+    elif phase == "quorum" and not missing_share:
+        reason = (
+            f"The round has {len(state.updates)} of the "
+            f"{min(policy.min_contributors, len(counts))} contributors that it needs. "
+            f"Waiting for {name_clients(missing)}."
+        )
     elif phase == "quorum":
         reason = (
             f"The {policy.quorum_percent}% quorum lacks {missing_share:.2%} of the enrolled "
@@ -52,7 +59,7 @@ def describe_round(
     return RoundStatus(
         number=state.round,
         phase=phase,
-        reason=reason,
+        reason=reason if state.is_upgraded else f"{reason} {UPGRADE_REASON}",
         elapsed_seconds=elapsed,
         enrolled_account_count=state.enrolled_account_count,
         reported_account_count=state.reported_account_count,

@@ -10,7 +10,9 @@ from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import Diagnosis, Signature
 
-MANIFEST_FORMAT_VERSION = 1
+MANIFEST_FORMAT_VERSION = 2
+WEIGHTING_RULES = 2
+"""Raise this whenever the same scores would give other decisions, weights or detector state."""
 
 VersionOrigin = Literal["initial", "training", "rollback", "restore"]
 """Only a `training` version has contributors. Only a `restore` version skips numbers."""
@@ -66,7 +68,11 @@ class Manifest(Message, frozen=True, kw_only=True):
     committed_at: float
     """Unix time at the aggregating replica. Informational: no decision depends on it."""
     enrolled_account_count: int
+    absent_account_counts: tuple[int, ...] = ()
+    """The sizes of the enrolled banks that did not contribute, in increasing order."""
     policy: Policy
+    weighting_rules: int = 1
+    """The `WEIGHTING_RULES` of the release that committed the version."""
     accepted_baselines: tuple[ClientId, ...] = ()
     """Banks whose current signature an operator accepted as their new baseline."""
     revoked_clients: tuple[ClientId, ...] = ()

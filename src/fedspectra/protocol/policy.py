@@ -2,6 +2,7 @@
 
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec import Meta
 
 from fedspectra.protocol.base import Message
@@ -23,6 +24,9 @@ class RoundPolicy(Message, frozen=True, kw_only=True):
     reproducible; it is off because one straggler then delays every round (journal/sealing.md)."""
     payload_retention: int = 2
     """Rounds for which the replicas keep the payloads of a committed round."""
+    min_contributors: Annotated[int, Meta(ge=1)] = 3
+    """A round seals only with this many updates, or with all unrevoked banks' if they are fewer.
+    A sole contributor's update could be read from the published model."""
 
     def __post_init__(self) -> None:
         if not 1 <= self.quorum_percent <= 100:
@@ -47,6 +51,8 @@ class WeightingPolicy(Message, frozen=True, kw_only=True):
     """Trust of a flagged bank whose repaired graph is below `release_threshold`."""
     clip_multiple: Annotated[float, Meta(gt=0)] = 3.0
     """The clip bound over the median update norm."""
+    max_size_share: Annotated[float, Meta(gt=0, le=1)] = 0.2
+    """The cap on one bank's share of the enrolled banks' sizes, before trust and staleness."""
 
 
 class Policy(Message, frozen=True, kw_only=True):
@@ -56,3 +62,20 @@ class Policy(Message, frozen=True, kw_only=True):
     training: TrainingSpec = TrainingSpec()
     rounds: RoundPolicy = RoundPolicy()
     weighting: WeightingPolicy = WeightingPolicy()
+
+
+_LAST_BANK_SETTINGS = {"rounds": "payload_retention", "weighting": "clip_multiple"}
+"""In each section, the later settings are for the coordinators alone."""
+
+
+def encode_bank_policy(policy: Policy) -> bytes:
+    """Return the bytes that `/policy` serves, and that a header's `policy_digest` names.
+
+    A bank on release 0.1 refuses an unknown setting, so only the manifest has the later ones.
+    """
+    sections = msgspec.to_builtins(policy)
+    for section, last_name in _LAST_BANK_SETTINGS.items():
+        names = list(sections[section])
+        for name in names[names.index(last_name) + 1 :]:
+            del sections[section][name]
+    return msgspec.json.encode(sections)

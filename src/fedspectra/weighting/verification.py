@@ -9,9 +9,15 @@ import numpy as np
 
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError, VerificationError
-from fedspectra.protocol.manifest import MANIFEST_FORMAT_VERSION, Contribution, Manifest
+from fedspectra.protocol.manifest import (
+    MANIFEST_FORMAT_VERSION,
+    WEIGHTING_RULES,
+    Contribution,
+    Manifest,
+)
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import decode_message, format_update_id
+from fedspectra.weighting.earlier_rules import EarlierRulesChecker
 from fedspectra.weighting.state import create_initial_state
 from fedspectra.weighting.weights import weigh_round
 
@@ -27,10 +33,10 @@ def decode_manifest(version: int, content: bytes) -> Manifest:
         manifest = decode_message(content, Manifest)
     except FedspectraError as error:
         raise VerificationError(f"version {version}: {error}") from error
-    if (manifest.version, manifest.format_version) != (version, MANIFEST_FORMAT_VERSION):
+    if manifest.version != version or not 1 <= manifest.format_version <= MANIFEST_FORMAT_VERSION:
         raise VerificationError(
             f"version {version}: the manifest has version {manifest.version} and format_version "
-            f"{manifest.format_version}, expected {version} and {MANIFEST_FORMAT_VERSION}"
+            f"{manifest.format_version}, expected {version} and at most {MANIFEST_FORMAT_VERSION}"
         )
     return manifest
 
@@ -47,6 +53,9 @@ class ChainVerifier:
         self.weight_count = 0
         self.head_digest: Digest | None = None
         """Digest of the last verified manifest, which commits to all earlier ones."""
+        self.earlier_versions = range(0)
+        """The versions under earlier rules, whose suspicions were not recomputed."""
+        self._earlier_rules = EarlierRulesChecker()
         self._parent: Manifest | None = None
         self._parent_state = create_initial_state()
         self._base_versions: dict[ClientId, int] = {}
@@ -81,11 +90,23 @@ class ChainVerifier:
             )
         if parent and manifest.origin != "restore" and manifest.version != parent.version + 1:
             yield f"it follows version {parent.version}, but only a restore may skip versions"
+        first_rules = parent.weighting_rules if parent else 1
+        if not first_rules <= manifest.weighting_rules <= WEIGHTING_RULES:
+            yield (
+                f"weighting_rules is {manifest.weighting_rules}, expected {first_rules} to "
+                f"{WEIGHTING_RULES}. Verify later rules with the release that wrote them"
+            )
+        is_current = manifest.weighting_rules == WEIGHTING_RULES
         if parent and manifest.origin == "training":
             yield from _check_quorum(manifest)
             yield from self._check_exactly_once(manifest, parent)
-            yield from _check_weights(manifest, state, parent, self._parent_state)
-        elif manifest.contributors or state != self._parent_state:
+            if is_current or manifest.policy.weighting.aggregation != "fidelity":
+                yield from _check_weights(manifest, state, parent, self._parent_state)
+            else:
+                yield from self._earlier_rules.find_problems(manifest)
+                first_version = self.earlier_versions.start or manifest.version
+                self.earlier_versions = range(first_version, manifest.version + 1)
+        elif manifest.contributors or ((parent or is_current) and state != self._parent_state):
             yield f"origin {manifest.origin} allows no contributors and no new detector state"
 
     def _check_exactly_once(self, manifest: Manifest, parent: Manifest) -> Iterator[str]:
@@ -112,6 +133,13 @@ def _check_quorum(manifest: Manifest) -> Iterator[str]:
             f"the contributors hold {reported} of {enrolled} enrolled accounts; "
             f"the quorum needs {percent}% to 100%"
         )
+    if manifest.weighting_rules == 1:
+        return
+    count, absent = len(manifest.contributors), manifest.absent_account_counts
+    if reported + sum(absent) != enrolled or min(absent, default=1) < 1:
+        yield f"absent_account_counts does not list the other {enrolled - reported} accounts"
+    if absent and count < (minimum := manifest.policy.rounds.min_contributors):
+        yield f"it has {count} contributors of {count + len(absent)}; min_contributors is {minimum}"
 
 
 def _check_weights(
@@ -128,6 +156,7 @@ def _check_weights(
         parent.version,
         manifest.accepted_baselines,
         manifest.revoked_clients,
+        manifest.absent_account_counts,
     )
     for published, expected in zip(manifest.contributors, recomputed.contributors, strict=True):
         if published == expected:

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 
 import msgspec
-import numpy as np
 
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
@@ -20,6 +19,7 @@ from fedspectra.weighting.detector import (
 )
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.history import create_first_state
+from fedspectra.weighting.limits import compute_clip_bound, compute_size_cap
 from fedspectra.weighting.reference import Reference
 from fedspectra.weighting.state import DetectorState, decode_state, encode_state
 
@@ -73,11 +73,17 @@ class RoundWeigher:
                 self._decisions[contribution.client_id] = contribution, decision
 
     def weigh_contributions(
-        self, contributions: Sequence[Contribution], accepted_baselines: Collection[ClientId] = ()
+        self,
+        contributions: Sequence[Contribution],
+        accepted_baselines: Collection[ClientId] = (),
+        absent_account_counts: Sequence[int] = (),
     ) -> RoundWeights:
-        """Return the decisions and weights of a round that has exactly `contributions`."""
+        """Return the decisions and weights of a round that has exactly `contributions`.
+
+        `absent_account_counts` has the sizes of the other enrolled banks.
+        """
         count = len(contributions)
-        sizes = [each.account_count for each in contributions]
+        sizes: list[float] = [each.account_count for each in contributions]
         discounts = clip_factors = [1.0] * count
         compute_state: Callable[[], bytes] = partial(bytes, self._parent_state)
         if self._settings.aggregation == "fedavg":
@@ -95,7 +101,10 @@ class RoundWeigher:
             compute_state = partial(
                 _compute_state, prepared, client_ids, records, accepted_baselines
             )
-            bound = self._settings.clip_multiple * _get_median_norm(prepared.parent)
+            cap = compute_size_cap([*sizes, *absent_account_counts], self._settings.max_size_share)
+            sizes = [min(size, cap) for size in sizes]
+            norms = prepared.parent.update_norm.tolist()
+            bound = compute_clip_bound(norms, self._settings.clip_multiple)
             clip_factors = [
                 bound / each.update_norm if each.update_norm > bound else 1.0
                 for each in contributions
@@ -152,13 +161,14 @@ def weigh_round(
     parent_version: int,
     accepted_baselines: Collection[ClientId] = (),
     revoked_clients: Collection[ClientId] = (),
+    absent_account_counts: Sequence[int] = (),
 ) -> RoundWeights:
     """Return the decisions and weights of version `parent_version + 1`. The weights sum to 1.
 
     `contributions` has at least one element, and at most one per client.
     """
     weigher = RoundWeigher(parent_state, policy, parent_version, revoked_clients)
-    return weigher.weigh_contributions(contributions, accepted_baselines)
+    return weigher.weigh_contributions(contributions, accepted_baselines, absent_account_counts)
 
 
 def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
@@ -186,9 +196,3 @@ def _compute_state(
     for batch in records:
         banks.assign_banks(batch)
     return encode_state(advance_state(prepared, banks, accepted_baselines))
-
-
-def _get_median_norm(state: DetectorState) -> float:
-    """Return the median of the banks' latest positive update norms; infinity if there is none."""
-    norms = state.update_norm[state.update_norm > 0]
-    return float(np.median(norms)) if len(norms) else math.inf

@@ -58,3 +58,18 @@ def test_only_the_last_possible_round_waits_for_a_repeatedly_rejected_client():
             waiting_versions.append(state.version)
         state = commit_round(state)
     assert waiting_versions == [41 + POLICY.staleness_limit]
+
+
+@pytest.mark.parametrize(
+    ("enrolled", "reported", "can_seal"),
+    [
+        ("abcd", "a", False),
+        ("abcd", "ab", False),
+        ("abcd", "abc", True),
+        ("ab", "a", False),
+        ("ab", "ab", True),
+    ],
+)
+def test_round_needs_three_contributors_or_all_banks(enrolled, reported, can_seal):
+    state = create_state(dict.fromkeys(enrolled, 1) | {"a": 1000}, reported, version=5)
+    assert (decide_seal(state, POLICY, set(), ARRIVALS).due < math.inf) == can_seal

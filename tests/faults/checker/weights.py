@@ -6,6 +6,16 @@ import statistics
 from tests.faults.checker.detector.rounds import Detector
 
 
+def find_size_cap(sizes: list[int], max_size_share: float) -> float:
+    """Bisect for the largest cap that keeps every share within the limit."""
+    lower, upper = min(sizes), max(sizes)
+    for _ in range(80):
+        cap = (lower + upper) / 2
+        is_allowed = cap <= max_size_share * sum(min(size, cap) for size in sizes)
+        lower, upper = (cap, upper) if is_allowed else (lower, cap)
+    return lower
+
+
 class WeightModel:
     """Replays the manifests in order, from version 1."""
 
@@ -20,13 +30,17 @@ class WeightModel:
             self._norms.pop(client, None)
         norms = {entry["client_id"]: entry["update_norm"] for entry in entries}
         positive = [n for n in (norms if manifest["version"] == 1 else self._norms).values() if n]
-        bound = settings["clip_multiple"] * statistics.median(positive) if positive else math.inf
+        bound = (
+            settings["clip_multiple"] * statistics.median_low(positive) if positive else math.inf
+        )
         self._norms |= norms
+        sizes = [entry["account_count"] for entry in entries] + manifest["absent_account_counts"]
+        cap = find_size_cap(sizes, settings["max_size_share"])
         results, masses = self._detector.assess_round(manifest), []
         for entry, result in zip(entries, results, strict=True):
             discount = 1 / math.sqrt(max(manifest["version"] - entry["base_version"], 1))
             clip_factor = bound / entry["update_norm"] if entry["update_norm"] > bound else 1
             result.update(staleness_discount=discount, clip_factor=clip_factor)
-            masses.append(entry["account_count"] * result["trust"] * discount)
+            masses.append(min(entry["account_count"], cap) * result["trust"] * discount)
         total = math.fsum(masses)
         return [each | {"weight": mass / total} for each, mass in zip(results, masses, strict=True)]

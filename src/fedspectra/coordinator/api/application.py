@@ -10,6 +10,7 @@ from fedspectra.coordinator.api.progress import ProgressReporter
 from fedspectra.coordinator.dashboard import routes as dashboard
 from fedspectra.coordinator.http.messages import Request, Response, create_error_response
 from fedspectra.coordinator.replica import Replica
+from fedspectra.coordinator.upgrade import check_upgraded
 from fedspectra.pki.identity import Identity
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
@@ -74,6 +75,9 @@ class Application:
         needs_majority = not request.path.startswith(_PATHS_WITHOUT_MAJORITY)
         if needs_state and not (replica.is_ready if needs_majority else replica.is_caught_up):
             raise UnavailableError(replica.describe_unreadiness())
+        is_change = needs_state and request.method not in ("GET", "HEAD")
+        if is_change and (request.release or request.identity.role != "bank"):
+            check_upgraded(replica.state)
         response = (
             self._handle_enrolled(request, handler)
             if needs_state and request.identity.role == "bank"

@@ -16,6 +16,7 @@ from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
+from fedspectra.protocol.policy import encode_bank_policy
 from fedspectra.protocol.wire import (
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
@@ -46,7 +47,7 @@ async def get_version_part(context: ApiContext, request: Request) -> Response:
         case "manifest":
             content = await replica.read_blob((await replica.read_header(version)).manifest_digest)
         case "policy":
-            content = msgspec.json.encode(await replica.chain.read_policy(version))
+            content = encode_bank_policy(await replica.chain.read_policy(version))
         case _:
             return Response([await replica.chain.read_model(version)])
     return Response([content], JSON_TYPE)

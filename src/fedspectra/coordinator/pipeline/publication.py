@@ -7,10 +7,16 @@ from dataclasses import dataclass
 import msgspec
 
 from fedspectra.coordinator.rounds.records import Head, Seal
-from fedspectra.protocol.base import Digest, Message, compute_digest
-from fedspectra.protocol.manifest import Contributor, Manifest, VersionOrigin, summarize_validation
+from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
+from fedspectra.protocol.manifest import (
+    WEIGHTING_RULES,
+    Contributor,
+    Manifest,
+    VersionOrigin,
+    summarize_validation,
+)
 from fedspectra.protocol.model import ValidationMetrics
-from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.policy import Policy, encode_bank_policy
 from fedspectra.protocol.wire import VersionHeader
 
 
@@ -18,7 +24,7 @@ class EncodedContributors(Message, frozen=True, kw_only=True):
     """A manifest's `contributors` as JSON, and what the header says about them."""
 
     content: bytes
-    count: int
+    client_ids: frozenset[ClientId]
     flagged_count: int
     validation: ValidationMetrics
 
@@ -27,7 +33,7 @@ def encode_contributors(contributors: Sequence[Contributor]) -> EncodedContribut
     """Return the encoding of `contributors`, which is nearly all of a manifest."""
     return EncodedContributors(
         content=msgspec.json.encode(contributors),
-        count=len(contributors),
+        client_ids=frozenset(contributor.client_id for contributor in contributors),
         flagged_count=sum(contributor.flagged for contributor in contributors),
         validation=summarize_validation(contributors),
     )
@@ -68,6 +74,8 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         blobs[digest := compute_digest(blob)] = blob
         return digest
 
+    account_counts = content.seal.account_counts
+    absent_clients = account_counts.keys() - content.contributors.client_ids
     manifest = Manifest(
         version=content.version,
         round=content.round,
@@ -79,8 +87,10 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         if content.optimizer_state
         else None,
         committed_at=time.time(),
-        enrolled_account_count=sum(content.seal.account_counts.values()),
+        enrolled_account_count=sum(account_counts.values()),
+        absent_account_counts=tuple(sorted(account_counts[key] for key in absent_clients)),
         policy=content.policy,
+        weighting_rules=WEIGHTING_RULES,
         accepted_baselines=content.seal.accepted_baselines,
         revoked_clients=content.seal.revoked_clients,
         contributors=msgspec.Raw(content.contributors.content),  # type: ignore[arg-type]
@@ -94,9 +104,9 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         model_digest=manifest.model_digest,
         detector_state_digest=manifest.detector_state_digest,
         optimizer_state_digest=manifest.optimizer_state_digest,
-        policy_digest=compute_digest(msgspec.json.encode(manifest.policy)),
+        policy_digest=compute_digest(encode_bank_policy(manifest.policy)),
         committed_at=manifest.committed_at,
-        contributor_count=content.contributors.count,
+        contributor_count=len(content.contributors.client_ids),
         flagged_count=content.contributors.flagged_count,
         validation=content.contributors.validation,
     )

@@ -5,8 +5,9 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.wire import VersionHeader
 
-HEAD_FORMAT_VERSION = 2
+HEAD_FORMAT_VERSION = 3
 """Covers every record here, and the layout of segments."""
+PREVIOUS_HEAD_FORMAT_VERSION = 2
 
 
 class StoredUpdate(Message, frozen=True, array_like=True):

@@ -44,9 +44,10 @@ def decide_seal(
     `punctual_clients` is None if the head is not the result of a round. Only they are waited
     for: any other client is known to be slow or down, or is still training on an older version.
     """
-    if not has_quorum(state, policy.quorum_percent):
-        return SealDecision("quorum", math.inf)
     missing = state.account_counts.keys() - state.updates.keys()
+    lacks_contributors = missing and len(state.updates) < policy.min_contributors
+    if lacks_contributors or not has_quorum(state, policy.quorum_percent):
+        return SealDecision("quorum", math.inf)
     if not missing:
         return SealDecision("clients", 0.0)
     if state.head.header.origin == "initial":

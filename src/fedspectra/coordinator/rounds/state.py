@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from fedspectra.coordinator.rounds.records import (
+    HEAD_FORMAT_VERSION,
     Batch,
     Head,
     OverdueClient,
@@ -47,6 +48,11 @@ class RoundState:
     def round(self) -> int:
         """The round that is open or sealed."""
         return self.head.header.round + 1
+
+    @property
+    def is_upgraded(self) -> bool:
+        """Whether the head has this release's format, which the previous release refuses."""
+        return self.head.format_version == HEAD_FORMAT_VERSION
 
     @cached_property
     def account_counts(self) -> dict[ClientId, int]:

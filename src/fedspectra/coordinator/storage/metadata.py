@@ -11,6 +11,7 @@ import logging
 import uuid
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import msgspec
 
@@ -31,11 +32,17 @@ from fedspectra.coordinator.etcd.operations import (
     Put,
     TransactionResult,
 )
-from fedspectra.coordinator.rounds.records import HEAD_FORMAT_VERSION, Head, RoundRecord
+from fedspectra.coordinator.rounds.records import (
+    HEAD_FORMAT_VERSION,
+    PREVIOUS_HEAD_FORMAT_VERSION,
+    Head,
+    RoundRecord,
+)
 from fedspectra.coordinator.rounds.state import RoundState, apply_head, apply_records
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.wire import RELEASE
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +53,7 @@ _INCARNATION_KEY = _STATE_PREFIX + "incarnation"
 _RECORD_PREFIX = _STATE_PREFIX + "batches/"
 _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
+_RELEASE_PREFIX = "/fedspectra/releases/"
 _GUARD_KEYS = (_HEAD_KEY, _ENROLLMENT_KEY, _INCARNATION_KEY)
 
 _MIN_TIMEOUT = 1.0
@@ -69,6 +77,14 @@ class StateView:
 
     def compare_guards(self, *keys: str) -> list[Compare]:
         return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
+
+
+class ReplicaRelease(NamedTuple):
+    """The revision of a replica's latest heartbeat, and the release that wrote it."""
+
+    revision: int
+    release: str | None
+    """None for release 0.1, which does not name itself."""
 
 
 class MetadataStore:
@@ -164,10 +180,23 @@ class MetadataStore:
         """Write this replica's heartbeat, and return the latest heartbeat of every replica."""
         operations: list[Operation] = [
             Put(_HEARTBEAT_PREFIX + name, content),
+            Put(_RELEASE_PREFIX + name, RELEASE.encode()),
             Get(_HEARTBEAT_PREFIX, prefix=True),
         ]
         result = await self._transact([], operations)
         return {item.key.removeprefix(_HEARTBEAT_PREFIX): item for item in result.ranges[0]}
+
+    async def read_releases(self) -> dict[str, ReplicaRelease]:
+        """Return the release of each replica that has ever written a heartbeat."""
+        reads = [Get(prefix, prefix=True) for prefix in (_HEARTBEAT_PREFIX, _RELEASE_PREFIX)]
+        heartbeats, names, _ = (await self._transact([], reads)).ranges
+        releases = {item.mod_revision: item.value.decode() for item in names}
+        return {
+            item.key.removeprefix(_HEARTBEAT_PREFIX): ReplicaRelease(
+                item.mod_revision, releases.get(item.mod_revision)
+            )
+            for item in heartbeats
+        }
 
     async def _write_barrier(self) -> None:
         # Before etcd 3.4.42, a linearizable read can be stale after a process pause.
@@ -287,7 +316,8 @@ def _put_json(key: str, value: object) -> Put:
 
 
 def _decode_head(content: bytes) -> Head:
-    if (format_version := msgspec.json.decode(content)["format_version"]) != HEAD_FORMAT_VERSION:
+    format_version = msgspec.json.decode(content)["format_version"]
+    if format_version not in (PREVIOUS_HEAD_FORMAT_VERSION, HEAD_FORMAT_VERSION):
         raise StorageError(
             f"etcd key {_HEAD_KEY} has format version {format_version}, expected "
             f"{HEAD_FORMAT_VERSION}. Run the release that wrote it."

@@ -55,7 +55,12 @@ class _Round:
             msgspec.structs.replace(contribution, account_count=seal.account_counts[client_id])
             for client_id, contribution in sorted(self._contributions.items())
         ]
-        self._weights = self._weigher.weigh_contributions(contributions, seal.accepted_baselines)
+        absent_counts = [
+            count for key, count in seal.account_counts.items() if key not in self._contributions
+        ]
+        self._weights = self._weigher.weigh_contributions(
+            contributions, seal.accepted_baselines, absent_counts
+        )
         return {
             each.client_id: each.weight * each.clip_factor for each in self._weights.contributors
         }
