@@ -20,7 +20,10 @@ def simulate_dataset(
     output: Annotated[Path, typer.Option(help="Directory for the results.", file_okay=False)],
     rounds_per_snapshot: Annotated[
         int | None,
-        typer.Option(min=1, help=f"Default: enough for {CONVERGENCE_ROUND_COUNT} rounds in total."),
+        typer.Option(
+            min=1,
+            help=f"Default: 1 with appends, else enough for {CONVERGENCE_ROUND_COUNT} rounds.",
+        ),
     ] = None,
     aggregation: Annotated[Aggregation, typer.Option(help="How to weight the banks.")] = "fidelity",
     repair: Annotated[bool, typer.Option(help="Repair the graphs of flagged banks.")] = True,
@@ -39,6 +42,8 @@ def simulate_dataset(
     ] = 0.0,
 ) -> None:
     """Train on DATASET with 3 replicas and one client per bank, all on this machine."""
+    from fedspectra.simulation.dataset import has_ground_truth
+    from fedspectra.simulation.results.evaluation import evaluate_run
     from fedspectra.simulation.results.report import write_report
 
     settings = SimulationSettings(
@@ -52,7 +57,8 @@ def simulate_dataset(
         round_interval=round_interval,
     )
     _run_with_progress(dataset, output, settings)
-    print(f"Report: {write_report(output)}")
+    evaluation = evaluate_run(dataset, output) if has_ground_truth(dataset) else None
+    print(f"Report: {write_report(output, evaluation)}")
 
 
 def run_demo(

@@ -1,3 +1,5 @@
+import shutil
+
 import polars as pl
 import pytest
 from sklearn.metrics import average_precision_score
@@ -64,3 +66,31 @@ def test_run_of_another_dataset_is_an_error(example_dataset, example_run):
     )
     with pytest.raises(InputError, match="snapshot 001 of other"):
         evaluate_run(example_dataset, example_run)
+
+
+def test_flag_just_after_a_fix_is_counted(example_dataset, example_run, corrupted_bank, tmp_path):
+    dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
+    truth = read_snapshot_truth(dataset).with_columns(
+        pl.col("fault_mode", "fault_rate").reverse().over("bank_id")
+    )
+    truth.write_parquet(
+        dataset / "ground_truth" / "snapshots.parquet", metadata={"format_version": "1"}
+    )
+    rewrite_table(
+        example_run / "decisions.parquet",
+        lambda table: table.with_columns(flagged=pl.col("bank_id") == corrupted_bank),
+    )
+    assert evaluate_run(dataset, example_run).false_flag_count == 1
+
+
+def test_more_than_two_classes_give_an_accuracy(example_dataset, example_run, tmp_path):
+    dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
+    for path in dataset.glob("ground_truth/labels/*"):
+        rewrite_table(path, lambda table: table.with_columns(label=pl.col("account_id") % 4))
+    for path in example_run.glob("predictions/*"):
+        rewrite_table(
+            path, lambda table: table.with_columns(predicted_label=pl.col("account_id") % 2)
+        )
+    evaluation = evaluate_run(dataset, example_run)
+    assert evaluation.auprc is None
+    assert evaluation.accuracy == pytest.approx(0.5, abs=0.05)

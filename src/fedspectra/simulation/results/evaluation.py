@@ -11,10 +11,8 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import list_banks, read_labels, read_snapshot_truth
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 from fedspectra.simulation.results.feature_baseline import predict_from_features
+from fedspectra.simulation.results.incidents import IncidentSummary, summarize_incidents
 from fedspectra.simulation.results.layout import RunLayout, read_run_table
-
-RECOVERY_SNAPSHOT_COUNT = 3
-"""Trust must be back this many snapshots after a fault. An earlier flag is not a false flag."""
 
 
 class BankOutcome(msgspec.Struct, frozen=True):
@@ -45,12 +43,13 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     corrupted_banks: list[str]
     flagged_banks: list[str]
     outcomes: list[BankOutcome]
+    incidents: IncidentSummary
     recall: float | None
     """Share of the corrupted banks that were flagged in a corrupted snapshot."""
     snapshot_recall: float | None
     """Share of the reported corrupted snapshots that were flagged."""
     false_flag_rate: float | None
-    """Share of the reported healthy snapshots that were flagged, recovery excepted."""
+    """Share of the reported healthy snapshots that were flagged, also just after a fix."""
     healthy_snapshot_count: int
     false_flag_count: int
     unreported_snapshot_count: int
@@ -60,9 +59,11 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     withheld_account_count: int
     positive_share: float | None
     auprc: float | None
-    """On the accounts whose label was withheld; None unless the labels are binary."""
+    """On the labels that were withheld or come later; None unless the labels are binary."""
     features_only_auprc: float | None
     """Of a logistic regression on all banks' features and visible labels, with no graph."""
+    accuracy: float | None
+    """Share of the withheld labels that are the predicted class; None for binary labels."""
 
 
 def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
@@ -72,7 +73,7 @@ def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
     snapshots = _join_decisions(truth, decisions, run_directory)
     reported = snapshots.drop_nulls("flagged")
     corrupted = reported.filter("corrupted")
-    healthy = reported.filter(~pl.col("corrupted") & ~pl.col("recovering"))
+    healthy = reported.filter(~pl.col("corrupted"))
     outcomes = _list_outcomes(snapshots)
     corrupted_outcomes = [outcome for outcome in outcomes if outcome.corrupted_snapshots]
     diagnosed = corrupted.filter("flagged").select("fault_mode", "diagnosis")
@@ -92,6 +93,7 @@ def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
         corrupted_banks=[outcome.bank_id for outcome in corrupted_outcomes],
         flagged_banks=[outcome.bank_id for outcome in outcomes if outcome.flagged_snapshots],
         outcomes=outcomes,
+        incidents=summarize_incidents(snapshots),
         recall=_compute_mean([outcome.result == "caught" for outcome in corrupted_outcomes]),
         snapshot_recall=_compute_mean(corrupted["flagged"]),
         false_flag_rate=_compute_mean(healthy["flagged"]),
@@ -106,6 +108,9 @@ def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
         positive_share=positive_share,
         auprc=auprc,
         features_only_auprc=features_only_auprc,
+        accuracy=_compute_mean(withheld["predicted_label"] == withheld["label"])
+        if "predicted_label" in withheld.columns
+        else None,
     )
 
 
@@ -132,13 +137,10 @@ def _join_decisions(
             f"{run_directory}: the run has snapshot {snapshot_name} of {bank_id}, but the dataset "
             "does not. Pass the dataset that was simulated."
         )
-    corrupted = pl.col("fault_mode").is_not_null()
-    last_fault = pl.when(corrupted).then("snapshot").forward_fill().over("bank_id")
-    is_recovering = ~corrupted & (pl.col("snapshot") - last_fault < RECOVERY_SNAPSHOT_COUNT)
     return (
         truth.join(per_snapshot, on=key, how="left")
         .sort("bank_id", "snapshot")
-        .with_columns(corrupted=corrupted, recovering=is_recovering.fill_null(False))
+        .with_columns(corrupted=pl.col("fault_mode").is_not_null())
     )
 
 
@@ -163,9 +165,9 @@ def _read_scored_accounts(dataset: Path, run_directory: Path) -> pl.DataFrame:
     frames = []
     for bank_id, snapshots in list_banks(dataset).items():
         path = RunLayout(run_directory).get_predictions_path(bank_id)
-        scores = read_run_table(path).select(pl.col("account_id").cast(pl.String), "score")
+        scores = read_run_table(path).cast({"account_id": pl.String})
         features = pl.read_parquet(snapshots[-1].accounts, glob=False).select(
-            "account_id", features=pl.struct(pl.exclude("account_id"))
+            "account_id", features=pl.struct(pl.exclude("account_id", "labelled_at"))
         )
         accounts = (
             features.join(read_labels(dataset, bank_id), on="account_id", maintain_order="left")

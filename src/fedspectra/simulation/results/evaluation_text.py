@@ -3,6 +3,7 @@
 from itertools import groupby
 
 from fedspectra.simulation.results.evaluation import BankOutcome, Evaluation
+from fedspectra.simulation.results.incidents import IncidentSummary
 
 OUTCOME_HEADINGS = ("Bank", "True fault", "Corrupted in", "Flagged in", "Diagnosis", "Result")
 
@@ -28,6 +29,7 @@ def format_figures(evaluation: Evaluation) -> list[tuple[str, str, str]]:
             f"{caught_count} of {len(evaluation.corrupted_banks)}",
             f"{_format_number(evaluation.snapshot_recall, '.0%')} of their corrupted snapshots",
         ),
+        *_format_incidents(evaluation.incidents),
         (
             "False flags",
             _format_number(evaluation.false_flag_rate, ".1%"),
@@ -46,9 +48,24 @@ def format_figures(evaluation: Evaluation) -> list[tuple[str, str, str]]:
             "logistic regression, no graph",
         ),
     ]
+    if evaluation.accuracy is not None:
+        detail = f"{evaluation.withheld_account_count:,} withheld labels"
+        figures[-2:] = [("Accuracy", f"{evaluation.accuracy:.1%}", detail)]
     if count := evaluation.unreported_snapshot_count:
         figures.append(("Unreported snapshots", f"{count:,}", "no update of the bank counted"))
     return figures
+
+
+def _format_incidents(incidents: IncidentSummary) -> list[tuple[str, str, str]]:
+    timeliness, exposure = f"{incidents.in_time_count} in time", "while a bank was healthy"
+    if incidents.median_delay_seconds is not None:
+        timeliness += f", median delay {incidents.median_delay_seconds / 60:,.0f} minutes"
+    if incidents.healthy_bank_days:
+        exposure = f"in {incidents.healthy_bank_days:,.1f} healthy bank-days"
+    return [
+        ("Incidents caught", f"{incidents.caught_count} of {len(incidents.outcomes)}", timeliness),
+        ("False alarms", str(incidents.false_alarm_count), exposure),
+    ]
 
 
 def _format_number(value: float | None, specification: str) -> str:
