@@ -36,7 +36,9 @@ def test_policy_keeps_the_bytes_that_its_header_names(run_directory):
 
 
 @pytest.mark.parametrize("is_flagged", [False, True])
-@pytest.mark.parametrize("name", ["suspicion", "trust", "staleness_discount", "clip_factor", "weight"])
+@pytest.mark.parametrize(
+    "name", ["suspicion", "trust", "staleness_discount", "clip_factor", "weight"]
+)
 def test_changed_decision_is_found_without_the_earlier_detector(run_directory, name, is_flagged):
     path = run_directory / "manifests" / "2.json"
     manifest = json.loads(path.read_bytes())
