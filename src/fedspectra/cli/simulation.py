@@ -40,6 +40,9 @@ def simulate_dataset(
     round_interval: Annotated[
         float, typer.Option(min=0, help="Seconds between round starts; 0 is back to back.")
     ] = 0.0,
+    window_days: Annotated[
+        float | None, typer.Option(min=1, help="Age at which appended rows expire. Default: never.")
+    ] = None,
 ) -> None:
     """Train on DATASET with 3 replicas and one client per bank, all on this machine."""
     from fedspectra.simulation.dataset import has_ground_truth
@@ -55,6 +58,7 @@ def simulate_dataset(
         straggler_share=straggler_share,
         straggler_slowdown=straggler_slowdown,
         round_interval=round_interval,
+        window_days=window_days,
     )
     _run_with_progress(dataset, output, settings)
     evaluation = evaluate_run(dataset, output) if has_ground_truth(dataset) else None

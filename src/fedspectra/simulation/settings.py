@@ -24,6 +24,8 @@ class SimulationSettings:
     """Share of the banks, rounded up, that take `straggler_slowdown` times as long for a round."""
     straggler_slowdown: float = 10.0
     round_interval: float = 0.0
+    window_days: float | None = None
+    """The age at which a stream's part files expire. None keeps them all."""
     kill_coordinator_in_round: int | None = None
 
     def __post_init__(self) -> None:
@@ -34,6 +36,7 @@ class SimulationSettings:
             "clients_per_process": 1,
             "straggler_slowdown": 1,
             "round_interval": 0,
+            "window_days": 1,
         }
         for name, minimum in minimums.items():
             value = getattr(self, name)
@@ -42,7 +45,7 @@ class SimulationSettings:
         if not 0 <= self.straggler_share <= 1:
             raise InputError(f"straggler_share is {self.straggler_share}; it must be from 0 to 1.")
 
-    def count_rounds(self, snapshot_count: int) -> int:
+    def count_rounds(self, snapshot_count: int, *, has_appends: bool) -> int:
         """Return the number of rounds that the snapshots are spread over."""
-        default = math.ceil(CONVERGENCE_ROUND_COUNT / snapshot_count)
+        default = 1 if has_appends else math.ceil(CONVERGENCE_ROUND_COUNT / snapshot_count)
         return self.round_count or snapshot_count * (self.rounds_per_snapshot or default)

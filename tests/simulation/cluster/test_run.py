@@ -146,3 +146,20 @@ def test_demo_kills_a_coordinator_and_reports_the_result(output, start_command):
     assert "round   4" in text
     assert "caught" in text
     assert verify_run(output).version_count > 4
+
+
+def test_each_append_gets_one_round_even_if_it_is_empty(dataset, output, start_command):
+    directory = dataset / "banks" / "bank-001" / "002"
+    empty = pl.read_parquet(directory / "appended_transfers.parquet").clear()
+    for path in directory.iterdir():
+        path.unlink()
+    empty.write_parquet(directory / "appended_transfers.parquet")
+
+    process = start_command("simulate", dataset, "--output", output, "--window-days", 28)
+    text = process.communicate()[0]
+
+    assert process.returncode == 0, text
+    decisions = pl.read_parquet(output / "decisions.parquet")
+    expected = [(version, bank, f"00{version}") for version in (1, 2, 3) for bank in BANK_IDS]
+    assert decisions.select("version", "bank_id", "snapshot").rows() == expected
+    assert "Incidents caught" in (output / "report.html").read_text()

@@ -14,6 +14,7 @@ from fedspectra.coordinator.server import serve_replica
 from fedspectra.graph.compute import get_thread_count
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.policy import Policy
+from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.simulation.cluster.processes import ProcessSpec
 from fedspectra.simulation.cluster.worker import BankPlan, run_banks
 from fedspectra.simulation.dataset import SnapshotFiles, count_banks
@@ -70,7 +71,7 @@ class LocalCluster:
         plans = {
             bank_id: BankPlan(
                 kit_directory=self.directory / "banks" / bank_id,
-                snapshots=snapshots,
+                feed=Feed(snapshots, settings.window_days, self.directory / "banks" / bank_id / "parts"),
                 round_count=round_count,
                 repair=settings.repair,
                 slowdown=settings.straggler_slowdown if bank_id in stragglers else 1.0,

@@ -49,11 +49,17 @@ class _Simulation:
         self._layout = layout
         self._settings = settings
         self._banks = list_banks(dataset)
-        self._round_count = settings.count_rounds(max(map(len, self._banks.values())))
+        has_appends = any(each.is_append for files in self._banks.values() for each in files)
+        snapshot_count = max(map(len, self._banks.values()))
+        self._round_count = settings.count_rounds(snapshot_count, has_appends=has_appends)
         model, self._account_counts = infer_schema(self._banks)
         self._policy = Policy(
             model=model,
-            rounds=RoundPolicy(round_interval=settings.round_interval),
+            rounds=RoundPolicy(
+                round_interval=settings.round_interval,
+                # Here the banks compete for cores; a real round has 5 minutes for one part.
+                wait_for_all_clients=has_appends and not settings.straggler_share,
+            ),
             weighting=WeightingPolicy(aggregation=settings.aggregation),
         )
         self._recorder = RunRecorder(layout, self._banks)

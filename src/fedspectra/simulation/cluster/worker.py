@@ -18,7 +18,7 @@ from fedspectra.graph.compute import set_thread_count
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.update import ModelVersion, Update
-from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.simulation.results.layout import RunLayout
 
 _POLL_INTERVAL = 0.2
@@ -29,21 +29,12 @@ class BankPlan:
     """What one simulated bank does."""
 
     kit_directory: Path
-    snapshots: list[SnapshotFiles]
+    feed: Feed
     round_count: int
     """The snapshots are spread evenly over this many rounds."""
     repair: bool
     slowdown: float
     """Factor on the time that the bank takes for a round."""
-
-    def create_source(self, snapshot_index: int) -> BankSource:
-        """Return the files that the bank has at `snapshot_index`: a window and its appends."""
-        snapshots = self.snapshots[: snapshot_index + 1]
-        start = max(index for index, files in enumerate(snapshots) if not files.is_append)
-        return BankSource(
-            accounts=snapshots[-1].accounts,
-            transfers=tuple(files.transfers for files in snapshots[start:]),
-        )
 
 
 class SimulatedClient(Client):
@@ -56,20 +47,18 @@ class SimulatedClient(Client):
             ClientConfig(
                 kit_directory=plan.kit_directory,
                 state_directory=plan.kit_directory / "state",
-                source=plan.create_source(0),
+                source=plan.feed.create_source(0),
                 repair=plan.repair,
             )
         )
         self._plan = plan
 
     def select_source(self, model_version: ModelVersion) -> BankSource | None:
-        """Return the scheduled snapshot once the current one was counted, so none is skipped."""
-        if self._count_snapshots() > (self._entry.snapshot if self._entry else 0):
+        """Return the next snapshot that is due. A full window waits until the last one counted."""
+        count, feed = self._count_snapshots(), self._plan.feed
+        if not feed.is_stream and count > (self._entry.snapshot if self._entry else 0):
             return None
-        snapshot_count = len(self._plan.snapshots)
-        scheduled_index = model_version.version * snapshot_count // self._plan.round_count
-        index = min(scheduled_index, self._count_snapshots(), snapshot_count - 1)
-        return self._plan.create_source(index)
+        return feed.create_source(min(self._find_due_index(model_version), count))
 
     def handle_failure(self, step: str, error: FedspectraError | OSError) -> None:
         """Stop the simulation: unlike a bank's files, a dataset is never corrected later."""
@@ -77,6 +66,10 @@ class SimulatedClient(Client):
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Train, then sleep for the rest of a straggler's time."""
+        # Part files keep arriving during the rounds that a bank misses.
+        while self._plan.feed.is_stream and self._count_snapshots() < self._find_due_index(model_version):
+            self._start_ingest(model_version)
+            await self._steps["ingest"]
         started_at = time.monotonic()
         update = await super().produce_update(model_version)
         if model_version.version > 0:  # The first round includes the process's start-up.
@@ -85,8 +78,8 @@ class SimulatedClient(Client):
 
     def write_results(self, model_version: ModelVersion, layout: RunLayout) -> None:
         """Score every account of the last snapshot under `model_version`."""
-        indices = range(self._count_snapshots(), len(self._plan.snapshots))
-        sources = map(self._plan.create_source, indices)
+        indices = range(self._count_snapshots(), len(self._plan.feed.snapshots))
+        sources = map(self._plan.feed.create_source, indices)
         self.graphs.ingest_and_repair(sources, model_version, repair=self.config.repair)
         assert self.graphs.current is not None
         scores = score_accounts(
@@ -97,6 +90,10 @@ class SimulatedClient(Client):
             destination = layout.directory / "repairs" / f"{self.client_id}.parquet"
             destination.parent.mkdir(exist_ok=True)
             shutil.copyfile(self.graphs.repair_report_path, destination)
+
+    def _find_due_index(self, model_version: ModelVersion) -> int:
+        snapshot_count = len(self._plan.feed.snapshots)
+        return min(model_version.version * snapshot_count // self._plan.round_count, snapshot_count - 1)
 
     def _count_snapshots(self) -> int:
         return self.graphs.current.report.snapshot if self.graphs.current else 0
