@@ -14,7 +14,7 @@ from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol import wire
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
-from fedspectra.protocol.policy import Policy, RoundPolicy
+from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.status import ClusterStatus
 from fedspectra.protocol.update import Update
@@ -51,8 +51,13 @@ class Cluster:
         self.replicas = {}
         self.tasks = {}
         self._transports = {}
-        rounds = RoundPolicy(**{"round_interval": 0.0, **round_options})
-        policy = Policy(model=ModelSpec(feature_names=("x",)), training=TRAINING, rounds=rounds)
+        rounds = RoundPolicy(**{"round_interval": 0.0, "min_contributors": 1, **round_options})
+        policy = Policy(
+            model=ModelSpec(feature_names=("x",)),
+            training=TRAINING,
+            rounds=rounds,
+            weighting=WeightingPolicy(max_size_share=1.0),
+        )
         create_consortium(directory, policy, INITIAL_PARAMETERS, self.addresses, banks)
 
     def get_kit_directory(self, name):

@@ -21,7 +21,7 @@ SEAL_DELAY = 1.5
 
 def create_settings(account_counts: dict[str, int], **settings) -> ClusterSettings:
     """Return the settings of a cluster that seals as soon as it has the quorum."""
-    policy = create_policy(round_deadline=0.0)
+    policy = create_policy(round_deadline=0.0, min_contributors=1)
     return ClusterSettings(account_counts=account_counts, **{"policy": policy, **settings})
 
 

@@ -10,7 +10,9 @@ from fedspectra.simulation.generation.settings import STREAM_DEFAULTS
 
 
 @pytest.mark.parametrize(("window_days", "expected_days"), [(None, 42.4), (28, 28.4)])
-def test_source_has_the_window_all_labels_and_the_bank_columns(tmp_path, window_days, expected_days):
+def test_source_has_the_window_all_labels_and_the_bank_columns(
+    tmp_path, window_days, expected_days
+):
     settings = replace(
         STREAM_DEFAULTS, bank_count=1, min_account_count=2000, snapshot_count=3, step_share=0.25
     )

@@ -71,7 +71,9 @@ class LocalCluster:
         plans = {
             bank_id: BankPlan(
                 kit_directory=self.directory / "banks" / bank_id,
-                feed=Feed(snapshots, settings.window_days, self.directory / "banks" / bank_id / "parts"),
+                feed=Feed(
+                    snapshots, settings.window_days, self.directory / "banks" / bank_id / "parts"
+                ),
                 round_count=round_count,
                 repair=settings.repair,
                 slowdown=settings.straggler_slowdown if bank_id in stragglers else 1.0,

@@ -67,7 +67,9 @@ class SimulatedClient(Client):
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Train, then sleep for the rest of a straggler's time."""
         # Part files keep arriving during the rounds that a bank misses.
-        while self._plan.feed.is_stream and self._count_snapshots() < self._find_due_index(model_version):
+        while self._plan.feed.is_stream and self._count_snapshots() < self._find_due_index(
+            model_version
+        ):
             self._start_ingest(model_version)
             await self._steps["ingest"]
         started_at = time.monotonic()
@@ -93,7 +95,9 @@ class SimulatedClient(Client):
 
     def _find_due_index(self, model_version: ModelVersion) -> int:
         snapshot_count = len(self._plan.feed.snapshots)
-        return min(model_version.version * snapshot_count // self._plan.round_count, snapshot_count - 1)
+        return min(
+            model_version.version * snapshot_count // self._plan.round_count, snapshot_count - 1
+        )
 
     def _count_snapshots(self) -> int:
         return self.graphs.current.report.snapshot if self.graphs.current else 0
