@@ -1,17 +1,21 @@
 import contextlib
+import dataclasses
 import threading
+import urllib.error
+import urllib.request
 
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.client import bank, scored_graphs
+from fedspectra.client import bank, health, scored_graphs, updates
 from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.model_cache import save_model_version
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.errors import ConfigurationError, FedspectraError, InputError
 from fedspectra.protocol.policy import RoundPolicy
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+from tests.file_limits import limit_file_size
 from tests.polling import wait_until
 
 
@@ -120,6 +124,77 @@ async def test_round_does_not_wait_for_a_slow_ingest(files, run_rounds, monkeypa
         finally:
             release.set()
         assert second.report == first.report
+
+    await run_rounds(script)
+
+
+def read_probe(port, path):
+    try:
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}{path}") as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.code, error.read().decode()
+
+
+async def test_hung_ingest_shows_in_the_log_the_metrics_and_the_probe(
+    files, client, run_rounds, monkeypatch, caplog
+):
+    files.policy = replace(files.policy, rounds=RoundPolicy(round_deadline=0.05))
+    port = allocate_local_addresses(1)[0].port
+    client.config = dataclasses.replace(client.config, metrics_port=port)
+    client.poll_interval = 0.01
+    release = threading.Event()
+
+    async def script(run_round):
+        await run_round(files.create_version(0))
+        monkeypatch.setattr(health, "_MIN_TIMEOUT", 0)
+        monkeypatch.setattr(scored_graphs, "check_reportable", lambda count: release.wait())
+        try:
+            await wait_until(lambda: get_metric(client, "step_overdue", step="ingest"))
+            await wait_until(lambda: "ingest is overdue" in caplog.text)
+            await wait_until(lambda: "ingest is overdue" in read_probe(port, "/readyz")[1])
+            await wait_until(lambda: read_probe(port, "/readyz")[0] == 503)
+            assert read_probe(port, "/healthz")[0] == 200
+        finally:
+            release.set()
+        await wait_until(lambda: read_probe(port, "/readyz")[0] == 200)
+
+    await run_rounds(script)
+
+    modified_at = (files.source.transfers / "0.parquet").stat().st_mtime
+    assert get_metric(client, "data_timestamp_seconds") == modified_at
+
+
+async def test_failed_training_submits_the_scores_with_a_zero_delta(
+    files, client, run_rounds, monkeypatch, caplog
+):
+    def fail_training(*arguments):
+        raise FedspectraError("the update is not finite")
+
+    async def script(run_round):
+        update = await run_round(files.create_version(0))
+        assert update.delta.keys() == files.create_version(0).parameters.keys()
+        assert not any(values.any() for values in update.delta.values())
+        assert update.report.scores == client.graphs.current.report.scores
+
+    monkeypatch.setattr(updates, "train_update", fail_training)
+    await run_rounds(script)
+
+    assert get_metric(client, "step_failures_total", step="training") == 1
+    assert "not finite" in caplog.text
+
+
+async def test_bank_trains_on_a_full_disk_and_ingests_once_there_is_space(
+    files, client, run_rounds
+):
+    async def script(run_round):
+        await run_round(files.create_version(0))
+        files.append_part()
+        with limit_file_size(10):
+            assert (await run_round(files.create_version(0))).report.snapshot == 1
+        assert "free space" in client.health.step_errors["ingest"]
+        assert (await run_round(files.create_version(2))).report.snapshot == 2
 
     await run_rounds(script)
 

@@ -26,8 +26,8 @@ def graphs(tmp_path, files):
 
 
 def trust_current_snapshot(files, graphs):
-    update = Update(graphs.current.graph.version, {}, graphs.current.report, None)
-    graphs.record_decision(graphs.current, files.create_version(1, update).entry)
+    update = Update(graphs.pin_current().graph.version, {}, graphs.current.report, None)
+    graphs.record_decision(files.create_version(1, update).entry)
 
 
 def test_unchanged_files_keep_the_snapshot(files, graphs):

@@ -1,6 +1,7 @@
 """The commands that a bank runs."""
 
-import signal
+import logging
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -9,11 +10,16 @@ import typer
 
 from fedspectra.cli import table_options
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
+from fedspectra.cli.signals import exit_immediately_on_signal, unwind_on_signal
 from fedspectra.protocol.allocator import freeze_imported_objects, share_malloc_arena
 from fedspectra.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from fedspectra.client.inspection import Inspection
+
+logger = logging.getLogger(__name__)
+
+STALE_DATA_EXIT_STATUS = 3
 
 ConfigArgument = Annotated[
     Path, typer.Argument(help="The bank's TOML file.", exists=True, dir_okay=False)
@@ -51,20 +57,21 @@ def inspect_files(
             "Pass either ACCOUNTS and TRANSFERS with their options, or only --config FILE."
         )
     configure_logging(LogFormat.TEXT)
+    unwind_on_signal()
     inspection = inspect_source(source)
     print(msgspec.json.encode(inspection).decode() if as_json else _format_inspection(inspection))
 
 
 def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Take part in every round as one bank, until stopped."""
+    # The client's state is safe at every instant, so a signal need not wait for a long ingest.
+    exit_immediately_on_signal()
     # Threads that the imports start would each leave an arena behind, 0.1 GiB in all.
     share_malloc_arena()
     from fedspectra.client.bank import run_client
     from fedspectra.client.config import load_client_config
 
     configure_logging(log_format)
-    # The client's state is safe at every instant, so Ctrl-C need not wait for a long ingest.
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
     run_client(load_client_config(config))
 
 
@@ -76,22 +83,38 @@ def predict_accounts(
     ] = None,
 ) -> None:
     """Write a fraud score for each of the bank's accounts."""
+    requested_at = time.time()
     with freeze_imported_objects():
-        from fedspectra.client import prediction
+        from fedspectra.client import current_state, prediction
         from fedspectra.client.config import load_client_config
+        from fedspectra.client.health import format_age
+        from fedspectra.client.state_lock import keep_state_owner
 
     configure_logging(LogFormat.TEXT)
     prediction.check_output_path(output)
     client_config = load_client_config(config)
     client_config.check_outside_input(output, "--output")
-    model_version = prediction.fetch_model(client_config, version)
-    graph = prediction.load_current_graph(client_config, model_version)
-    scores = prediction.score_accounts(graph, model_version, client_config.state_directory)
+    unwind_on_signal()
+    with keep_state_owner(client_config.state_directory, client_config.kit_directory):
+        model_version = current_state.select_model(client_config, version)
+        current, health = current_state.load_current_graph(
+            client_config, model_version, requested_at
+        )
+        is_stale = health.is_overdue("ingest")
+        for problem in health.list_problems():
+            logger.warning("%s", problem)
+        scores = prediction.score_accounts(
+            current.graph, model_version, client_config.state_directory
+        )
     prediction.write_scores(scores, output)
     print(
-        f"Wrote {graph.account_count:,} scores to {output} "
-        f"(model version {model_version.version}, snapshot {graph.snapshot})."
+        f"Wrote {scores.height:,} scores to {output} "
+        f"(model version {model_version.version}, snapshot {current.graph.snapshot})."
     )
+    if health.delivery_times:
+        print(f"The newest transfer file is {format_age(health.delivery_times[-1])} old.")
+    if is_stale:
+        raise typer.Exit(STALE_DATA_EXIT_STATUS)
 
 
 def _format_inspection(inspection: "Inspection") -> str:

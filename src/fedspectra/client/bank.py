@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
 from contextlib import ExitStack
 from functools import cached_property, partial
 from typing import NoReturn
@@ -11,11 +10,13 @@ from typing import NoReturn
 import uvloop
 
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.health import Health
 from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.participant import Participant
-from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
+from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
+from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.allocator import share_malloc_arena
@@ -35,6 +36,9 @@ logger = logging.getLogger(__name__)
 INGEST_SHARE_OF_DEADLINE = 0.25
 """A round waits this share of its deadline for an ingest, then trains on the previous graph."""
 _RETRY_DELAY_FACTOR = 4
+_MAX_COMPACTION_INTERVAL = 600.0
+"""Garbage collection also erases closed accounts, so it runs even if nothing has changed."""
+_WARNING_INTERVAL = 300.0
 
 
 class Client:
@@ -50,12 +54,11 @@ class Client:
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
         self.client_id = read_kit(config.kit_directory, "bank").name
-        self.metrics = ClientMetrics(config.kit_directory)
+        self.health = Health.load(config.state_directory).without_steps()
+        self.metrics = ClientMetrics(config.kit_directory, self.health)
+        self._steps = StepRunner(self.health, self.metrics, self.handle_failure)
         self._entry: Contributor | None = None
         self._model_version: ModelVersion | None = None
-        self._pinned: ScoredGraph | None = None
-        self._steps: dict[str, asyncio.Task[None]] = {}
-        self._task_group = asyncio.TaskGroup()
         self._repaired_snapshot_id: str | None = None
         self._repair_version = 0
 
@@ -76,44 +79,49 @@ class Client:
             if self.config.metrics_port is not None:
                 stack.enter_context(self.metrics.serve_metrics(self.config.metrics_port))
             participant = Participant(self.config.kit_directory, self.config.state_directory)
+            self.metrics.last_contact.set_function(lambda: participant.last_contact_at or 0)
             self._model_version = load_model_version(self.config.state_directory)
             with unwrap_exception_group():
-                async with self._task_group:
-                    self._task_group.create_task(self._poll_files())
+                async with self._steps.task_group as tasks:
+                    if self.poll_interval:
+                        tasks.create_task(self._poll_files(self.poll_interval))
+                        tasks.create_task(self._report_health(self.poll_interval))
                     await participant.run(self.produce_update, self.observe_version)
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Record the decision about the bank, and use the time until the round starts."""
         self.metrics.record_version(model_version)
         self._model_version = model_version
-        self._start_step(
+        self.health.rounds = model_version.policy.rounds
+        self.health.version_received_at = time.time()
+        self._steps.start_step(
             "model_saving", lambda: save_model_version(self.config.state_directory, model_version)
         )
         if model_version.entry and model_version.entry != self._entry:
             self._log_decision(model_version.version, model_version.entry)
             self._entry = model_version.entry
-            for counted in (self._pinned, self.graphs.current):
-                if counted and counted.graph.version == self._entry.graph_version:
-                    self.graphs.record_decision(counted, self._entry)
+            self.graphs.record_decision(self._entry)
         if self._get_diagnosis():
             # A flagged bank ingests early, so that a paced round finds the repair finished.
             self._start_ingest(model_version)
             self._start_repair(model_version)
         elif self.graphs.current and self.graphs.current.report.repaired_scores is not None:
-            self._start_step("repair", self.graphs.remove_overlay)
+            self._steps.start_step("repair", self.graphs.remove_overlay)
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Bring the graph up to date, pin one version of it, and train on that version."""
-        policy = model_version.policy
         self._start_ingest(model_version)
-        if ingest := self._steps.get("ingest"):
-            timeout = INGEST_SHARE_OF_DEADLINE * policy.rounds.round_deadline
-            await asyncio.wait([ingest], timeout=timeout if self.graphs.current else None)
-        self._pinned = pinned = self.graphs.current
-        assert pinned is not None, "a failed first ingest cancels the round"
-        with self.metrics.step_seconds.labels("training").time():
-            update = await asyncio.to_thread(create_update, pinned, model_version, self.client_id)
-        self._start_step("compaction", self.graphs.compact_store)
+        timeout = INGEST_SHARE_OF_DEADLINE * model_version.policy.rounds.round_deadline
+        if not await self._steps.wait_for_step("ingest", timeout if self.graphs.current else None):
+            logger.warning(
+                "%s: ingest is still running after %g s, so this round trains on older data",
+                self.client_id,
+                timeout,
+            )
+        train = partial(create_update, self.graphs.pin_current(), model_version, self.client_id)
+        # Without the bank's scores, the round could lose its quorum and the detector its evidence.
+        update = await self._steps.run_step("training", train) or train(skip_training=True)
+        self._steps.start_step("compaction", self.graphs.compact_store)
         return update
 
     def select_source(self, model_version: ModelVersion) -> BankSource | None:
@@ -121,48 +129,59 @@ class Client:
         return self.config.source
 
     def handle_failure(self, step: str, error: FedspectraError | OSError) -> None:
-        """Report a failed background step. The bank keeps training if it has a graph."""
-        if self.graphs.current is None:
+        """Report a failed step. The bank keeps taking part if it has a graph."""
+        if step == "ingest" and self.graphs.current is None:
             raise error
         if not self.graphs.store.directory.exists():
             raise StorageError(
                 f"{self.graphs.store.directory} was deleted. Start the client again to rebuild it."
             ) from error
-        self.metrics.step_failures.labels(step).inc()
-        logger.error(
-            "%s: %s failed, so training continues on snapshot %d: %s",
-            self.client_id,
-            step,
-            self.graphs.current.report.snapshot,
-            error,
-        )
+        logger.error("%s: %s failed, and will be tried again: %s", self.client_id, step, error)
 
     def _get_diagnosis(self) -> Diagnosis | None:
         """Return the diagnosis that a repair should act on, if any."""
         return self._entry.diagnosis if self._entry and self.config.repair else None
 
-    async def _poll_files(self) -> None:
+    async def _poll_files(self, interval: float) -> NoReturn:
         """Ingest whatever has changed, under the latest version that the bank has received."""
-        delay = self.poll_interval
-        while self.poll_interval and delay:
-            await asyncio.sleep(delay)
-            if (model_version := self._model_version) is None:
-                continue
+        compacted_at = time.monotonic()
+        while True:
             before, started_at = self.graphs.current, time.monotonic()
-            self._start_ingest(model_version)
-            await asyncio.wait([self._steps["ingest"]])
-            delay = self.poll_interval
-            if self.graphs.current is before:
-                # A large invalid file must not keep the machine busy with retries.
-                delay += _RETRY_DELAY_FACTOR * (time.monotonic() - started_at)
-            else:
-                self._start_step("compaction", self.graphs.compact_store)
+            if self._model_version:
+                self._start_ingest(self._model_version)
                 if self._get_diagnosis():
-                    self._start_repair(model_version)
+                    self._start_repair(self._model_version)
+            await self._steps.wait_for_step("ingest")
+            is_changed = self.graphs.current is not before
+            if is_changed or started_at - compacted_at > _MAX_COMPACTION_INTERVAL:
+                self._steps.start_step("compaction", self.graphs.compact_store)
+                compacted_at = started_at
+            # A large invalid file must not keep the machine busy with retries.
+            wasted_seconds = 0 if is_changed else time.monotonic() - started_at
+            await asyncio.sleep(interval + _RETRY_DELAY_FACTOR * wasted_seconds)
+
+    async def _report_health(self, interval: float) -> NoReturn:
+        """Log what is overdue, and publish the health for `predict`, even while a step hangs."""
+        warning_times: dict[str, float] = {}
+        save_health = partial(self.health.save, self.config.state_directory)
+        while True:
+            await asyncio.sleep(interval)
+            self._steps.start_step("health_saving", save_health)
+            for subject, message in self.health.list_delays().items():
+                if time.time() - warning_times.get(subject, 0) > _WARNING_INTERVAL:
+                    warning_times[subject] = time.time()
+                    logger.warning("%s: %s", self.client_id, message)
 
     def _start_ingest(self, model_version: ModelVersion) -> None:
+        def ingest_files(source: BankSource) -> None:
+            started_at = time.time()
+            self.graphs.ingest_snapshot(source, model_version)
+            assert self.graphs.current is not None
+            self.health.record_ingest(self.graphs.current.graph, started_at)
+            self.health.save(self.config.state_directory)
+
         if source := self.select_source(model_version):
-            self._start_step("ingest", partial(self.graphs.ingest_snapshot, source, model_version))
+            self._steps.start_step("ingest", partial(ingest_files, source))
 
     def _start_repair(self, model_version: ModelVersion) -> None:
         def repair_if_due() -> None:
@@ -178,24 +197,7 @@ class Client:
             self._repaired_snapshot_id = current.graph.snapshot_id
             self._repair_version = model_version.version
 
-        self._start_step("repair", repair_if_due, after=self._steps.get("ingest"))
-
-    def _start_step(
-        self, step: str, function: Callable[[], None], after: asyncio.Task[None] | None = None
-    ) -> None:
-        """Run `function` in a thread once `after` is done, unless `step` is already running."""
-
-        async def run_step() -> None:
-            if after:
-                await after
-            try:
-                with self.metrics.step_seconds.labels(step).time():
-                    await asyncio.to_thread(function)
-            except (FedspectraError, OSError) as error:
-                self.handle_failure(step, error)
-
-        if step not in self._steps or self._steps[step].done():
-            self._steps[step] = self._task_group.create_task(run_step())
+        self._steps.start_step("repair", repair_if_due, after="ingest")
 
     def _log_decision(self, version: int, entry: Contributor) -> None:
         summary = (

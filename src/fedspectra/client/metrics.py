@@ -1,26 +1,40 @@
-"""The bank's Prometheus metrics."""
+"""The bank's Prometheus metrics and its probes."""
 
-from collections.abc import Iterator
+import threading
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, make_server
+from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
-from prometheus_client import CollectorRegistry, Counter, Gauge, start_http_server
+from prometheus_client import CollectorRegistry, Counter, Gauge, make_wsgi_app
+from prometheus_client.exposition import ThreadingWSGIServer
 
+from fedspectra.client.health import Health
 from fedspectra.pki.authority import read_certificate
 from fedspectra.pki.layout import CERTIFICATE
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.update import ModelVersion
 
+_MONITORED_STEPS = ("ingest", "training", "repair", "compaction")
+
+
+class _SilentRequestHandler(WSGIRequestHandler):
+    def log_message(self, format: str, *arguments: Any) -> None:
+        """Keep scrapes and probes out of the client's log."""
+
 
 class ClientMetrics:
     """One bank's metrics, in a registry of their own so that banks can share a process."""
 
-    def __init__(self, kit_directory: Path) -> None:
+    def __init__(self, kit_directory: Path, health: Health) -> None:
         self.registry = CollectorRegistry()
         self.step_seconds = self._create_gauge("step_seconds", "Latest duration", "step")
         self.step_failures = Counter(
             "fedspectra_client_step_failures",
-            "Failed ingests, repairs and compactions",
+            "Failed steps",
             ["step"],
             registry=self.registry,
         )
@@ -31,6 +45,21 @@ class ClientMetrics:
         self._weight = self._create_gauge("weight", "Weight of the latest counted update")
         self._fault_rate = self._create_gauge("fault_rate", "Estimated fault rate", "kind")
         self._evidence = self._create_gauge("evidence", "Deviation behind the flag", "statistic")
+        self._health = health
+        self.last_contact = self._create_time_gauge("last_contact", "a replica last answered")
+        self._create_time_gauge("last_version", "a version last arrived").set_function(
+            lambda: health.version_received_at
+        )
+        self._create_time_gauge("last_ingest", "the files were last read").set_function(
+            lambda: health.checked_at
+        )
+        self._create_time_gauge("data", "the newest transfer file was modified").set_function(
+            lambda: max(health.delivery_times, default=0)
+        )
+        overdue = self._create_gauge("step_overdue", "1 while a step is overdue", "step")
+        for step in _MONITORED_STEPS:
+            overdue.labels(step).set_function(partial(health.is_overdue, step))
+            self.step_failures.labels(step)  # An alert on its increase needs the initial 0.
         certificate_path = kit_directory / CERTIFICATE
         Gauge(
             "fedspectra_certificate_expiry_timestamp_seconds",
@@ -56,16 +85,31 @@ class ClientMetrics:
 
     @contextmanager
     def serve_metrics(self, port: int) -> Iterator[None]:
-        """Serve the metrics on loopback, because the endpoint has no authentication."""
+        """Serve the metrics and the probes on loopback, because they have no authentication."""
         try:
-            server, _ = start_http_server(port, "127.0.0.1", self.registry)
+            server = make_server(
+                "127.0.0.1", port, self._handle_request, ThreadingWSGIServer, _SilentRequestHandler
+            )
         except OSError as error:
             raise ConfigurationError(f"cannot listen on metrics_port {port}: {error}") from error
+        threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
             yield
         finally:
             server.shutdown()
             server.server_close()
+
+    def _handle_request(self, request: WSGIEnvironment, respond: StartResponse) -> Iterable[bytes]:
+        if (path := request["PATH_INFO"]) not in ("/healthz", "/readyz"):
+            application: WSGIApplication = make_wsgi_app(self.registry)
+            return application(request, respond)
+        problems = self._health.list_problems() if path == "/readyz" else []
+        status = "503 Service Unavailable" if problems else "200 OK"
+        respond(status, [("Content-Type", "text/plain; charset=utf-8")])
+        return [f"{line}\n".encode(errors="replace") for line in problems or ["ok"]]
+
+    def _create_time_gauge(self, name: str, event: str) -> Gauge:
+        return self._create_gauge(f"{name}_timestamp_seconds", f"Unix time at which {event}")
 
     def _create_gauge(self, name: str, description: str, *labels: str) -> Gauge:
         return Gauge(f"fedspectra_client_{name}", description, labels, registry=self.registry)

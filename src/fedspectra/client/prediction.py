@@ -8,12 +8,11 @@ import polars as pl
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.participant import Participant
-from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.state_lock import lock_whole_graph_work, try_lock_state
+from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.graph.version import Graph
 from fedspectra.learning import adapt_parameters, predict_scores
-from fedspectra.protocol.errors import ConfigurationError, UnavailableError
+from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.files import replace_atomically
 from fedspectra.protocol.update import ModelVersion
 
@@ -29,24 +28,6 @@ def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersio
             return await participant.fetch_version(version, _FETCH_TIMEOUT)
 
     return asyncio.run(fetch_version())
-
-
-def load_current_graph(config: ClientConfig, model_version: ModelVersion) -> Graph:
-    """Return the graph that a running client has published, or else ingest the input files.
-
-    The graph is repaired if the bank's entry in `model_version` has a diagnosis.
-    """
-    with try_lock_state(config.state_directory) as is_owner:
-        open_graphs = ScoredGraphs.open_or_reset if is_owner else ScoredGraphs
-        graphs = open_graphs(config.state_directory)
-        if is_owner:
-            graphs.ingest_and_repair([config.source], model_version, repair=config.repair)
-        if graphs.current is None:
-            raise UnavailableError(
-                f"the client that uses {config.state_directory} has not finished its first "
-                "ingest. Try again when it logs `Ingested snapshot 1`."
-            )
-        return graphs.current.graph
 
 
 def score_accounts(

@@ -72,6 +72,7 @@ class ScoredGraphs:
         self._derived_stores = DerivedStores(state_directory)
         self._is_current_recorded = False
         self._trusted_snapshot_id: str | None = None
+        self._pinned_snapshot_ids: dict[str, str] = {}
         if self._record_path.exists():
             self._record = record = self._read_record()
             graph = self.store.open_version(record.report.graph_version)
@@ -79,6 +80,7 @@ class ScoredGraphs:
             derived = self._derived_stores.load_snapshot(snapshot)
             self.current = ScoredGraph(graph, record.report, derived)
             self._trusted_snapshot_id = record.trusted_snapshot_id
+            self.pin_current()
 
     @classmethod
     def open_or_reset(cls, state_directory: Path) -> Self:
@@ -86,6 +88,8 @@ class ScoredGraphs:
 
         Nothing is lost: the next ingest rebuilds the graph from the input files.
         """
+        for path in state_directory.glob(".*.tmp"):
+            path.unlink()  # A killed process left it, and it may name accounts.
         try:
             graphs = cls(state_directory)
             # Every ingest opens the latest snapshot and reads every snapshot's record.
@@ -120,10 +124,17 @@ class ScoredGraphs:
             check_reportable(latest.account_count)
         self._publish_snapshot(latest, model_version)
 
-    def record_decision(self, counted: ScoredGraph, entry: Contributor) -> None:
-        """Make `counted` the trusted snapshot, unless its `entry` is flagged."""
-        if not entry.flagged:
-            self._trusted_snapshot_id = counted.graph.snapshot_id
+    def pin_current(self) -> ScoredGraph:
+        """Return `current` for a round, and keep its snapshot until the round has been decided."""
+        pinned = self.current
+        assert pinned is not None, "a failed first ingest cancels the round"
+        self._pinned_snapshot_ids = {pinned.graph.version: pinned.graph.snapshot_id}
+        return pinned
+
+    def record_decision(self, entry: Contributor) -> None:
+        """Make the pinned snapshot the trusted one, if `entry` counted it without a flag."""
+        if not entry.flagged and entry.graph_version in self._pinned_snapshot_ids:
+            self._trusted_snapshot_id = self._pinned_snapshot_ids[entry.graph_version]
 
     def _publish_snapshot(self, snapshot: Graph, model_version: ModelVersion) -> None:
         previous = self.store.open_version(self.current.graph.snapshot_id) if self.current else None
@@ -218,6 +229,7 @@ class ScoredGraphs:
                 record.previous_snapshot_id,
                 record.trusted_snapshot_id,
                 self._trusted_snapshot_id,
+                *self._pinned_snapshot_ids.values(),
             )
             self.store.collect_garbage([version for version in versions if version])
 

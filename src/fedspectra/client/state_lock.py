@@ -1,9 +1,11 @@
-"""The locks of a bank's state directory."""
+"""The locks and the owner of a bank's state directory."""
 
 import fcntl
 import logging
+import os
+import stat
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedspectra.protocol.allocator import retain_freed_memory
@@ -11,13 +13,42 @@ from fedspectra.protocol.files import try_lock_file
 
 logger = logging.getLogger(__name__)
 
+_WORK_LOCK_NAME = "whole-graph.lock"
+
 
 @contextmanager
 def try_lock_state(state_directory: Path) -> Iterator[bool]:
     """Yield whether this caller owns `state_directory`. The lock ends with its process."""
     state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    (state_directory / _WORK_LOCK_NAME).touch()
     with (state_directory / "client.lock").open("a") as file:
         yield try_lock_file(file.fileno())
+
+
+@contextmanager
+def keep_state_owner(state_directory: Path, kit_directory: Path) -> Iterator[None]:
+    """If root runs the block, give the files that it creates to the user that runs the service.
+
+    That is the owner of `state_directory` or, before it exists, of `kit_directory`.
+    """
+    owner = (state_directory if state_directory.exists() else kit_directory).stat()
+    try:
+        yield
+    finally:
+        if os.geteuid() == 0 != owner.st_uid and state_directory.exists():
+            for _, _, names, descriptor in os.fwalk(state_directory.resolve()):
+                for name in (".", *names):
+                    with suppress(FileNotFoundError):  # A running client deletes files too.
+                        _transfer_file(name, descriptor, owner)
+
+
+def _transfer_file(name: str, directory_descriptor: int, owner: os.stat_result) -> None:
+    """Give a file of root to `owner`, unless it is a link to a file elsewhere."""
+    status = os.stat(name, dir_fd=directory_descriptor, follow_symlinks=False)
+    if status.st_uid == 0 and (status.st_nlink == 1 or stat.S_ISDIR(status.st_mode)):
+        os.chown(
+            name, owner.st_uid, owner.st_gid, dir_fd=directory_descriptor, follow_symlinks=False
+        )
 
 
 @contextmanager
@@ -27,7 +58,7 @@ def lock_whole_graph_work(state_directory: Path) -> Iterator[None]:
     Each uses every core, so together they are no faster. Their memory would add up, and displace
     the graph store from the page cache. So the work frees its memory before the lock.
     """
-    with (state_directory / "whole-graph.lock").open("a") as file:
+    with (state_directory / _WORK_LOCK_NAME).open("a") as file:
         if not try_lock_file(file.fileno()):
             logger.info("Waiting for another repair or inference in %s", state_directory)
             fcntl.flock(file, fcntl.LOCK_EX)

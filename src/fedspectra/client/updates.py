@@ -2,26 +2,41 @@
 
 import zlib
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedspectra.client.examples import exclude_incidents
 from fedspectra.client.scored_graphs import ScoredGraph
-from fedspectra.learning import train_update
+from fedspectra.learning import TrainingResult, train_update
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import STREAM_SOURCE
 from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.update import ModelVersion, Update
 
 
-def create_update(pinned: ScoredGraph, model_version: ModelVersion, client_id: ClientId) -> Update:
-    """Train `model_version` on `pinned`, and return the result with the scores of `pinned`."""
+def create_update(
+    pinned: ScoredGraph,
+    model_version: ModelVersion,
+    client_id: ClientId,
+    *,
+    skip_training: bool = False,
+) -> Update:
+    """Train `model_version` on `pinned`, and return the result with the scores of `pinned`.
+
+    With `skip_training`, the update leaves the model as it is.
+    """
     policy = model_version.policy
     seed = zlib.crc32(f"{client_id} {model_version.version}".encode())
-    examples = exclude_incidents(pinned.derived.examples, model_version)
-    result = train_update(
-        pinned.graph, model_version.parameters, policy.model, policy.training, seed, examples
-    )
+    if skip_training:
+        zeros = {name: np.zeros_like(values) for name, values in model_version.parameters.items()}
+        result = TrainingResult(zeros, ValidationMetrics())
+    else:
+        examples = exclude_incidents(pinned.derived.examples, model_version)
+        result = train_update(
+            pinned.graph, model_version.parameters, policy.model, policy.training, seed, examples
+        )
     report = create_report(pinned, model_version.entry)
     return Update(pinned.graph.version, result.delta, report, result.validation)
 

@@ -1,0 +1,77 @@
+"""The model and the graph that a command uses, whether or not the bank's client is running."""
+
+import logging
+import time
+
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.health import Health
+from fedspectra.client.model_cache import load_model_version, save_model_version
+from fedspectra.client.prediction import fetch_model
+from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
+from fedspectra.client.state_lock import try_lock_state
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.update import ModelVersion
+
+logger = logging.getLogger(__name__)
+
+INGEST_TIMEOUT = 20.0
+_POLL_INTERVAL = 0.1
+
+
+def select_model(config: ClientConfig, version: int | None = None) -> ModelVersion:
+    """Return `version`, by default the latest. If no coordinator answers, use the bank's copy."""
+    try:
+        return fetch_model(config, version)
+    except UnavailableError as error:
+        saved = load_model_version(config.state_directory)
+        if saved is None or version not in (None, saved.version):
+            raise
+        logger.warning("Using model version %d, saved at the bank: %s", saved.version, error)
+        return saved
+
+
+def load_current_graph(
+    config: ClientConfig, model_version: ModelVersion, requested_at: float
+) -> tuple[ScoredGraph, Health]:
+    """Return the graph of the files delivered before the Unix time `requested_at`, and its health.
+
+    A running client gets `INGEST_TIMEOUT` seconds to publish that graph; after that the result is
+    its older one, and the health says why. Without a client, this ingests and repairs the files.
+    """
+    directory = config.state_directory
+    with try_lock_state(directory) as is_owner:
+        if is_owner:
+            health = Health.load(directory).without_steps()
+            # The state follows the latest version, also if an earlier one is to score it.
+            latest = load_model_version(directory)
+            if latest is None or latest.version < model_version.version:
+                save_model_version(directory, latest := model_version)
+                health.version_received_at = time.time()
+            graphs = ScoredGraphs.open_or_reset(directory)
+            graphs.ingest_and_repair([config.source], latest, repair=config.repair)
+            graphs.compact_store()
+            health.record_ingest(graphs.pin_current().graph, requested_at)
+            health.save(directory)
+        else:
+            health = _wait_for_ingest(config, requested_at)
+            graphs = ScoredGraphs(directory)
+        if graphs.current is None:
+            raise UnavailableError(
+                f"the client that uses {directory} has not finished its first "
+                "ingest. Try again when it logs `Ingested snapshot 1`."
+            )
+        return graphs.current, health
+
+
+def _wait_for_ingest(config: ClientConfig, requested_at: float) -> Health:
+    deadline = time.monotonic() + INGEST_TIMEOUT
+    while (health := Health.load(config.state_directory)).checked_at < requested_at:
+        if health.is_overdue("ingest") or "ingest" in health.step_errors:
+            break
+        if time.monotonic() > deadline:
+            logger.warning("The client has not read the latest files within %g s", INGEST_TIMEOUT)
+            # A paused client has no running step, but its ingest is due since the last one.
+            health.step_start_times.setdefault("ingest", health.checked_at or requested_at)
+            break
+        time.sleep(_POLL_INTERVAL)
+    return health

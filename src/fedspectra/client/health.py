@@ -1,0 +1,99 @@
+"""How current a bank's data and model are. The log, the probe and `predict` all report this."""
+
+import time
+from contextlib import suppress
+from datetime import timedelta
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+import numpy as np
+
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.files import write_atomically
+from fedspectra.protocol.policy import RoundPolicy
+
+_FILE_NAME = "health.json"
+_MIN_TIMEOUT = 15.0
+_DELIVERY_GAP_COUNT = 32
+_DELIVERY_GAP_FACTOR = 3
+
+
+class Health(msgspec.Struct, kw_only=True):
+    """What the client has done lately. Times are Unix times of the bank's machine."""
+
+    format_version: Literal[1] = 1
+    rounds: RoundPolicy = RoundPolicy()
+    checked_at: float = 0.0
+    """Start of the latest ingest that has succeeded. It saw every file delivered before then."""
+    version_received_at: float = msgspec.field(default_factory=time.time)
+    delivery_times: tuple[float, ...] = ()
+    """Modification times of the latest transfer files that were ingested, ascending."""
+    step_start_times: dict[str, float] = msgspec.field(default_factory=dict)
+    """Of the steps that are running."""
+    step_errors: dict[str, str] = msgspec.field(default_factory=dict)
+    """Of the steps whose latest run failed."""
+
+    @classmethod
+    def load(cls, state_directory: Path) -> Self:
+        """Return what the client last saved, or the defaults if that is missing or damaged."""
+        try:
+            return msgspec.json.decode((state_directory / _FILE_NAME).read_bytes(), type=cls)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return cls()
+
+    def without_steps(self) -> Self:
+        """Return what remains true once the process that ran the steps has ended."""
+        return msgspec.structs.replace(self, step_start_times={}, step_errors={})
+
+    def save(self, state_directory: Path) -> None:
+        """Publish this state to other processes."""
+        write_atomically(state_directory / _FILE_NAME, msgspec.json.encode(self))
+
+    def record_ingest(self, graph: Graph, started_at: float) -> None:
+        """Record that `graph` has every file that was delivered before `started_at`."""
+        self.checked_at = started_at
+        with suppress(OSError, IndexError):  # The file may have been removed since.
+            modified_at = Path(graph.transfer_parts[-1].name).stat().st_mtime
+            if modified_at > max(self.delivery_times, default=0):
+                self.delivery_times = (*self.delivery_times[-_DELIVERY_GAP_COUNT:], modified_at)
+
+    def is_overdue(self, step: str) -> bool:
+        """Return whether `step` has been running for longer than a round's deadline."""
+        duration = time.time() - self.step_start_times.get(step, time.time())
+        return duration > max(self.rounds.round_deadline, _MIN_TIMEOUT)
+
+    def list_delays(self) -> dict[str, str]:
+        """Return a message for each overdue step, and for overdue transfers or versions."""
+        messages = {
+            step: f"{step} is overdue: it has been running for {format_age(started_at)}. "
+            "Check that the input files and the state directory respond."
+            for step, started_at in self.step_start_times.copy().items()
+            if self.is_overdue(step)
+        }
+        timeout = max(2 * self.rounds.round_interval + self.rounds.round_deadline, _MIN_TIMEOUT)
+        if time.time() - self.version_received_at > timeout:
+            messages["version"] = (
+                f"the model is stale: no version has arrived for "
+                f"{format_age(self.version_received_at)}. The coordinators are unreachable, or "
+                "the round has no quorum."
+            )
+        times = self.delivery_times
+        if len(times) > 1:
+            timeout = max(timeout, _DELIVERY_GAP_FACTOR * np.diff(times).max())
+            if time.time() - times[-1] > timeout:
+                messages["data"] = (
+                    f"the data is stale: the newest transfer file is {format_age(times[-1])} old. "
+                    "Check the export job."
+                )
+        return messages
+
+    def list_problems(self) -> list[str]:
+        """Return a message for each delay and each failing step."""
+        failures = (f"{step} failed: {error}" for step, error in self.step_errors.copy().items())
+        return [*self.list_delays().values(), *failures]
+
+
+def format_age(unix_time: float) -> str:
+    """Return the time since `unix_time`, such as `0:05:02`."""
+    return str(timedelta(seconds=round(max(time.time() - unix_time, 0))))

@@ -1,0 +1,62 @@
+"""The client's steps, which run in threads and are reported in its health and its metrics."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from fedspectra.client.health import Health
+from fedspectra.client.metrics import ClientMetrics
+from fedspectra.protocol.errors import FedspectraError
+
+T = TypeVar("T")
+
+
+class StepRunner:
+    """Runs at most one instance of each named step. `task_group` owns the background steps."""
+
+    def __init__(
+        self,
+        health: Health,
+        metrics: ClientMetrics,
+        handle_failure: Callable[[str, FedspectraError | OSError], None],
+    ) -> None:
+        self.task_group = asyncio.TaskGroup()
+        self._health, self._metrics, self._handle_failure = health, metrics, handle_failure
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+
+    async def run_step(self, step: str, function: Callable[[], T]) -> T | None:
+        """Return the result of `function`, or None after passing its error to `handle_failure`."""
+        self._health.step_start_times[step] = time.time()
+        try:
+            with self._metrics.step_seconds.labels(step).time():
+                result = await asyncio.to_thread(function)
+        except (FedspectraError, OSError) as error:
+            self._metrics.step_failures.labels(step).inc()
+            # A step that fails on every poll is reported only when its error changes.
+            if self._health.step_errors.get(step) != str(error):
+                self._health.step_errors[step] = str(error)
+                self._handle_failure(step, error)
+            return None
+        finally:
+            del self._health.step_start_times[step]
+        self._health.step_errors.pop(step, None)
+        return result
+
+    def start_step(self, step: str, function: Callable[[], None], after: str | None = None) -> None:
+        """Run `function` in the background once the step `after` is done, unless `step` runs."""
+
+        async def run_in_order() -> None:
+            if after:
+                await self.wait_for_step(after)
+            await self.run_step(step, function)
+
+        if step not in self._tasks or self._tasks[step].done():
+            self._tasks[step] = self.task_group.create_task(run_in_order())
+
+    async def wait_for_step(self, step: str, timeout: float | None = None) -> bool:
+        """Return whether the background `step` is done within `timeout` seconds."""
+        if step not in self._tasks:
+            return True
+        done, _ = await asyncio.wait([self._tasks[step]], timeout=timeout)
+        return bool(done)

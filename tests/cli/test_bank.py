@@ -1,0 +1,124 @@
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import polars as pl
+import psutil
+import pytest
+import typer
+
+from fedspectra.cli import bank
+from fedspectra.client import prediction
+from fedspectra.client.health import Health
+from fedspectra.client.model_cache import save_model_version
+from fedspectra.client.state_lock import try_lock_state
+from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.protocol.errors import UnavailableError
+from tests.client.bank_files import BankFiles
+from tests.polling import TIMEOUT, wait_until
+
+SERVICE_USER_ID = 10001
+
+
+@pytest.fixture
+def files(tmp_path):
+    return BankFiles(tmp_path / "input")
+
+
+@pytest.fixture
+def config_path(tmp_path, files):
+    """The TOML file of a bank that has received version 7, and whose coordinator is down."""
+    create_consortium(tmp_path, files.policy, {}, allocate_local_addresses(1), {"bank": 400})
+    (tmp_path / "state").mkdir()
+    save_model_version(tmp_path / "state", files.create_version(7))
+    (path := tmp_path / "bank.toml").write_text(
+        'kit_directory = "banks/bank"\n'
+        '[input]\naccounts = "input/accounts.parquet"\ntransfers = "input/transfers"\n'
+    )
+    return path
+
+
+@pytest.fixture
+def run_predict(tmp_path, config_path, monkeypatch):
+    monkeypatch.setattr(prediction, "_FETCH_TIMEOUT", 0.05)
+    monkeypatch.setattr(bank, "unwind_on_signal", lambda: None)
+
+    def predict_scores(version=None):
+        bank.predict_accounts(config_path, tmp_path / "scores.parquet", version)
+        return pl.read_parquet(tmp_path / "scores.parquet")
+
+    return predict_scores
+
+
+def test_predict_uses_the_saved_model_when_no_coordinator_answers(files, run_predict, capsys):
+    assert run_predict().height == files.accounts.height
+
+    output = capsys.readouterr().out
+    assert "model version 7" in output
+    assert "The newest transfer file is 0:" in output
+    with pytest.raises(UnavailableError):
+        run_predict(version=6)
+
+
+def test_predict_refuses_a_damaged_saved_model(tmp_path, run_predict):
+    content = bytearray((tmp_path / "state" / "model.bin").read_bytes())
+    content[len(content) // 2] ^= 1
+    (tmp_path / "state" / "model.bin").write_bytes(content)
+
+    with pytest.raises(UnavailableError):
+        run_predict()
+
+
+def test_predict_fails_beside_a_client_whose_ingest_hangs(tmp_path, run_predict, caplog):
+    run_predict()
+    Health(step_start_times={"ingest": time.time() - 3600}).save(tmp_path / "state")
+
+    with try_lock_state(tmp_path / "state"), pytest.raises(typer.Exit) as raised:
+        run_predict()
+
+    assert raised.value.exit_code == bank.STALE_DATA_EXIT_STATUS
+    assert "ingest is overdue" in caplog.text
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create files for another user")
+def test_predict_as_root_leaves_the_state_to_the_service_user(tmp_path, run_predict):
+    os.chown(tmp_path / "state", SERVICE_USER_ID, SERVICE_USER_ID)
+
+    run_predict()
+
+    assert {path.stat().st_uid for path in (tmp_path / "state").rglob("*")} == {SERVICE_USER_ID}
+
+
+def test_sigterm_during_inspect_leaves_no_temporary_file(tmp_path, config_path):
+    program = (
+        "import signal; from fedspectra.cli.main import main\n"
+        "from fedspectra.client import inspection\n"
+        "inspection.compute_signature = lambda graph: signal.raise_signal(signal.SIGTERM)\n"
+        "main()"
+    )
+    (directory := tmp_path / "temporary").mkdir()
+
+    result = subprocess.run(
+        [sys.executable, "-c", program, "inspect", "--config", config_path],
+        env=os.environ | {"TMPDIR": str(directory)},
+    )
+
+    assert result.returncode == 128 + signal.SIGTERM
+    assert list(directory.iterdir()) == []
+
+
+async def test_client_stops_on_sigterm_as_process_1(tmp_path, config_path):
+    unshare = ["unshare", "--user", "--map-root-user", "--pid", "--kill-child"]
+    if subprocess.run([*unshare, "true"], capture_output=True).returncode:
+        pytest.skip("this user may not create a PID namespace")
+    command = [*unshare, sys.executable, "-m", "fedspectra", "client", config_path]
+
+    with subprocess.Popen(command) as process:
+        try:
+            await wait_until((tmp_path / "state" / "client.lock").exists)
+            psutil.Process(process.pid).children()[0].terminate()
+            assert process.wait(TIMEOUT) == 128 + signal.SIGTERM
+        finally:
+            process.kill()
