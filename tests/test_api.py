@@ -62,3 +62,21 @@ def test_node_count_is_never_guessed_from_the_edges(data_class):
 def test_missing_version_is_reported(tmp_path):
     with pytest.raises(api.FedspectraError, match="no version 3"):
         api.load_model(tmp_path, 3)
+
+
+@pytest.mark.parametrize(
+    ("attributes", "labels", "columns"),
+    [
+        ({"train_mask": torch.tensor([True, True, False, False])}, [0, 1, -1, -1], ()),
+        ({"test_mask": torch.tensor([[True, False], *[[False, True]] * 3])}, [-1, 1, 0, 1], ()),
+        ({"y": torch.tensor([0, 1, 0, 1], dtype=torch.uint8)}, [0, 1, 0, 1], ()),
+        ({"y": torch.tensor([[0], [1], [torch.nan], [1]]).bfloat16()}, [0, 1, -1, 1], ()),
+        ({"edge_time": torch.arange(3), "time": torch.arange(4)}, [0, 1, 0, 1], ("timestamp",)),
+        ({"time": torch.arange(4), "x": torch.eye(4).to_sparse()}, [0, 1, 0, 1], ()),
+    ],
+)
+def test_pyg_attributes_have_their_usual_meaning(data_class, attributes, labels, columns):
+    edge_index = torch.tensor([[0, 1, 2], [1, 2, 3]])
+    defaults = {"x": torch.ones(4, 1), "y": torch.tensor([0, 1, 0, 1]), "edge_index": edge_index}
+    graph = api.build_graph_from_pyg(data_class(**defaults | attributes))
+    assert (graph.labels.tolist(), graph.columns) == (labels, columns)

@@ -20,8 +20,9 @@ from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import list_parts
 from fedspectra.graph.tables.chunks import iter_chunks
-from fedspectra.graph.tables.conversion import Converter
+from fedspectra.graph.tables.rows import extract_account_rows, extract_transfer_rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
+from fedspectra.graph.tables.table import Table
 from fedspectra.learning import adapt_parameters, predict_scores, train_update
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors
@@ -50,13 +51,15 @@ def measure_background(store: GraphStore, parameters: Tensors) -> None:
 
 def measure_rooflines(config: ClientConfig, store: GraphStore, parameters: Tensors) -> None:
     graph, source = store.get_latest(), config.source
-    parts = [(part, ACCOUNT_ROLES) for part in list_parts(source.accounts)]
-    parts += [(part, TRANSFER_ROLES) for part in list_parts(source.transfers)]
+    accounts = Table(list_parts(source.accounts), ACCOUNT_ROLES, source)
+    transfers = Table(list_parts(source.transfers), TRANSFER_ROLES, source)
+    parts = [(part, table) for table in (accounts, transfers) for part in table.parts]
     sampled_counts: list[int] = []
 
     def decode_part(index: int, _: int) -> int:
-        chunks = iter_chunks(*parts[index], source, Converter.convert_rows)
-        return sum(len(read_chunk()) for read_chunk in chunks)
+        part, table = parts[index]
+        extract_rows = extract_account_rows if table is accounts else extract_transfer_rows
+        return sum(len(extract_rows(read().frame, part.name)) for read in iter_chunks(part, table))
 
     def sample_chunk(start: int, stop: int) -> None:
         nodes = np.arange(start, stop, dtype=np.uint32)

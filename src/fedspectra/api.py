@@ -6,7 +6,6 @@ Names that are not in `__all__` here are internal and can change in any release.
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import polars as pl
 
 from fedspectra.client.bank import Client, run_client
@@ -14,6 +13,7 @@ from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.prediction import fetch_model, score_accounts
 from fedspectra.graph.build import build_graph as build_canonical_graph
 from fedspectra.graph.tables import BankSource, TableOptions, convert_accounts, convert_transfers
+from fedspectra.graph.tables.pyg import extract_pyg_accounts, extract_pyg_transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture
 from fedspectra.protocol.base import compute_digest
@@ -64,26 +64,14 @@ def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None
     """Return the graph of a PyG `Data`, whose node indices become the account ids.
 
     The columns of `x` are called `feature_names`, by default `f0`, `f1`, ... A negative `y` is an
-    unlabelled account. The edge attributes `amount` and `time` are used if `data` has them.
+    unlabelled account, as is one outside `train_mask` or in `val_mask` or `test_mask`. The edge
+    attributes `amount` and `edge_time` (or `time`) are used if `data` has them.
     """
-    if data.x is None and "num_nodes" not in data:
-        raise InputError("data has neither x nor num_nodes. Set data.num_nodes.")
-    features = np.empty((data.num_nodes, 0)) if data.x is None else data.x.numpy(force=True)
-    if feature_names is None:
-        feature_names = tuple(f"f{index}" for index in range(features.shape[1]))
-    if len(feature_names) != features.shape[1]:
-        raise InputError(
-            f"feature_names has {len(feature_names)} names, and x has {features.shape[1]} columns."
-        )
-    accounts: dict[str, Any] = {"account_id": np.arange(data.num_nodes)}
-    accounts.update(zip(feature_names, features.T, strict=True))
-    if data.y is not None:
-        accounts["label"] = data.y.flatten().clamp(min=-1).numpy(force=True)
-    transfers = dict(zip(("src", "dst"), data.edge_index.numpy(force=True), strict=True))
-    for attribute, column in (("amount", "amount"), ("time", "timestamp")):
-        if attribute in data:
-            transfers[column] = data[attribute].flatten().numpy(force=True)
-    return build_graph(accounts, transfers, TableOptions(label_values={"-1": -1}))
+    return build_graph(
+        extract_pyg_accounts(data, feature_names),
+        extract_pyg_transfers(data),
+        TableOptions(label_values={"-1": -1}, negative_amounts=True),
+    )
 
 
 def load_model(run_directory: Path | str, version: int | None = None) -> ModelVersion:

@@ -118,6 +118,7 @@ def test_derived_stores_see_every_snapshot_in_order_after_a_crash(
 
 
 def test_graph_too_small_to_be_anonymous_is_not_published(files, graphs):
+    files.source = replace(files.source, is_final=True)
     first = graphs.current
     files.accounts.head(3).write_parquet(files.source.accounts)
 

@@ -22,7 +22,7 @@ def test_integer_id_and_its_text_are_the_code_itself(values):
 
 
 def test_similar_ids_stay_distinct():
-    ids = ["7", "007", "+7", "7.0", "-7", "0", "-0", "00", "-", "", "-1", "é", "a", "\0a", "a\0"]
+    ids = ["7", "007", "+7", "7.000", "-7", "0", "-0", "00", "-", "", "-1", "é", "a", "\0a", "a\0"]
     ids += [str(value) for value in (2**63, -(2**63), 2**64 - 1, 2**64 + 7, 2**53, 2**53 + 1)]
     graph = build_graph(pl.DataFrame({"account_id": ids}), NO_TRANSFERS)
     assert graph.node_count == len(ids)

@@ -34,3 +34,11 @@ def test_eviction_keeps_the_content_of_anonymous_memory(length):
     assert is_resident(values)
     evict_pages(values)
     assert np.array_equal(values, VALUES[:length])
+
+
+def test_array_larger_than_the_memory_can_be_mapped(tmp_path):
+    size = 4 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with (tmp_path / "array").open("wb") as file:
+        file.truncate(size)
+    assert FileMappings().map_prefix(tmp_path / "array", size)[-1] == 0
+    (tmp_path / "array").unlink()

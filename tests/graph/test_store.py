@@ -5,13 +5,14 @@ import sys
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import reading
 from fedspectra.graph.storage import arrays
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, read_tables
-from fedspectra.protocol.errors import IncompleteFileError, InputError
+from fedspectra.protocol.errors import InputError
 from fedspectra.signature import compute_signature
 from tests.graph.banks import describe_graph
 
@@ -104,6 +105,7 @@ def test_rewritten_or_missing_middle_part_makes_a_full_window(bank):
 
 
 def test_replaced_accounts_file_keeps_the_append_incremental(bank):
+    bank.source = replace(bank.source, is_final=True)
     bank.ingest()
     frame = pl.DataFrame({"account_id": ["70", "3", "new"], "label": [1, 0, 1], "x": 0.5})
     frame.write_parquet(min(bank.source.accounts.iterdir()))
@@ -151,8 +153,8 @@ def test_half_written_part_waits_while_finished_parts_are_ingested(bank):
     content = path.read_bytes()
     path.write_bytes(content[:-9])
     assert bank.ingest().transfer_count == 310
-    with pytest.raises(IncompleteFileError, match=path.name):
-        bank.ingest()
+    assert bank.ingest() is None
+    assert [problem.path for problem in bank.store.read_problems()] == [str(path)]
     path.write_bytes(content)
     assert describe_graph(bank.ingest()) == bank.describe_rebuild()
 
@@ -160,8 +162,12 @@ def test_half_written_part_waits_while_finished_parts_are_ingested(bank):
 @pytest.mark.parametrize(
     ("table", "columns", "message"),
     [
-        ("accounts", {"account_id": ["900", "7"], "x": 0.0}, "duplicate account_id '7' "),
-        ("transfers", {"src": [900], "dst": [901]}, "earlier part files have src, dst, amount"),
+        (
+            "accounts",
+            {"account_id": ["900", "7"], "label": 0, "x": 0.0},
+            "duplicate account_id '7' ",
+        ),
+        ("transfers", {"src": [900], "dst": [901]}, "has src, dst, amount"),
         ("transfers", {"src": [900], "amount": [1.0]}, '"dst"'),
     ],
 )
@@ -172,7 +178,7 @@ def test_invalid_part_changes_no_stored_byte(bank, table, columns, message):
     bank.add_transfers(10, first_dst=500)
     path = bank.write_part(bank.directory / table, pl.DataFrame(columns))
     with pytest.raises(InputError, match=f"{path.name}.*{message}"):
-        bank.ingest()
+        bank.store.ingest(replace(bank.source, is_final=True))
     assert bank.list_store_files() == files
     path.unlink()
     assert describe_graph(bank.ingest()) == bank.describe_rebuild()

@@ -9,8 +9,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fedspectra.graph.ingest import reading
+from fedspectra.graph.ingest import capacity
 from fedspectra.graph.storage import arrays, compaction, writer
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import Overlay, Transfers
@@ -73,7 +74,7 @@ def test_ingest_past_the_disk_or_the_row_limit_is_refused_before_writing(bank, m
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     with pytest.raises(StorageError, match=r"needs about 0\.02 GB, but the disk has 0\.01 GB"):
         bank.ingest()
-    monkeypatch.setattr(reading, "MAX_TRANSFER_COUNT", 10**6)
+    monkeypatch.setattr(capacity, "MAX_TRANSFER_COUNT", 10**6)
     with pytest.raises(InputError, match="1,100,300 transfers exceed the limit of 1,000,000"):
         bank.ingest()
 
@@ -107,7 +108,7 @@ def test_damaged_or_newer_store_is_refused(bank):
     (path,) = (bank.store.directory / "snapshots").iterdir()
     content = path.read_text()
     for damaged, message in [
-        (json.dumps({"format_version": 99}), "format version 99, not 1"),
+        (json.dumps({"format_version": 99}), "format version 99, not 2"),
         (content.replace('"length":300', '"length":299'), "checksum"),
     ]:
         path.write_text(damaged)
@@ -232,6 +233,7 @@ def test_ingests_finish_during_a_compaction(bank, monkeypatch, is_copied, change
             pool.submit(change_files).result(timeout=60)
         return index_new_rows(*arguments)
 
+    bank.source = replace(bank.source, is_final=True)  # Most rows expire.
     bank.add_accounts(2000)  # The node count then does not double, which would renumber.
     bank.ingest()
     for _ in range(2):

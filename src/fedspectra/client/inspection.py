@@ -5,9 +5,11 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
+from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature import compute_signature, find_suspect_rows
@@ -40,7 +42,7 @@ class Inspection(msgspec.Struct, frozen=True, kw_only=True):
 def inspect_source(source: BankSource) -> Inspection:
     """Ingest `source` into a temporary store, exactly as the client does, and describe it."""
     with tempfile.TemporaryDirectory(prefix="fedspectra-inspect-") as directory:
-        graph = GraphStore(Path(directory)).ingest(source)
+        graph = GraphStore(Path(directory)).ingest(replace(source, is_final=True))
         if graph is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file.")
         return Inspection(
@@ -50,7 +52,10 @@ def inspect_source(source: BankSource) -> Inspection:
             external_node_count=graph.node_count - graph.account_count,
             transfer_count=graph.transfer_count,
             feature_names=graph.feature_names,
-            optional_columns=[name.replace("_key", "_id") for name in graph.columns],
+            optional_columns=[
+                name.replace("_key", "_id")
+                for name in filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS)
+            ],
             scores=compute_signature(graph),
             suspect_rows={
                 reason: SuspectRows(len(rows), (rows[:_EXAMPLE_COUNT] + 1).tolist())

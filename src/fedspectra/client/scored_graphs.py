@@ -107,7 +107,7 @@ class ScoredGraphs:
 
         `model_version` is the latest that the bank has, and selects the feature columns.
         """
-        if self.current and not self._is_current_recorded:
+        if self.current and not self._is_current_recorded and not self.current.graph.is_outdated:
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             derived = self._derived_stores.record_snapshot(snapshot, None, model_version)
             with self._lock:
@@ -115,7 +115,7 @@ class ScoredGraphs:
         self._is_current_recorded = True
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
         stored = self.store.get_latest()
-        if stored and stored.account_count >= MIN_ACCOUNT_COUNT:
+        if stored and not stored.is_outdated and stored.account_count >= MIN_ACCOUNT_COUNT:
             self._publish_snapshot(stored, model_version)
         source = replace(source, features=model_version.policy.model.feature_names)
         if (latest := self.store.ingest(source) or stored) is None:
@@ -137,7 +137,9 @@ class ScoredGraphs:
             self._trusted_snapshot_id = self._pinned_snapshot_ids[entry.graph_version]
 
     def _publish_snapshot(self, snapshot: Graph, model_version: ModelVersion) -> None:
-        previous = self.store.open_version(self.current.graph.snapshot_id) if self.current else None
+        previous = self._open_earlier_snapshot(
+            self.current.graph.snapshot_id if self.current else None
+        )
         if previous and previous.snapshot_id == snapshot.snapshot_id:
             return
         derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
@@ -263,10 +265,12 @@ class ScoredGraphs:
     def _open_earlier_snapshot(self, snapshot_id: str | None) -> Graph | None:
         """Return an earlier snapshot. Scoring and repair also work without it."""
         try:
-            return self.store.open_version(snapshot_id) if snapshot_id else None
+            snapshot = self.store.open_version(snapshot_id) if snapshot_id else None
         except StorageError as error:
             logger.warning("Continuing without an earlier snapshot: %s", error)
             return None
+        # Its differences from a later snapshot would be corrections of misread values, not faults.
+        return None if snapshot and snapshot.is_outdated else snapshot
 
     def _read_record(self) -> _Record:
         try:

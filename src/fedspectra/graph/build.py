@@ -6,7 +6,6 @@ from fedspectra.graph.ingest.batches import convert_account_batch, convert_trans
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.storage.arrays import MemoryStorage
 from fedspectra.graph.storage.snapshot import LoadedSnapshot
-from fedspectra.graph.tables.rows import extract_account_rows, extract_transfer_rows
 from fedspectra.graph.version import Graph
 
 
@@ -27,11 +26,8 @@ def build_graph(
     builder = SnapshotBuilder(storage, base)
     builder.remove_accounts()
     builder.labels = None
-    builder.add_accounts(
-        convert_account_batch(extract_account_rows(accounts, "accounts"), "accounts")
-    )
-    rows = extract_transfer_rows(transfers, "transfers")
-    builder.add_transfers(convert_transfer_batch(rows, "transfers", builder.node_table))
+    builder.add_accounts(convert_account_batch(accounts, "accounts"))
+    builder.add_transfers(convert_transfer_batch(transfers, "transfers", builder.node_table))
     builder.finish_part("")
     layout = builder.finish_snapshot(
         snapshot=previous.snapshot + 1 if previous else 1,

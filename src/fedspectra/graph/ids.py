@@ -1,7 +1,8 @@
 """Conversion of integer and text ids to 64-bit codes and node keys.
 
 An id in the signed 64-bit range is its own code, whether it is stored as an integer or as
-canonical decimal text, so 7 joins "7" but not "007". Any other id's code is a 64-bit hash.
+canonical decimal text, so 7 joins "7" and "7.00" but not "007". Any other id's code is a 64-bit
+hash, which for an IBAN or a UUID does not depend on its case and grouping.
 """
 
 import numpy as np
@@ -17,10 +18,7 @@ from fedspectra.graph.compute import (
     run_in_parallel,
     view_read_only,
 )
-
-_MINUS = ord("-")
-_ZERO = ord("0")
-_MAX_DIGIT_COUNT = 19
+from fedspectra.graph.text_ids import encode_text_range
 
 
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
@@ -36,7 +34,7 @@ def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
 def encode_text(text: pa.LargeStringArray) -> NDArray[np.uint64]:
     """Return the code of each of `text`, which has no null."""
     codes = np.empty(len(text), np.uint64)
-    run_in_parallel(_encode_text, len(text), *view_text(text), codes, chunk_size=1 << 18)
+    run_in_parallel(encode_text_range, len(text), *view_text(text), codes, chunk_size=1 << 18)
     return codes
 
 
@@ -70,48 +68,6 @@ def _mix_codes(start: int, stop: int, codes: NDArray[np.uint64], keys: NDArray[n
     codes, keys = codes[start:stop], keys[start:stop]
     for index in range(len(keys)):
         keys[index] = mix_bits(codes[index])
-
-
-@compile_kernel
-def _read_word(characters: NDArray[np.uint8], start: int, size: int) -> np.uint64:
-    """Return `size` bytes as a big-endian integer. With a constant 8, this is one load."""
-    word = np.uint64(0)
-    for offset in range(size):
-        word = word << np.uint64(8) | np.uint64(characters[np.uint64(start) + np.uint64(offset)])
-    return word
-
-
-@compile_kernel
-def _encode_text(
-    start: int,
-    stop: int,
-    offsets: NDArray[np.int64],
-    characters: NDArray[np.uint8],
-    codes: NDArray[np.uint64],
-) -> None:
-    for index in range(start, stop):
-        first, end = offsets[index], offsets[index + 1]
-        is_negative = end > first and characters[first] == _MINUS
-        position = first + is_negative
-        is_integer = 0 < end - position <= _MAX_DIGIT_COUNT and (
-            characters[position] != _ZERO or end - first == 1
-        )
-        code = np.uint64(0)
-        while is_integer and position < end:
-            digit = np.uint64(characters[position]) - np.uint64(_ZERO)
-            is_integer = digit < np.uint64(10)
-            code = code * np.uint64(10) + digit
-            position += 1
-        if is_integer and code < np.uint64(1 << 63) + np.uint64(is_negative):
-            codes[index] = np.uint64(0) - code if is_negative else code
-            continue
-        code = mix_bits(np.uint64(end - first))
-        for word_start in range(first, end - 7, 8):
-            code = mix_bits(code ^ _read_word(characters, word_start, 8))
-        tail_size = (end - first) & 7
-        if tail_size:
-            code = mix_bits(code ^ _read_word(characters, end - tail_size, tail_size))
-        codes[index] = code
 
 
 def recover_codes(keys: NDArray[np.uint64]) -> NDArray[np.int64]:

@@ -3,6 +3,7 @@
     arrays/     append-only raw arrays, shared between snapshots
     snapshots/  NUMBER-ID.json, one record per snapshot
     overlays/   SNAPSHOT_ID-VERSION.safetensors
+    problems.json  what the latest ingest set aside or held, if anything
 
 A version exists once its file is renamed into place, which follows the fsync of everything that it
 refers to. Deletion takes the opposite order. A kill therefore leaves unreferenced bytes at worst.
@@ -11,18 +12,20 @@ refers to. Deletion takes the opposite order. A kill therefore leaves unreferenc
 import fcntl
 import weakref
 from collections.abc import Collection, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.ingest.builder import SnapshotBuilder
-from fedspectra.graph.ingest.changes import IngestedSource, SourceChange, compare_source
-from fedspectra.graph.ingest.reading import apply_change, recycle_memory
+from fedspectra.graph.ingest.changes import IngestedSource, count_rows
+from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
+from fedspectra.graph.ingest.problems import InputProblem, read_problems, report_problems
+from fedspectra.graph.ingest.reading import ChangeReader, recycle_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
-from fedspectra.graph.storage.layout import iter_references
+from fedspectra.graph.storage.layout import READER_VERSION, iter_references
 from fedspectra.graph.storage.mappings import FileMappings
 from fedspectra.graph.storage.records import (
     SnapshotRecord,
@@ -31,10 +34,11 @@ from fedspectra.graph.storage.records import (
     write_overlay,
     write_record,
 )
+from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.errors import IncompleteFileError, StorageError
+from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory, try_lock_file
 
 
@@ -50,35 +54,59 @@ class GraphStore:
         self._arrays = directory / "arrays"
         self._snapshots = directory / "snapshots"
         self._overlays = directory / "overlays"
+        self._problems_path = directory / "problems.json"
+        self._confirmation_path = directory / "confirmed"
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         for path in (self._arrays, self._snapshots, self._overlays):
             path.mkdir(exist_ok=True)
         sync_directory(directory)
         self._verifier = ArrayVerifier(self._arrays)
         self._mappings = FileMappings()
+        self._plan: IngestPlan | None = None
         self._latest: Graph | None = None
         self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
         # After a compaction, two objects can have the same version.
         self._pinned_graphs: weakref.WeakSet[Graph] = weakref.WeakSet()
 
     def ingest(self, source: BankSource) -> Graph | None:
-        """Publish the next snapshot, or return None if the files of `source` are unchanged.
+        """Publish the next snapshot, or return None if `source` has nothing new that is usable.
 
         New part files are appended and the oldest ones expire. Any other change to the transfer
-        files, or to the options, reads everything again as a full window.
+        files, or to the options, reads everything again as a full window. An invalid part is set
+        aside, and a table that has mostly vanished keeps its stored rows: see `read_problems`.
+        A table without usable files raises `InputError`, unless another table gives a snapshot.
         """
         with self._write_exclusively():
             record = self._read_latest_record()
-            change = compare_source(source, record.source if record else IngestedSource())
-            while not change.is_empty:
-                try:
-                    return self._ingest_change(source, change, record)
-                except IncompleteFileError:
-                    # A job that is always writing its next file must not block the finished ones.
-                    if (shorter_change := change.defer_last_part()) is None:
-                        raise
-                    change = shorter_change
-            return None
+            is_current = record is not None and record.layout.reader_version == READER_VERSION
+            if is_confirmed := self._confirmation_path.exists():
+                self._plan, record = None, record and replace(record, peaks={})
+            ingested = record.source if record and is_current else IngestedSource()
+            self._plan = plan = IngestPlan(source, ingested, self._plan)
+            plan.must_reread = record is not None and record.retention.is_reread_due()
+            while True:
+                with suppress(PlanChangedError):
+                    graph = self._ingest_plan(plan, record)
+                    break
+            if is_confirmed:
+                self._confirmation_path.unlink()
+            report_problems(self._problems_path, plan.list_problems())
+            for problem in plan.held_tables.values():
+                if graph is None and problem.cause != "shrunken":
+                    raise problem.create_error()
+            return graph
+
+    def read_problems(self) -> tuple[InputProblem, ...]:
+        """Return the parts that the latest ingest set aside, and the tables that it held."""
+        return read_problems(self._problems_path)
+
+    def confirm_shrinkage(self) -> list[InputProblem]:
+        """Return the problems of the shrunken tables, and have the next ingest accept those."""
+        problems = [problem for problem in self.read_problems() if problem.cause == "shrunken"]
+        if problems:
+            with self._translate_errors():
+                self._confirmation_path.touch()
+        return problems
 
     def get_latest(self) -> Graph | None:
         """Return the most recent snapshot without an overlay, or None if there is none."""
@@ -141,11 +169,14 @@ class GraphStore:
         """Delete every version except `keep`, the latest snapshot, and those still in use.
 
         A version is in use while a `Graph` that this object returned for it is referenced.
+        `keep` does not save a snapshot with rows that left the files nearly a day ago.
         While a compaction runs, the versions' arrays remain until the next call.
         """
         with self._write_exclusively(), self._lock_file("delete.lock", fcntl.LOCK_EX):
             overlays, records = _list_versions(self._overlays), _list_versions(self._snapshots)
-            pinned = {*keep, *list(records)[-1:], *(graph.version for graph in self._pinned_graphs)}
+            latest = self._read_latest_record()
+            pinned = set(keep) - (latest.retention.list_overdue_snapshots() if latest else set())
+            pinned |= {*list(records)[-1:], *(graph.version for graph in self._pinned_graphs)}
             kept_paths = {path for version, path in overlays.items() if version in pinned}
             pinned |= {path.stem.partition("-")[0] for path in kept_paths}
             kept_paths |= {path for version, path in records.items() if version in pinned}
@@ -156,28 +187,40 @@ class GraphStore:
                     sync_directory(directory)
             self._delete_arrays_unless_compacting()
 
-    def _ingest_change(
-        self, source: BankSource, change: SourceChange, record: SnapshotRecord | None
-    ) -> Graph:
-        base = self._open_latest(record).storage if record and change.transfers.kept else None
-        initial_node_count = record.initial_node_count if record else 0
-        kept_row_count = sum(part.row_count for part in change.transfers.kept)
+    def _ingest_plan(self, plan: IngestPlan, record: SnapshotRecord | None) -> Graph | None:
+        change = plan.compute_change()
+        transfers = change["transfers"]
         # Expiry leaves the nodes of expired rows behind. Numbering the nodes afresh each time that
         # their count doubles bounds that waste at a constant cost per row.
-        if base and change.transfers.expired and len(base.node_keys) > 2 * initial_node_count:
-            base = None
+        if record and transfers.expired:
+            plan.must_reread |= record.layout.node_keys.length > 2 * record.initial_node_count
+        is_reread = not transfers.kept or (plan.must_reread and not plan.held_tables)
+        if not is_reread and all(table.is_empty for table in change.values()):
+            return None
+        base = self._open_latest(record).storage if record and not is_reread else None
+        if is_reread:
+            change = {name: table.reread_parts() for name, table in change.items()}
         # A killed process may have left arrays that use the space that this write needs.
         with self._lock_file("delete.lock", fcntl.LOCK_EX):
             self._delete_arrays_unless_compacting()
-        change = change if base else change.reread_parts()
         with recycle_memory(change), self._write_arrays() as storage:
             builder = SnapshotBuilder(storage, base)
-            ingested = apply_change(builder, source, change, storage)
+            ingested = ChangeReader(builder, plan, change).read_parts(storage)
+            peaks = plan.check_sizes(record.peaks if record else {}, ingested)
             storage.start_sync()
-            number = record.layout.snapshot + 1 if record else 1
-            layout = builder.finish_snapshot(number, kept_row_count)
-        node_count = initial_node_count if base else layout.node_keys.length
-        record = SnapshotRecord(layout, record.checksums if record else {}, ingested, node_count)
+            kept_names = {part.path for part in transfers.kept}
+            layout = builder.finish_snapshot(
+                snapshot=record.layout.snapshot + 1 if record else 1,
+                new_row_start=count_rows([p for p in ingested.transfers if p.path in kept_names]),
+            )
+        retention = (record.retention if record else Retention()).add_snapshot(
+            _list_versions(self._snapshots),
+            removes_rows=is_reread or any(table.expired for table in change.values()),
+            shares_arrays=not is_reread,
+        )
+        node_count = record.initial_node_count if record and base else layout.node_keys.length
+        checksums = record.checksums if record else {}
+        record = SnapshotRecord(layout, checksums, ingested, node_count, peaks, retention)
         return self._publish_record(record, storage, builder.get_indexes())
 
     def _publish_record(

@@ -16,6 +16,7 @@ from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.row_summary import classify_times
 from fedspectra.graph.storage.labels import LabelRows
+from fedspectra.graph.storage.layout import READER_VERSION
 from fedspectra.graph.storage.mappings import evict_pages, is_resident
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
@@ -111,6 +112,11 @@ class Graph:
     def time_kind(self) -> TimeKind | None:
         """What `timestamp` holds: Unix seconds of instants or of dates, or step numbers."""
         return classify_times([part.rows for part in self.storage.layout.parts])
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether an earlier release read the files, so that the values may differ from today's."""
+        return self.storage.layout.reader_version != READER_VERSION
 
     def has_column(self, name: Column) -> bool:
         return name in self.storage.columns

@@ -8,6 +8,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fedspectra.graph.ids import encode_ids
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT
 from fedspectra.simulation.communities import SIZE_TOLERANCE, split_by_community
@@ -63,9 +64,9 @@ class Partition:
         self._rng = np.random.default_rng(settings.seed)
         accounts, self._transfers = _unify_id_types(accounts, transfers)
         ids = accounts["account_id"]
-        if ids.is_duplicated().any():
+        if (is_duplicate := pl.Series(encode_ids(ids)).is_duplicated()).any():
             raise InputError(
-                f"account_id {ids.filter(ids.is_duplicated())[0]!r} occurs more than once in the "
+                f"account_id {ids.filter(is_duplicate)[0]!r} occurs more than once in the "
                 "accounts table. Remove the duplicate rows."
             )
         withheld = self._rng.random(accounts.height) < settings.withheld_share
@@ -147,4 +148,5 @@ def _unify_id_types(
 
 def _find_account_rows(endpoints: pl.Series, account_ids: pl.Series) -> NDArray[np.int64]:
     rows = pl.Series(np.arange(len(account_ids)))
-    return endpoints.replace_strict(account_ids, rows, default=-1, return_dtype=pl.Int64).to_numpy()
+    keys, account_keys = pl.Series(encode_ids(endpoints)), pl.Series(encode_ids(account_ids))
+    return keys.replace_strict(account_keys, rows, default=-1, return_dtype=pl.Int64).to_numpy()

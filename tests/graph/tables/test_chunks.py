@@ -44,13 +44,14 @@ def parse_rows(text):
 @given(st.text('a,"\n\r', max_size=40), st.integers(1, 12))
 def test_blocks_have_the_rows_of_the_whole_text(text, block_size):
     has_open_quote = parse_rows(text + "\nend")[-1] != ["end"]
-    blocks = split_blocks(io.BytesIO(text.encode()), ",", block_size)
-    if has_open_quote:
-        with pytest.raises(csv.Error, match="does not end"):
-            list(blocks)
-    else:
+    blocks = split_blocks(io.BytesIO(text.encode()), ",", 1, "doubled", block_size)
+    try:
         rows = [row for block in blocks for row in parse_rows(block.to_pybytes().decode())]
-        assert rows == parse_rows(text)
+    except csv.Error:
+        with pytest.raises(csv.Error):
+            list(csv.reader(io.StringIO(text, newline=""), strict=True))
+    else:
+        assert not has_open_quote and rows == parse_rows(text)
 
 
 def test_formats_of_the_first_block_apply_to_ambiguous_blocks(read_in_blocks):

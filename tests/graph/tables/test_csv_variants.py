@@ -90,7 +90,6 @@ def test_other_encoding_is_refused_until_it_is_named(tmp_path, encoding):
     [
         ("Sender,Receiver\n1,2\n", r'column "src" not found; the header has Sender, Receiver'),
         ("SRC,Src,dst\n1,2,3\n", r'column "src" is ambiguous'),
-        ("src,dst\n1,2\n3,\n", r'column "dst", data row 2: \'\' is an empty id'),
         ("src,dst,note\n1,2,a\n,,b\n", r'column "src", data row 2: \'\' is an empty id'),
         ("src,dst\n1.23E+15,2\n", r"'1\.23E\+15' is an id that was reformatted"),
         ("src;dst\n1.008;2\n", r"'1\.008' is an id that was reformatted"),

@@ -4,13 +4,14 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedspectra.graph.ids import mix_codes
 from fedspectra.graph.index.node_table import Lookup, NodeTable
 from fedspectra.graph.row_summary import RowSummary, summarize_rows
-from fedspectra.graph.tables.rows import Rows
+from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
 
 KEY_COLUMNS = {"transfer_id": "transfer_key", "end_to_end_id": "end_to_end_key"}
 """The roles that are stored under another name."""
@@ -48,15 +49,20 @@ class TransferBatch(Batch):
     summary: RowSummary
 
 
-def convert_label_batch(rows: Rows, origin: str) -> LabelBatch:
+def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
+    return _select_labels(extract_account_rows(frame, origin), origin)
+
+
+def _select_labels(rows: Rows, origin: str) -> LabelBatch:
     keys = mix_codes(rows.columns["account_id"])
     return LabelBatch(
         origin, len(rows), keys, rows.columns["label"], rows.columns.get("labelled_at")
     )
 
 
-def convert_account_batch(rows: Rows, origin: str) -> AccountBatch:
-    labelled = convert_label_batch(rows, origin)
+def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
+    rows = extract_account_rows(frame, origin)
+    labelled = _select_labels(rows, origin)
     ids = pa.RecordBatch.from_arrays([rows.account_ids], ["account_id"])
     id_file = pa.BufferOutputStream()
     with pa.ipc.new_file(id_file, ids.schema) as writer:
@@ -74,7 +80,8 @@ def convert_account_batch(rows: Rows, origin: str) -> AccountBatch:
     )
 
 
-def convert_transfer_batch(rows: Rows, origin: str, table: NodeTable) -> TransferBatch:
+def convert_transfer_batch(frame: pl.DataFrame, origin: str, table: NodeTable) -> TransferBatch:
+    rows = extract_transfer_rows(frame, origin)
     columns = {KEY_COLUMNS.get(role, role): values for role, values in rows.columns.items()}
     src, dst = (table.find_codes(columns.pop(role)) for role in ("src", "dst"))
     summary = summarize_rows(rows.columns)

@@ -1,7 +1,7 @@
 """Construction of a snapshot's arrays from canonical frames."""
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 import polars as pl
@@ -15,6 +15,7 @@ from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBa
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import (
+    READER_VERSION,
     AccountsLayout,
     ArrayReference,
     LabelsLayout,
@@ -22,7 +23,7 @@ from fedspectra.graph.storage.layout import (
     SnapshotLayout,
     TransfersLayout,
 )
-from fedspectra.graph.storage.segments import index_new_rows
+from fedspectra.graph.storage.segments import expire_rows, index_new_rows
 from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.protocol.errors import InputError
 
@@ -67,6 +68,29 @@ class SnapshotBuilder:
         self._account_rows.add_nodes(self.node_table.node_count)
         return NodeIndexes(self.node_table, self._account_rows)
 
+    def find_accounts(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        """Return whether each of the node `keys` is one of the accounts so far."""
+        nodes, rows = self.node_table.find_nodes(keys), self._account_rows.values
+        is_account = nodes < len(rows)
+        is_account[is_account] = rows[nodes[is_account]] >= 0
+        return is_account
+
+    def sample_account_ids(self, count: int) -> pl.Series:
+        """Return about `count` ids from the largest batch of accounts."""
+        assert self.accounts is not None
+        ends = np.append(0, self._storage.load_array(self.accounts.id_batch_ends))
+        index = np.diff(ends).argmax()
+        content = self._storage.load_array(self.accounts.ids)[ends[index] : ends[index + 1]]
+        ids = pa.ipc.open_file(pa.py_buffer(content)).get_batch(0).column(0)
+        return pl.concat([pl.Series(ids[: count // 2]), pl.Series(ids[-count // 2 :])])
+
+    def expire_parts(self, names: Collection[str]) -> None:
+        """Drop the parts `names`, which must precede every other part that has rows."""
+        if self.transfers is not None and names:
+            row_count = sum(part.rows.row_count for part in self.parts if part.name in names)
+            self.transfers = expire_rows(self.transfers, row_count)
+            self.parts = [part for part in self.parts if part.name not in names]
+
     def add_accounts(self, batch: AccountBatch) -> None:
         storage = self._storage
         if self.accounts is not None and self.accounts.nodes.length == 0:
@@ -110,6 +134,10 @@ class SnapshotBuilder:
 
     def add_transfers(self, batch: TransferBatch) -> None:
         storage = self._storage
+        if self.transfers is not None and self.transfers.columns["src"].length == 0:
+            self.transfers = None  # A table without rows does not determine the columns.
+        if self.transfers is not None and batch.row_count == 0:
+            return
         for endpoints in (batch.src, batch.dst):
             new_nodes = self._assign_nodes(endpoints.missing_keys, batch.origin)
             endpoints.nodes[endpoints.missing_rows] = new_nodes
@@ -148,6 +176,7 @@ class SnapshotBuilder:
             accounts=self.accounts,
             labels=self.labels,
             transfers=index_new_rows(self._storage, self.transfers, self.node_table.node_count),
+            reader_version=READER_VERSION,
             parts=tuple(self.parts),
             bank_codes=tuple(self._bank_indices),
         )

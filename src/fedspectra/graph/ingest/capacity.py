@@ -2,23 +2,69 @@
 
 import shutil
 import zlib
-from collections.abc import Iterable
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 
 from fedspectra.graph.compute import run_concurrently
+from fedspectra.graph.ingest.builder import MAX_NODE_COUNT, MAX_TRANSFER_COUNT, check_limit
+from fedspectra.graph.ingest.changes import SourceChange, TableName, count_rows
 from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.parquet_file import count_rows, is_parquet
+from fedspectra.graph.tables.parquet_file import is_parquet, read_row_count
 from fedspectra.graph.tables.parts import open_part
+from fedspectra.graph.tables.table import OpenPart, Table
 from fedspectra.protocol.errors import InputError, StorageError
 
 _SAMPLE_BYTES = 1 << 16
 _GZIP_MAGIC = b"\x1f\x8b"
+_MAX_SAMPLED_PART_COUNT = 256
+_ACCOUNT_BYTES = 30
+"""An account's id, label, node, node key and two index offsets."""
+_TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id": 8}
+"""By role. An endpoint has a node and an index entry."""
+_TRANSFER_BYTES |= {"end_to_end_id": 8, "src_bank": 2, "dst_bank": 2, "channel": 1}
+_MIN_CHECKED_ROW_COUNT = 1 << 20
+"""A smaller ingest fails quickly enough by itself."""
 
 
-def estimate_row_count(parts: Iterable[Part]) -> int:
-    """Return the rows in `parts`: exact for Parquet, and extrapolated from a sample for text."""
-    return sum(run_concurrently(*(partial(_estimate_part_rows, part) for part in parts)))
+def check_capacity(
+    tables: Mapping[TableName, Table],
+    change: SourceChange,
+    added_counts: Mapping[TableName, int],
+    directory: Path,
+) -> None:
+    """Raise if the rows that `change` adds would exceed a limit or the disk of `directory`."""
+    account_count, transfer_count = added_counts["accounts"], added_counts["transfers"]
+    if account_count + transfer_count < _MIN_CHECKED_ROW_COUNT:
+        return
+    byte_count = 0
+    if change["accounts"].added:
+        part = max(change["accounts"].added, key=attrgetter("size"))
+        check_limit(part.name, "accounts", account_count, MAX_NODE_COUNT)
+        with suppress(InputError):  # The table reader reports what is wrong with the file.
+            columns = OpenPart(tables["accounts"], part).converter.number_columns
+            feature_count = len(tables["accounts"].options.features or columns)
+            byte_count += account_count * (_ACCOUNT_BYTES + 4 * feature_count)
+    if change["transfers"].added:
+        part = max(change["transfers"].added, key=attrgetter("size"))
+        total_count = count_rows(change["transfers"].kept) + transfer_count
+        check_limit(part.name, "transfers", total_count, MAX_TRANSFER_COUNT)
+        with suppress(InputError):
+            roles = OpenPart(tables["transfers"], part).converter.roles
+            byte_count += transfer_count * sum(_TRANSFER_BYTES[role] for role in roles)
+    check_free_space(directory, byte_count, "the next snapshot")
+
+
+def estimate_row_count(parts: Sequence[Part]) -> int:
+    """Return the rows in `parts`, extrapolated from the largest ones' footers or first lines."""
+    sample = sorted(parts, key=attrgetter("size"))[-_MAX_SAMPLED_PART_COUNT:]
+    row_count = sum(run_concurrently(*(partial(_estimate_part_rows, part) for part in sample)))
+    sample_size, total_size = (
+        sum(max(part.size, 1) for part in group) for group in (sample, parts)
+    )
+    return row_count * total_size // max(sample_size, 1)
 
 
 def check_free_space(directory: Path, byte_count: int, purpose: str) -> None:
@@ -33,7 +79,7 @@ def check_free_space(directory: Path, byte_count: int, purpose: str) -> None:
 def _estimate_part_rows(part: Part) -> int:
     try:
         if is_parquet(file := open_part(part)):
-            return count_rows(part.path, file)
+            return read_row_count(part.path, file)
         sample = file.read_at(_SAMPLE_BYTES, 0)
         text = zlib.decompressobj(31).decompress(sample) if sample[:2] == _GZIP_MAGIC else sample
     except (OSError, zlib.error, InputError):

@@ -1,13 +1,17 @@
 """Comparison of a bank's current files with the files that a snapshot was built from."""
 
-from dataclasses import dataclass, replace
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
+from operator import attrgetter
 from pathlib import Path
+from typing import Literal, get_args
 
 import msgspec
 
-from fedspectra.graph.tables import BankSource, Part, TableOptions
-from fedspectra.graph.tables.parts import list_paths, read_size_and_time, stat_part
-from fedspectra.graph.tables.source import Location
+from fedspectra.graph.tables import BankSource, Part, list_parts
+
+TableName = Literal["accounts", "labels", "transfers"]
+TABLE_NAMES: tuple[TableName, ...] = get_args(TableName)
 
 
 class IngestedPart(msgspec.Struct, frozen=True, gc=False):
@@ -15,6 +19,11 @@ class IngestedPart(msgspec.Struct, frozen=True, gc=False):
     size: int
     modified_ns: int
     row_count: int
+    changed_ns: int = 0
+    formats: dict[str, str] = msgspec.field(default_factory=dict)
+
+    def is_same_file(self, part: Part) -> bool:
+        return (self.size, self.modified_ns, self.changed_ns) == part[1:4]
 
 
 class IngestedSource(msgspec.Struct, frozen=True):
@@ -25,85 +34,78 @@ class IngestedSource(msgspec.Struct, frozen=True):
     labels: tuple[IngestedPart, ...] = ()
     transfers: tuple[IngestedPart, ...] = ()
 
+    def get_parts(self, table: TableName) -> tuple[IngestedPart, ...]:
+        parts: tuple[IngestedPart, ...] = getattr(self, table)
+        return parts
+
 
 @dataclass(frozen=True)
 class TableChange:
     """A table consists of the `kept` parts and the `added` ones. Without `kept`, it is replaced."""
 
-    expired: tuple[IngestedPart, ...]
-    kept: tuple[IngestedPart, ...]
-    added: tuple[Part, ...]
+    expired: tuple[IngestedPart, ...] = ()
+    kept: tuple[IngestedPart, ...] = ()
+    added: tuple[Part, ...] = ()
+    kept_files: tuple[Part, ...] = ()
+    """The current files of the `kept` parts, except those that have become invalid."""
 
     def reread_parts(self) -> "TableChange":
         """Return the change that builds the same rows, in the same order, from an empty table."""
-        kept = (Part(Path(part.path), part.size, part.modified_ns) for part in self.kept)
-        return TableChange((), (), (*kept, *self.added))
+        return TableChange(self.expired + self.kept, (), self.kept_files + self.added)
 
     @property
     def is_empty(self) -> bool:
         return not self.expired and not self.added
 
 
-@dataclass(frozen=True)
-class SourceChange:
-    options: str
-    accounts: TableChange
-    labels: TableChange
-    transfers: TableChange
-
-    @property
-    def is_empty(self) -> bool:
-        return self.accounts.is_empty and self.labels.is_empty and self.transfers.is_empty
-
-    @property
-    def added_bytes(self) -> int:
-        tables = (self.accounts, self.labels, self.transfers)
-        return sum(part.size for table in tables for part in table.added)
-
-    def reread_parts(self) -> "SourceChange":
-        tables = (self.accounts, self.labels, self.transfers)
-        return SourceChange(self.options, *(table.reread_parts() for table in tables))
-
-    def defer_last_part(self) -> "SourceChange | None":
-        """Return this append without its last part, or None if it is no append of several."""
-        if not self.transfers.kept or len(self.transfers.added) < 2:
-            return None
-        return replace(self, transfers=replace(self.transfers, added=self.transfers.added[:-1]))
+SourceChange = dict[TableName, TableChange]
 
 
-def compare_source(source: BankSource, ingested: IngestedSource) -> SourceChange:
-    """Return what must be read and dropped to turn `ingested` into the current `source`."""
-    values = {name: getattr(source, name) for name in TableOptions.__struct_fields__}
-    options = msgspec.json.encode(TableOptions(**values), order="deterministic").decode()
-    if options != ingested.options:
-        ingested = IngestedSource()
-    return SourceChange(
-        options,
-        _compare_table(source.accounts, ingested.accounts, can_expire=False),
-        _compare_table(source.labels or (), ingested.labels, can_expire=False),
-        _compare_table(source.transfers, ingested.transfers, can_expire=True),
-    )
+def list_table(source: BankSource, table: TableName) -> list[Part]:
+    """Return the current files of `table`, in the order in which they are read."""
+    if table != "labels":
+        return list_parts(getattr(source, table))
+    # A correction must follow the label that it corrects, whatever the names of their files.
+    paths = (source.labels,) if isinstance(source.labels, Path) else source.labels or ()
+    listings = (list_parts(path, may_be_empty=True) for path in paths)
+    return [part for parts in listings for part in sorted(parts, key=attrgetter("modified_ns"))]
 
 
-def record_part(part: Part, row_count: int) -> IngestedPart:
-    return IngestedPart(str(part.path.absolute()), part.size, part.modified_ns, row_count)
-
-
-def _compare_table(
-    location: Location, ingested: tuple[IngestedPart, ...], can_expire: bool
+def compare_table(
+    table: TableName,
+    parts: Sequence[Part],
+    ingested: tuple[IngestedPart, ...],
+    invalid_parts: Container[Part],
 ) -> TableChange:
-    """Keep the ingested parts if only the oldest are gone and none was rewritten."""
-    paths = list_paths(location)
-    current = {path if path.startswith("/") else str(Path(path).absolute()): path for path in paths}
-    kept = tuple(part for part in ingested if part.path in current)
-    expired = ingested[: len(ingested) - len(kept)]
-    is_incremental = (
-        kept == ingested[len(expired) :]
-        and (can_expire or not expired)
-        and all(read_size_and_time(part.path) == (part.size, part.modified_ns) for part in kept)
-    )
+    """Return what must be read and dropped to turn the `ingested` parts into the current `parts`.
+
+    The stored rows are kept if no file with rows was rewritten and, of the transfers, only the
+    oldest are gone. A file that was rewritten as one of `invalid_parts` keeps its stored rows.
+    """
+    current = {get_absolute_name(part): part for part in parts}
+    valid = {name: part for name, part in current.items() if part not in invalid_parts}
+    kept: list[IngestedPart] = []
+    expired: list[IngestedPart] = []
+    is_incremental, may_expire = True, table == "transfers"
+    for old in ingested:
+        if old.path in current and (old.path not in valid or old.is_same_file(valid[old.path])):
+            kept.append(old)
+            may_expire &= old.row_count == 0
+        else:
+            expired.append(old)
+            is_incremental &= old.row_count == 0 or (may_expire and old.path not in current)
+    added = dict(valid)
+    kept_files = tuple(added.pop(old.path) for old in kept if old.path in added)
+    if table == "labels":
+        is_incremental &= [*kept_files, *added.values()] == [*valid.values()]
     if not is_incremental:
-        expired, kept = ingested, ()
-    kept_paths = {current[part.path] for part in kept}
-    added = tuple(stat_part(Path(path)) for path in paths if path not in kept_paths)
-    return TableChange(expired, kept, added)
+        return TableChange(ingested, (), tuple(valid.values()))
+    return TableChange(tuple(expired), tuple(kept), tuple(added.values()), kept_files)
+
+
+def get_absolute_name(part: Part) -> str:
+    return part.name if part.name.startswith("/") else str(Path(part.name).absolute())
+
+
+def count_rows(parts: Sequence[IngestedPart]) -> int:
+    return sum(part.row_count for part in parts)

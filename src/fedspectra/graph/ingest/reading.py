@@ -1,13 +1,12 @@
 """Reading of changed part files into the next snapshot."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from functools import partial
-from pathlib import Path
-from typing import Any
 
 import numpy as np
+import polars as pl
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -17,179 +16,158 @@ from fedspectra.graph.ingest.batches import (
     convert_label_batch,
     convert_transfer_batch,
 )
-from fedspectra.graph.ingest.builder import (
-    MAX_NODE_COUNT,
-    MAX_TRANSFER_COUNT,
-    SnapshotBuilder,
-    check_limit,
-)
-from fedspectra.graph.ingest.capacity import check_free_space, estimate_row_count
+from fedspectra.graph.ingest.builder import SnapshotBuilder
+from fedspectra.graph.ingest.capacity import check_capacity, estimate_row_count
 from fedspectra.graph.ingest.changes import (
+    TABLE_NAMES,
     IngestedPart,
     IngestedSource,
     SourceChange,
-    TableChange,
-    record_part,
+    TableName,
+    get_absolute_name,
 )
+from fedspectra.graph.ingest.endpoints import EndpointChecker
 from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
+from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import FileStorage
-from fedspectra.graph.storage.segments import expire_rows
-from fedspectra.graph.tables import BankSource, Part, TableOptions
-from fedspectra.graph.tables.chunks import iter_chunks, open_table
-from fedspectra.graph.tables.conversion import Converter
+from fedspectra.graph.tables import Part
+from fedspectra.graph.tables.chunks import Chunk, iter_chunks
+from fedspectra.graph.tables.formats import SharedFormats, has_refuted_assumption
 from fedspectra.graph.tables.parts import check_unchanged
 from fedspectra.graph.tables.read_ahead import ReadAhead
-from fedspectra.graph.tables.reader import create_label_options
-from fedspectra.graph.tables.rows import Rows
+from fedspectra.graph.tables.reader import create_accounts_table, create_label_options
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
+from fedspectra.graph.tables.table import Table
 from fedspectra.protocol.allocator import retain_freed_memory
+from fedspectra.protocol.errors import InputError
 
-BatchConverter = Callable[[Rows, str], Batch]
-
-_ACCOUNT_BYTES = 30
-"""An account's id, label, node, node key and two index offsets."""
-_TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id": 8}
-_TRANSFER_BYTES |= {"end_to_end_id": 8, "src_bank": 2, "dst_bank": 2, "channel": 1}
-"""By role. An endpoint has a node and an index entry."""
-_MIN_CHECKED_ROW_COUNT = 1 << 20
-"""A smaller ingest fails quickly enough by itself."""
 _LARGE_INPUT_BYTES = 1 << 23
 """A smaller input is read by persistent threads, because thread start-up would dominate."""
 
 _append_pool = ThreadPoolExecutor(3, "append")
 
 
-def apply_change(
-    builder: SnapshotBuilder, source: BankSource, change: SourceChange, storage: FileStorage
-) -> IngestedSource:
-    """Apply `change` to `builder`, which writes to `storage`, and return the resulting parts."""
-    if not change.accounts.kept:
-        builder.remove_accounts()
-    if not change.labels.kept:
-        builder.labels = None
-    if builder.transfers is not None:
-        expired_count = sum(part.row_count for part in change.transfers.expired)
-        builder.transfers = expire_rows(builder.transfers, expired_count)
-        del builder.parts[: len(change.transfers.expired)]
+class ChangeReader:
+    """Applies `change` to `builder`, and records in `plan` the parts that prove invalid."""
 
-    account_options = _fix_features(builder, source, change.accounts.added)
-    convert_transfers = partial(convert_transfer_batch, table=builder.node_table)
-    tables: list[tuple[TableChange, Sequence[str], TableOptions, BatchConverter]] = [
-        (change.accounts, ACCOUNT_ROLES, account_options, convert_account_batch),
-        (change.labels, ACCOUNT_ROLES, create_label_options(source), convert_label_batch),
-        (change.transfers, TRANSFER_ROLES, source, convert_transfers),
-    ]
-    streams = [
-        _iter_tasks(part, iter_chunks(part, roles, options, Converter.convert_rows), convert)
-        for table, roles, options, convert in tables
-        for part in table.added
-    ]
-    pool = storage.pool if change.added_bytes >= _LARGE_INPUT_BYTES else _append_pool
-    parts = [part for table, *_ in tables for part in table.added]
-    with PageCacheAdvisor(parts) as advisor, ReadAhead(streams, pool) as batches:
-        # Numba's runtime then loads while the first files are read, instead of afterwards.
-        builder.node_table.find_codes(np.empty(0, np.uint64))
-        counts = [estimate_row_count(table.added) for table, *_ in tables]
-        account_count, label_count, transfer_count = counts
-        if account_count + transfer_count >= _MIN_CHECKED_ROW_COUNT:
-            _check_capacity(
-                account_options, change, account_count, transfer_count, storage.directory
-            )
-        builder.node_table.reserve(account_count)
-        add_parts = partial(_add_parts, batches, advisor.finish_part)
+    def __init__(self, builder: SnapshotBuilder, plan: IngestPlan, change: SourceChange) -> None:
+        self._builder, self._plan, self._change = builder, plan, change
+        if not change["accounts"].kept:
+            builder.remove_accounts()
+        if not change["labels"].kept:
+            builder.labels = None
+        builder.expire_parts({part.path for part in change["transfers"].expired})
+        account_options = source = plan.source
+        if builder.accounts and builder.accounts.nodes.length:
+            account_options = replace(source, features=builder.accounts.feature_names)
+        label_options = create_label_options(source)
+        self._tables: dict[TableName, Table] = {
+            "accounts": create_accounts_table(plan.parts["accounts"], account_options),
+            "labels": Table(plan.parts["labels"], ACCOUNT_ROLES, label_options, may_be_empty=True),
+            "transfers": Table(plan.parts["transfers"], TRANSFER_ROLES, source),
+        }
+        self._converters: dict[TableName, Callable[[pl.DataFrame, str], Batch]] = {
+            "accounts": convert_account_batch,
+            "labels": convert_label_batch,
+            "transfers": partial(convert_transfer_batch, table=builder.node_table),
+        }
+        self._endpoints = EndpointChecker(builder, source)
+        self._is_builder_valid = True
 
-        def finish_transfer_part(part: Part) -> None:
+    def read_parts(self, storage: FileStorage) -> IngestedSource:
+        """Return the resulting parts, or raise `PlanChangedError`. `storage` is the builder's."""
+        added = {table: self._change[table].added for table in TABLE_NAMES}
+        streams = [self._iter_tasks(table, part) for table in added for part in added[table]]
+        pool = storage.pool if _is_large(self._change) else _append_pool
+        parts = [part for table in added for part in added[table]]
+        with PageCacheAdvisor(parts) as advisor, ReadAhead(streams, pool) as results:
+            # Numba's runtime then loads while the first files are read, instead of afterwards.
+            self._builder.node_table.find_codes(np.empty(0, np.uint64))
+            counts = {table: estimate_row_count(added[table]) for table in added}
+            check_capacity(self._tables, self._change, counts, storage.directory)
+            self._builder.node_table.reserve(counts["accounts"])
+            tables = [self._read_table(table, counts[table], results, advisor) for table in added]
+        return IngestedSource(self._plan.ingested.options, *tables)
+
+    def _iter_tasks(
+        self, table: TableName, part: Part
+    ) -> Iterator[Callable[[], tuple[Chunk, Batch]]]:
+        def read_batch(read_chunk: Callable[[], Chunk]) -> tuple[Chunk, Batch]:
+            chunk = read_chunk()
+            return chunk, self._converters[table](chunk.frame, part.name)
+
+        return (partial(read_batch, chunk) for chunk in iter_chunks(part, self._tables[table]))
+
+    def _read_table(
+        self,
+        table: TableName,
+        estimated_row_count: int,
+        results: ReadAhead[tuple[Chunk, Batch]],
+        advisor: PageCacheAdvisor,
+    ) -> tuple[IngestedPart, ...]:
+        """Add the batches of one table's valid new parts in order, and return all of its parts."""
+        change, plan = self._change[table], self._plan
+        if not change.added:
+            return change.kept
+        progress = ProgressLog(f"Reading {table}", estimated_row_count)
+        formats = SharedFormats((part.path, part.formats) for part in change.kept)
+        replaced_names = {part.path for part in change.expired}
+        parts = []
+        for part in change.added:
+            stream = results.iter_next_stream()
+            try:
+                parts.append(self._add_part(table, part, stream, formats, progress))
+            except InputError as error:
+                plan.set_aside(table, part, error)
+                # Without this file, the table's stored rows may be kept.
+                if get_absolute_name(part) in replaced_names:
+                    self._is_builder_valid = False
+            finally:
+                stream.close()
             advisor.finish_part(part)
-            builder.finish_part(str(part.path.absolute()))
+        if has_refuted_assumption([p.formats for p in change.kept], [p.formats for p in parts]):
+            self._is_builder_valid &= plan.must_reread
+            plan.must_reread = True
+        if not self._is_builder_valid or plan.find_unusable(table, change):
+            raise PlanChangedError
+        return (*change.kept, *parts)
 
-        return IngestedSource(
-            change.options,
-            add_parts(change.accounts, builder.add_accounts, "accounts", account_count),
-            add_parts(change.labels, builder.add_labels, "labels", label_count),
-            _add_parts(
-                batches,
-                finish_transfer_part,
-                change.transfers,
-                builder.add_transfers,
-                "transfers",
-                transfer_count,
-            ),
-        )
+    def _add_part(
+        self,
+        table: TableName,
+        part: Part,
+        stream: Iterator[tuple[Chunk, Batch]],
+        shared_formats: SharedFormats,
+        progress: ProgressLog,
+    ) -> IngestedPart:
+        """Add one part. If it fails before its first batch is added, the builder stays valid."""
+        was_valid, row_count, formats = self._is_builder_valid, 0, {}
+        for chunk, batch in stream:
+            if batch.row_count:
+                if table == "transfers" and row_count == 0:
+                    self._endpoints.check_transfers(chunk.frame, part.name)
+                shared_formats.add_file(part.name, formats := dict(chunk.formats))
+            self._is_builder_valid = False
+            getattr(self._builder, f"add_{table}")(batch)
+            row_count += batch.row_count
+            progress.add_items(batch.row_count)
+        check_unchanged(part)
+        self._is_builder_valid = was_valid
+        name = get_absolute_name(part)
+        if table == "transfers":
+            self._builder.finish_part(name)
+        return IngestedPart(name, part.size, part.modified_ns, row_count, part.changed_ns, formats)
 
 
 @contextmanager
 def recycle_memory(change: SourceChange) -> Iterator[None]:
     """Reuse the memory of batches. The block must end the storage's threads, which also hold it."""
-    with nullcontext() if change.transfers.kept else retain_freed_memory():
+    with nullcontext() if change["transfers"].kept else retain_freed_memory():
         yield
-    if change.added_bytes >= _LARGE_INPUT_BYTES:
+    if _is_large(change):
         pa.default_memory_pool().release_unused()
 
 
-def _fix_features(
-    builder: SnapshotBuilder, source: BankSource, parts: Sequence[Part]
-) -> BankSource:
-    """Return `source` with the features of the first part that has rows, which all must have."""
-    if builder.accounts and builder.accounts.nodes.length:
-        return replace(source, features=builder.accounts.feature_names)
-    if source.features is None and len(parts) > 1:
-        for part in parts:
-            if rows := next(iter_chunks(part, ACCOUNT_ROLES, source, Converter.convert_rows))():
-                return replace(source, features=rows.feature_names)
-    return source
-
-
-def _iter_tasks(
-    part: Part, chunks: Iterator[Callable[[], Rows]], convert: BatchConverter
-) -> Iterator[Callable[[], Batch]]:
-    def read_batch(chunk: Callable[[], Rows]) -> Batch:
-        return convert(chunk(), str(part.path))
-
-    return (partial(read_batch, chunk) for chunk in chunks)
-
-
-def _add_parts(
-    batches: ReadAhead[Batch],
-    on_part_read: Callable[[Part], None],
-    change: TableChange,
-    add_batch: Callable[[Any], None],
-    table_name: str,
-    estimated_row_count: int,
-) -> tuple[IngestedPart, ...]:
-    """Add the batches of one table's new parts in order, and return all of its parts."""
-    progress = ProgressLog(f"Reading {table_name}", estimated_row_count)
-    parts = list(change.kept)
-    for part in change.added:
-        row_count = 0
-        for batch in batches.iter_next_stream():
-            add_batch(batch)
-            row_count += batch.row_count
-            progress.add_items(batch.row_count)
-        check_unchanged(part)
-        on_part_read(part)
-        parts.append(record_part(part, row_count))
-    return tuple(parts)
-
-
-def _check_capacity(
-    source: BankSource,
-    change: SourceChange,
-    account_count: int,
-    transfer_count: int,
-    directory: Path,
-) -> None:
-    byte_count = 0
-    if change.accounts.added:
-        part = change.accounts.added[0]
-        check_limit(str(part.path), "accounts", account_count, MAX_NODE_COUNT)
-        converter = open_table(part, ACCOUNT_ROLES, source)[1]
-        feature_count = len(source.features or converter.columns[len(converter.roles) :])
-        byte_count += account_count * (_ACCOUNT_BYTES + 4 * feature_count)
-    if change.transfers.added:
-        part = change.transfers.added[0]
-        kept_count = sum(part.row_count for part in change.transfers.kept)
-        check_limit(str(part.path), "transfers", kept_count + transfer_count, MAX_TRANSFER_COUNT)
-        roles = open_table(part, TRANSFER_ROLES, source)[1].roles
-        byte_count += transfer_count * sum(_TRANSFER_BYTES[role] for role in roles)
-    check_free_space(directory, byte_count, "the next snapshot")
+def _is_large(change: SourceChange) -> bool:
+    return sum(part.size for table in change.values() for part in table.added) >= _LARGE_INPUT_BYTES

@@ -13,6 +13,9 @@ import msgspec
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.transfers import Direction
 
+READER_VERSION = 2
+"""Increase it when the same files can give other values. A store then reads its files again."""
+
 
 class ArrayReference(msgspec.Struct, frozen=True):
     """The first `length` elements of the array `name`."""
@@ -86,6 +89,7 @@ class SnapshotLayout(msgspec.Struct, frozen=True):
     transfers: TransfersLayout
     parts: tuple[PartLayout, ...] = ()
     bank_codes: tuple[str, ...] = ("",)
+    reader_version: int = 1
 
     def compute_version(self, overlay_content: Iterable[memoryview] = ()) -> str:
         """Return the id of this snapshot with the given overlay, or with none."""

@@ -35,29 +35,32 @@ class FileMappings:
         key = (path, path.stat().st_ino)
         mapping = self._mappings.get(key)
         if mapping is None or len(mapping) < byte_count:
-            # Only Linux promises that a private mapping shows later writes to the file.
-            spare_count = byte_count // 2 if sys.platform == "linux" else 0
             with path.open("rb", buffering=0) as file:
-                # A private mapping protects the file and has the same Numba type as an ordinary
-                # array. A read-only one would make Numba compile each kernel a second time.
-                mapping = map_file(file.fileno(), 0, byte_count + spare_count, mmap.MAP_PRIVATE)
+                mapping = map_file(
+                    file.fileno(), 0, byte_count * 3 // 2, mmap.MAP_SHARED, is_writable=False
+                )
             self._mappings[key] = mapping
         return mapping[:byte_count]
 
 
-def map_file(descriptor: int, offset: int, size: int, flags: int) -> NDArray[np.uint8]:
-    """Return a writable mapping, in huge pages where possible, that lasts as long as its views.
+def map_file(
+    descriptor: int, offset: int, size: int, flags: int, *, is_writable: bool = True
+) -> NDArray[np.uint8]:
+    """Return a mapping, in huge pages where possible, that lasts as long as its views.
 
     Python's `mmap` cannot map past the end of a file, and holds a descriptor per mapping.
+    The array always claims to be writable, so that Numba does not compile each kernel a second
+    time. A private writable mapping would make that true, but counts as committed memory.
     """
-    address = _libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, descriptor, offset)
+    protection = mmap.PROT_READ | (mmap.PROT_WRITE if is_writable else 0)
+    address = _libc.mmap(None, size, protection, flags, descriptor, offset)
     if address == -1:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     memory = (ctypes.c_uint8 * size).from_address(address)
     weakref.finalize(memory, _libc.munmap, address, size).atexit = False
     if sys.platform == "linux":
         _libc.madvise(address, size, mmap.MADV_HUGEPAGE)  # It fails in a kernel without them.
-        if flags == mmap.MAP_SHARED:
+        if is_writable and flags == mmap.MAP_SHARED:
             _libc.madvise(address, size, mmap.MADV_RANDOM)  # Each writer takes its own faults.
     return np.frombuffer(memoryview(memory), np.uint8)
 

@@ -7,15 +7,18 @@ import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import load_file, save_file
 
-from fedspectra.graph.ingest.changes import IngestedSource
+from fedspectra.graph.ingest.changes import IngestedSource, TableName
+from fedspectra.graph.ingest.shrinkage import Peak
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.storage.arrays import create_damage_error
 from fedspectra.graph.storage.layout import SnapshotLayout
+from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.files import replace_atomically, write_atomically
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 lacks only fields that have defaults."""
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True):
@@ -24,6 +27,8 @@ class SnapshotRecord(msgspec.Struct, frozen=True):
     source: IngestedSource
     initial_node_count: int
     """The nodes after the most recent ingest that read every file."""
+    peaks: dict[TableName, Peak] = msgspec.field(default_factory=dict)
+    retention: Retention = msgspec.field(default_factory=Retention)
 
 
 class _Envelope(msgspec.Struct):
@@ -44,7 +49,7 @@ def read_record(path: Path) -> SnapshotRecord:
         envelope = msgspec.json.decode(path.read_bytes(), type=_Envelope)
     except msgspec.DecodeError as error:
         raise create_damage_error(path, f"is not a snapshot record ({error})") from error
-    if envelope.format_version != FORMAT_VERSION:
+    if envelope.format_version not in (1, FORMAT_VERSION):
         raise create_damage_error(
             path, f"has format version {envelope.format_version}, not {FORMAT_VERSION}"
         )

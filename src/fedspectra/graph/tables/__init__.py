@@ -1,17 +1,18 @@
 """Reads a bank's Parquet and CSV files into canonical frames.
 
-Accounts: `account_id`, `label` (Int16, null if unlabelled), then Float32 features (NaN if
-missing). Transfers: `src`, `dst` and, if the file has them, `amount` (Float32), `timestamp`
-(Float64) and `transfer_id`; an empty amount or timestamp is NaN. An id column is an integer or a
-String column, and its type can differ between batches. Only `transfer_id` can be null.
+Accounts: `account_id`, `label` (Int16, null if unlabelled), Float32 features (NaN if missing) and,
+if the file has it, `labelled_at` (Float64). Transfers: `src`, `dst` and, if the file has them,
+`amount` (Float32), `timestamp` (Float64), `transfer_id`, `end_to_end_id`, `src_bank`, `dst_bank`
+(String) and `channel` (Enum). An empty number or time is NaN. An id column is an integer or a
+String column, and its type can differ between batches. No account id or endpoint is null.
 """
 
-from fedspectra.graph.tables.parts import Part, list_parts
+from fedspectra.graph.tables.listing import list_parts
+from fedspectra.graph.tables.parts import Part
 from fedspectra.graph.tables.reader import (
     convert_accounts,
     convert_transfers,
     iter_account_parts,
-    iter_transfer_parts,
     iter_transfers,
     read_accounts,
     read_labels,
@@ -26,7 +27,6 @@ __all__ = [
     "convert_accounts",
     "convert_transfers",
     "iter_account_parts",
-    "iter_transfer_parts",
     "iter_transfers",
     "list_parts",
     "parse_column_options",

@@ -1,7 +1,8 @@
 """Matches roles and feature names to a file's header."""
 
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from functools import lru_cache
 
 from fedspectra.graph.tables.source import BANK_ROLES, REQUIRED_ROLES, TableOptions
 from fedspectra.protocol.errors import InputError
@@ -9,8 +10,9 @@ from fedspectra.protocol.errors import InputError
 _LISTED_NAME_LIMIT = 20
 
 
+@lru_cache(maxsize=1 << 14)
 def normalize_name(name: str) -> str:
-    """Return the form in which two spellings of a column name or category are equal."""
+    """Return the form in which two spellings of a column name are equal."""
     return "_".join(unicodedata.normalize("NFKC", name).casefold().replace("-", " ").split())
 
 
@@ -19,6 +21,17 @@ def get_required_names(roles: Sequence[str], options: TableOptions) -> set[str]:
     return {
         normalize_name(options.columns.get(role, role)) for role in roles if role in REQUIRED_ROLES
     }
+
+
+def number_repeated_names(names: Sequence[str], required_names: Set[str]) -> list[str]:
+    """Return `names` with a repeat of NAME as NAME.1, as in pandas, if that is a required name."""
+    if len(set(names)) == len(names):
+        return list(names)
+    numbered = [f"{name}.{names[:index].count(name)}" for index, name in enumerate(names)]
+    return [
+        new if normalize_name(new) in required_names else old
+        for old, new in zip(names, numbered, strict=True)
+    ]
 
 
 class Header:
@@ -39,7 +52,8 @@ class Header:
         if len(matches) > 1:
             raise InputError(
                 f'{self.origin}: column "{name}" is ambiguous; the header has '
-                f"{' and '.join(matches)}. Rename all but one."
+                f"{' and '.join(matches)}. Rename all but one, or map a "
+                f"second column of exactly this name as {name}.1."
             )
         return matches[0] if matches else None
 
@@ -59,7 +73,7 @@ class Header:
         """Return role to column for the `roles` that the file has."""
         # No role takes one of these columns by its default name.
         reserved = {normalize_name(options.columns.get(role, "")) for role in roles}
-        reserved.update(BANK_ROLES)
+        reserved.update((*BANK_ROLES, "account_bank"))
         if "labelled_at" in map(normalize_name, options.features or ()):
             reserved.add("labelled_at")
         resolved: dict[str, str] = {}

@@ -1,15 +1,21 @@
 """The state that the conversions of one file's batches share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
 
 import polars as pl
 
-from fedspectra.graph.tables.source import DateOrder, DecimalSeparator, TableOptions
+from fedspectra.graph.tables.source import TableOptions
 from fedspectra.protocol.errors import InputError
 
-_MISSING_VALUES = ["", "-", "?", "na", "n/a", "#n/a", "<na>", "nan", "nat", "none", "null", r"\n"]
+ASSUMED_PREFIX = "assumed_"
 _QUOTED_VALUE_LIMIT = 60
+
+Formats = Mapping[str, str]
+"""What a file's values have determined, such as `{"date_order": "day-first"}`.
+
+The name of a format that they left open, and that was needed, starts with `ASSUMED_PREFIX`.
+"""
 
 
 @dataclass
@@ -20,23 +26,39 @@ class FileContext:
     options: TableOptions
     separator: str | None = None
     """The field separator of a CSV file."""
+    find_table_formats: Callable[[str], Set[str]] = lambda name: frozenset()
+    """Returns the values that the table's part files determine for a format."""
     row_offset: int = 0
     """Number of data rows before the current batch."""
     record_offset: int = 0
     """The same for a CSV file's records, which include the header and rows of empty cells."""
-    decimal_separator: DecimalSeparator | None = field(init=False)
-    date_order: DateOrder | None = field(init=False)
+    formats: Formats = field(default_factory=dict)
 
-    def __post_init__(self) -> None:
-        self.decimal_separator = self.options.decimal_separator
-        self.date_order = self.options.date_order
+    def get_format(self, name: str) -> str | None:
+        """Return the format `name` if an option or an earlier value has fixed it."""
+        option: str | None = getattr(self.options, name, None)
+        return option or self.formats.get(name) or self.formats.get(ASSUMED_PREFIX + name)
+
+    def set_format(self, name: str, value: str) -> None:
+        self.formats = {**self.formats, name: value}  # Copies of the context share the mapping.
+
+    def assume_format(self, name: str, default: str | None = None) -> str | None:
+        """Fix and return a format that this file's values leave open.
+
+        It is that of the other part files, or `default` if they leave it open too. The result is
+        None if they disagree.
+        """
+        first, *others = self.find_table_formats(name) or (default,)
+        if first is None or others:
+            return None
+        self.set_format(ASSUMED_PREFIX + name, first)
+        return first
 
     def rebase_onto(self, assumed: "FileContext", actual: "FileContext") -> bool:
         """Continue `actual` with the rows that followed `assumed`, unless their formats differ."""
         self.row_offset += actual.row_offset - assumed.row_offset
         self.record_offset += actual.record_offset - assumed.record_offset
-        is_same_separator = actual.decimal_separator in (None, self.decimal_separator)
-        return is_same_separator and actual.date_order in (None, self.date_order)
+        return actual.formats.items() <= self.formats.items()
 
     def reject_values(self, values: pl.Series, is_invalid: pl.Series, problem: str) -> None:
         """Raise an `InputError` that names the first of `values` for which `is_invalid` is true."""
@@ -61,14 +83,3 @@ class FileContext:
 
 Decoder = Callable[[FileContext], pl.DataFrame]
 """Reads one batch of a file's columns. Any thread may call it, more than once."""
-
-
-def is_text(values: pl.Series) -> bool:
-    """Return whether `values` holds strings, directly or dictionary-encoded."""
-    return values.dtype in (pl.String, pl.Categorical, pl.Enum)
-
-
-def clean_text(values: pl.Series) -> pl.Series:
-    """Return `values` as trimmed strings, with each spelling of a missing value as null."""
-    text = values.cast(pl.String).str.strip_chars()
-    return text.set(text.str.to_lowercase().is_in(_MISSING_VALUES).fill_null(False), None)

@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 import polars as pl
 
-from fedspectra.graph.tables.columns import Header
+from fedspectra.graph.ids import encode_ids
+from fedspectra.graph.tables.columns import Header, normalize_name
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.features import (
     Feature,
@@ -12,14 +13,26 @@ from fedspectra.graph.tables.features import (
     plan_features,
     select_feature_columns,
 )
-from fedspectra.graph.tables.identifiers import convert_ids, reject_total_row
-from fedspectra.graph.tables.numbers import convert_labels, convert_numbers, learn_decimal_separator
-from fedspectra.graph.tables.routing import convert_channels
-from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, BANK_ROLES, REQUIRED_ROLES, TableOptions
+from fedspectra.graph.tables.identifiers import (
+    convert_account_ids,
+    convert_references,
+    reject_total_row,
+)
+from fedspectra.graph.tables.labels import convert_labels
+from fedspectra.graph.tables.numbers import convert_numbers, learn_decimal_separator
+from fedspectra.graph.tables.routing import convert_channels, qualify_ids
+from fedspectra.graph.tables.row_kinds import (
+    is_operation_name,
+    reject_change_rows,
+    reject_double_entries,
+)
+from fedspectra.graph.tables.source import ACCOUNT_ROLES, BANK_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
 
 _FORMAT_SAMPLE_SIZE = 1000
+_PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")
+"""Some part files of a table may lack these."""
+_EMPTY_ID = "is an empty id. Fill in or remove the row."
 
 
 class Converter:
@@ -29,43 +42,46 @@ class Converter:
         self._header = header
         self.roles = header.resolve_roles(roles, options)
         self._features: list[Feature] | None = []
-        self._number_columns = [self.roles["amount"]] if "amount" in self.roles else []
+        self.number_columns = [self.roles["amount"]] if "amount" in self.roles else []
         if roles == ACCOUNT_ROLES:
             self._features = None
-            self._number_columns = select_feature_columns(header, self.roles.values(), options)
-        self.columns = list(dict.fromkeys([*self.roles.values(), *self._number_columns]))
+            self.number_columns = select_feature_columns(header, self.roles.values(), options)
+        used = {*map(normalize_name, [*options.ignore, *self.roles.values(), *self.number_columns])}
+        self._operation_columns = [
+            name
+            for name in header.names
+            if "src" in self.roles and is_operation_name(name) and normalize_name(name) not in used
+        ]
+        columns = [*self.roles.values(), *self.number_columns, *self._operation_columns]
+        self.columns = list(dict.fromkeys(columns))
         """The file's columns that a batch must have."""
         self.needs_first_batch = self._features is None and options.features is None
         """Whether the first batch determines the features, and so must be converted first."""
 
     def convert_batch(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         """Return the canonical frame, and record in `context` the formats that `batch` has."""
+        roles = (role for role in self.roles if role not in _PARTIAL_ROLES)
+        context.set_format("columns", ", ".join(roles))
         # An unambiguous column determines the decimal separator for the others.
-        if context.decimal_separator is None:
-            for column in self._number_columns:
+        for column in self.number_columns:
+            if context.get_format("decimal_separator") is None:
                 learn_decimal_separator(batch[column].head(_FORMAT_SAMPLE_SIZE), context)
         convert = self._convert_transfers if "src" in self.roles else self._convert_accounts
-        decimal_separator = context.decimal_separator
-        frame = convert(batch, context)
-        # A separator that a later row has determined also applies to the earlier columns.
-        return frame if context.decimal_separator == decimal_separator else convert(batch, context)
-
-    def convert_rows(self, batch: pl.DataFrame, context: FileContext) -> Rows:
-        """Return the canonical frame's values as arrays."""
-        extract_rows = extract_transfer_rows if "src" in self.roles else extract_account_rows
-        return extract_rows(self.convert_batch(batch, context), context.origin)
+        return convert(batch, context)
 
     def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         if self._features is None:
-            columns, options = self._number_columns, context.options
+            columns, options = self.number_columns, context.options
             self._features = plan_features(self._header, columns, batch, options)
-        ids = batch[self.roles["account_id"]]
-        reject_total_row(ids, context)
+        raw_ids = batch[self.roles["account_id"]]
+        reject_total_row(raw_ids, context)
         if "label" in self.roles:
             labels = convert_labels(batch[self.roles["label"]], context)
         else:
             labels = pl.repeat(None, batch.height, dtype=pl.Int16, eager=True)
-        ids = convert_ids(ids, context)
+        ids = self._convert_ids(batch, "account_id", "account_bank", context)
+        if ids.has_nulls():
+            context.reject_values(raw_ids, ids.is_null(), _EMPTY_ID)
         values = convert_features(batch, self._features, context)
         if "labelled_at" in self.roles:
             times = convert_timestamps(batch[self.roles["labelled_at"]], context)
@@ -73,18 +89,51 @@ class Converter:
         return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values])
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
-        converted = []
+        for column in self._operation_columns:
+            reject_change_rows(batch[column], context)
+        src = self._convert_ids(batch, "src", "src_bank", context)
+        dst = self._convert_ids(batch, "dst", "dst_bank", context)
+        if src.has_nulls():
+            context.reject_values(
+                batch[self.roles["src"]], src.is_null() & dst.is_null(), _EMPTY_ID
+            )
+        converted = {"src": _fill_cash_ids(src, dst), "dst": _fill_cash_ids(dst, src)}
         for role, column in self.roles.items():
-            values = batch[column]
-            if role == "amount":
-                values = convert_numbers(values, context, pl.Float32())
-            elif role == "timestamp":
-                values = convert_timestamps(values, context)
-            elif role == "channel":
-                values = convert_channels(values, context.options.channel_values)
-            elif role in BANK_ROLES:
-                values = values.cast(pl.String)
-            else:
-                values = convert_ids(values, context, nullable=role not in REQUIRED_ROLES)
-            converted.append(values.alias(role))
-        return pl.DataFrame(converted)
+            if role not in converted:
+                converted[role] = _convert_attribute(role, batch[column], context)
+        transfers = pl.DataFrame([values.alias(role) for role, values in converted.items()])
+        reject_double_entries(transfers, context)
+        return transfers
+
+    def _convert_ids(
+        self, batch: pl.DataFrame, role: str, bank_role: str, context: FileContext
+    ) -> pl.Series:
+        ids = convert_account_ids(batch[self.roles[role]], context)
+        if context.options.columns.get("account_bank"):
+            return qualify_ids(ids, batch[self.roles[bank_role]])
+        return ids
+
+
+def _convert_attribute(role: str, values: pl.Series, context: FileContext) -> pl.Series:
+    """Convert a transfer's column other than an endpoint."""
+    if role == "amount":
+        return convert_numbers(values, context, pl.Float32())
+    if role == "timestamp":
+        return convert_timestamps(values, context)
+    if values.dtype.is_nested():
+        raise context.create_type_error(values, "integers or strings")
+    if role == "channel":
+        return convert_channels(values, context.options.channel_values)
+    return values.cast(pl.String) if role in BANK_ROLES else convert_references(values, context)
+
+
+def _fill_cash_ids(ids: pl.Series, other_ids: pl.Series) -> pl.Series:
+    """Replace each empty endpoint, as of cash, with an id that only the row's other endpoint has.
+
+    One shared id would make every account that uses cash a neighbour of all the others.
+    """
+    if not ids.has_nulls():
+        return ids
+    rows = ids.is_null().arg_true()
+    cash_ids = "cash:" + pl.Series(encode_ids(other_ids.gather(rows))).cast(pl.String)
+    return ids.cast(pl.String).clone().scatter(rows, cash_ids)

@@ -14,9 +14,10 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.csv
 
-from fedspectra.graph.tables.columns import normalize_name
+from fedspectra.graph.tables.columns import normalize_name, number_repeated_names
 from fedspectra.graph.tables.context import Decoder, FileContext
 from fedspectra.graph.tables.csv_blocks import split_blocks
+from fedspectra.graph.tables.source import TableOptions
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _SEPARATORS = ",;\t|"
@@ -24,6 +25,8 @@ _PADDING = ' \t"\xa0\x1a\ufeff'
 _HEADER_LINE_LIMIT = 50
 _LINE_LENGTH_LIMIT = 1 << 20
 _BLOCK_SIZE = 1 << 24
+_COMPRESSIONS = {".gz": "gzip", ".gzip": "gzip", ".deflate": "gzip", ".bz2": "bz2", ".lz4": "lz4"}
+_COMPRESSIONS |= {".zst": "zstd", ".zstd": "zstd"}
 
 
 class CsvFile:
@@ -33,15 +36,20 @@ class CsvFile:
     skips title rows without a guess.
     """
 
-    def __init__(self, path: Path, required_names: set[str], encoding: str) -> None:
+    def __init__(self, path: Path, required_names: set[str], options: TableOptions) -> None:
         self._path = path
-        self._encoding = encoding
+        self._encoding = encoding = options.encoding
+        self._quoting = options.quoting
+        self._compression = _COMPRESSIONS.get(path.suffix.lower())
         with (
             self._translate_errors(),
-            io.TextIOWrapper(pa.input_stream(path), encoding=encoding, newline="") as text,
+            io.TextIOWrapper(
+                pa.input_stream(path, self._compression), encoding=encoding, newline=""
+            ) as text,
         ):
             lines, copies = itertools.tee(iter(lambda: text.readline(_LINE_LENGTH_LIMIT), ""))
-            self._header_index, self.separator, self.names = _find_header(lines, required_names)
+            self._header_index, self.separator, self._header = _find_header(lines, required_names)
+            self.names = number_repeated_names(self._header, required_names)
             if not self.names:
                 raise IncompleteFileError(f"{path}: the file is empty. It needs at least a header.")
             *titles, header = itertools.islice(copies, self._header_index + 1)
@@ -49,10 +57,12 @@ class CsvFile:
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one. An empty cell is null."""
-        with self._translate_errors(), pa.input_stream(self._path) as source:
+        with self._translate_errors(), pa.input_stream(self._path, self._compression) as source:
             stream = pa.transcoding_input_stream(source, self._encoding, "utf-8")
             stream.read(len(self._prefix))
-            for block in split_blocks(stream, self.separator, _BLOCK_SIZE):
+            for block in split_blocks(
+                stream, self.separator, len(self.names), self._quoting, _BLOCK_SIZE
+            ):
                 yield partial(self._parse_block, block, columns)
 
     def _parse_block(
@@ -76,7 +86,9 @@ class CsvFile:
                         column_names=positions, block_size=block.size + 1, use_threads=False
                     ),
                     pyarrow.csv.ParseOptions(
-                        delimiter=self.separator, invalid_row_handler=handle_invalid_row
+                        delimiter=self.separator,
+                        quote_char=self._quoting != "none" and '"',
+                        invalid_row_handler=handle_invalid_row,
                     ),
                     pyarrow.csv.ConvertOptions(
                         column_types=dict.fromkeys(positions, pa.string()),
@@ -96,7 +108,7 @@ class CsvFile:
     def _remove_non_data_rows(self, batch: pl.DataFrame) -> pl.DataFrame:
         """Remove blank rows and the header, which concatenated files repeat."""
         # The query below costs 1 ms per column, which a file's own header need not.
-        if len(batch) and [(cell or "").strip(_PADDING) for cell in batch.row(0)] == self.names:
+        if len(batch) and [(cell or "").strip(_PADDING) for cell in batch.row(0)] == self._header:
             batch = batch[1:]
         # The comparisons select every first cell that starts with padding, without a copy.
         first = pl.first().fill_null("")
@@ -110,7 +122,7 @@ class CsvFile:
         candidates = batch[indices].with_columns(index=indices)
         is_blank = pl.all_horizontal(cell == "" for cell in cells)
         is_header = pl.all_horizontal(
-            cell == name for cell, name in zip(cells, self.names, strict=True)
+            cell == name for cell, name in zip(cells, self._header, strict=True)
         )
         removed = candidates.filter(is_blank | is_header)["index"]
         return batch.filter(~pl.row_index().is_in(removed.implode()))
@@ -140,7 +152,10 @@ class CsvFile:
                 f"the file is not {self._encoding} text ({error}). Save it as UTF-8 CSV or "
                 "Parquet, or pass its encoding, as in --encoding utf-16 or --encoding cp1252."
             )
-        return f"invalid CSV data ({error}). Check for an unclosed quote."
+        return (
+            f"invalid CSV data ({error}). Check for an unclosed quote. Pass --quoting none if "
+            "quotes are ordinary text, or --quoting doubled or backslash if the row is right."
+        )
 
 
 def _find_header(lines: Iterator[str], required_names: set[str]) -> tuple[int, str, list[str]]:
@@ -151,7 +166,8 @@ def _find_header(lines: Iterator[str], required_names: set[str]) -> tuple[int, s
             rows = csv.reader([line.lstrip("\ufeff")], delimiter=separator, skipinitialspace=True)
             fields = next(rows, [])
             names = [field.strip(_PADDING) for field in fields]
-            if required_names <= {normalize_name(name) for name in names}:
+            numbered_names = number_repeated_names(names, required_names)
+            if required_names <= {*map(normalize_name, numbered_names)}:
                 return index, separator, names
             if len(names) > len(widest[2]):
                 widest = index, separator, names

@@ -13,14 +13,17 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.tables.columns import Header, normalize_name
-from fedspectra.graph.tables.context import FileContext, clean_text, is_text
+from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.labels import BOOLEAN_VALUES
 from fedspectra.graph.tables.numbers import (
-    BOOLEAN_VALUES,
     convert_numbers,
     parse_plain_numbers,
 )
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, TableOptions
-from fedspectra.graph.tables.timestamps import DATE_PREFIX, convert_timestamps
+from fedspectra.graph.tables.row_kinds import is_operation_name
+from fedspectra.graph.tables.source import LABEL_ROLES, TableOptions
+from fedspectra.graph.tables.text import clean_text, is_missing, is_text, normalize_value
+from fedspectra.graph.tables.text_times import DATE_PREFIX
+from fedspectra.graph.tables.timestamps import convert_timestamps
 from fedspectra.protocol.errors import InputError
 
 CATEGORY_BIT_COUNT = 8
@@ -29,7 +32,11 @@ _SECONDS_PER_DAY = 86_400
 _SAMPLE_SIZE = 10_000
 _CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
 _ROW_INDEX_NAME = re.compile(r"|Unnamed: \d+|__index_level_\d+__")
-_NUMBER_LIKE = r"^(\W*\d[\d.,\s'\u2019]*([eE][+-]?\d+)?\W*( [A-Z]{3})?|[+-]?(?i)inf(inity)?)$"
+_NUMBER_LIKE = (
+    r"^(([A-Z]{3} |[A-Z]{1,2}\p{Sc})?\W*\d[\d.,\s'\u2019]*([eE][+-]?\d+)?\W*( [A-Z]{3})?"
+    r"|\D{0,5}\d[\d.,\s']*[.,]\d\d\D{0,5}|[+-]?(?i)inf(inity)?)$"
+)
+"""A number, with or without a currency, or one with two decimals and any short unit."""
 
 
 @dataclass(frozen=True)
@@ -50,13 +57,14 @@ def select_feature_columns(
     ignored = {
         header.require_column(name, "Correct the name given to --ignore.")
         for name in options.ignore
+        if not is_operation_name(name) or header.find_column(name)
     }
     return [
         header.require_column(name, "")
         for name in header.names
         if name not in role_columns
         and name not in ignored
-        and normalize_name(name) not in ACCOUNT_ROLES
+        and normalize_name(name) not in LABEL_ROLES
         and not _ROW_INDEX_NAME.fullmatch(name)
     ]
 
@@ -141,7 +149,8 @@ def _match_schema(header: Header, options: TableOptions) -> list[Feature]:
 
 
 def _sample_text(values: pl.Series) -> pl.Series:
-    return clean_text(values.drop_nulls().head(_SAMPLE_SIZE)).drop_nulls()
+    sample = clean_text(values.drop_nulls().head(_SAMPLE_SIZE))
+    return (sample if sample.count() else clean_text(values)).drop_nulls()
 
 
 def _is_majority(matches: pl.Series) -> bool:
@@ -157,7 +166,10 @@ def _is_categorical(values: pl.Series) -> bool:
     if not is_text(values) or (text := _sample_text(values)).is_empty():
         return False
     is_scalar = text.str.contains(_NUMBER_LIKE) | text.str.contains(DATE_PREFIX)
-    return not (_is_majority(is_scalar) or _is_boolean(text).all())
+    # A frequent word such as "unknown" does not make a category of many different numbers.
+    is_distinct_scalar = is_scalar.filter(text.is_first_distinct())
+    has_many_scalars = is_distinct_scalar.sum() > 2 and _is_majority(is_distinct_scalar)
+    return not (_is_majority(is_scalar) or has_many_scalars or _is_boolean(text).all())
 
 
 def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
@@ -183,8 +195,7 @@ def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
 def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
     if values.dtype.is_nested():
         raise context.create_type_error(values, "strings")
-    # "NA" and "None" are valid categories, such as a country code.
-    text = values.cast(pl.String).str.strip_chars(" \t\0")
+    text = (values.cast(pl.Float64) if values.dtype.is_decimal() else values).cast(pl.String)
     categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
     if len(categories) > CATEGORY_LIMIT:
         raise InputError(
@@ -192,5 +203,13 @@ def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
             f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
             "Name it in --ignore."
         )
-    codes = [hashlib.sha256(normalize_name(name).encode()).digest()[0] for name in categories]
-    return text.replace_strict(categories, codes, default=None, return_dtype=pl.UInt8)
+    codes = pl.Series([_hash_category(name) for name in categories], dtype=pl.UInt8)
+    return text.replace_strict(categories, codes, default=None).cast(pl.UInt8)
+
+
+def _hash_category(text: str) -> int | None:
+    """Return the category's code, or None for a missing marker other than the country code NA."""
+    value = normalize_value(text)
+    if is_missing(value) and value != "na":
+        return None
+    return hashlib.sha256(value.encode()).digest()[0]

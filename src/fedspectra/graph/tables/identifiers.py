@@ -7,33 +7,54 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.ids import export_values, view_text
-from fedspectra.graph.tables.context import FileContext, is_text
+from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.text import MISSING_MARKERS, is_text
 
-_REFORMATTED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
+_REFORMATTED_NUMBER = (
+    r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
+)
+_JVM_DOUBLE = r"^-?[1-9]\.\d+E\d+$"
 _TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
-NULL_SPELLINGS = ["", "NULL", "null", "NaN", "nan", "None", "N/A", "#N/A", "<NA>", r"\N"]
+_PLACEHOLDER_REFERENCE = (
+    r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
+)
 _COMMA, _POINT = b",."
 
 
-def convert_ids(values: pl.Series, context: FileContext, *, nullable: bool = False) -> pl.Series:
-    """Return integer or String ids.
+def convert_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return integer or String ids, and null for each missing one.
 
     A typed text column stays text. A CSV column is integer if that changes none of its ids.
     """
     if values.dtype.is_integer() and values.dtype not in (pl.Int128, pl.UInt128):
-        ids = values
-    elif values.dtype.is_float():
-        ids = _convert_float_ids(values.fill_nan(None), context)
-    elif values.dtype == pl.Binary:
-        ids = _clean_text_ids(_decode_binary_ids(values, context), context)
-    elif is_text(values) and context.separator is None:
-        ids = _clean_text_ids(values.cast(pl.String), context)
-    elif is_text(values) or values.dtype.is_numeric() or values.dtype == pl.Null:
-        ids = _infer_ids(values.cast(pl.String), context)
-    else:
-        raise context.create_type_error(values, "integers or strings")
-    if not nullable and ids.has_nulls():
-        context.reject_values(values, ids.is_null(), "is an empty id. Fill in or remove the row.")
+        return values
+    if values.dtype.is_float():
+        return _convert_float_ids(values.fill_nan(None), context)
+    if values.dtype.is_decimal():
+        return _infer_ids(values.cast(pl.String).str.replace(r"\.0+$", ""), context)
+    if values.dtype == pl.Binary:
+        return _clean_text_ids(_decode_binary_ids(values, context), context)
+    if is_text(values) and context.separator is None:
+        return _clean_text_ids(values.cast(pl.String), context)
+    if is_text(values) or values.dtype.is_numeric() or values.dtype == pl.Null:
+        return _infer_ids(values.cast(pl.String), context)
+    raise context.create_type_error(values, "integers or strings")
+
+
+def convert_account_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return `convert_ids` of an `account_id`, `src` or `dst` column under `id_matching`."""
+    ids = convert_ids(values, context)
+    if context.options.id_matching != "loose" or ids.dtype != pl.String:
+        return ids
+    text = ids.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
+    return text.str.replace(r"^0+(.)", "${1}")
+
+
+def convert_references(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return `convert_ids` of a transfer's reference, with a placeholder as null."""
+    ids = convert_ids(values, context)
+    if is_text(ids) and (is_placeholder := ids.str.contains(_PLACEHOLDER_REFERENCE)).any():
+        return ids.set(is_placeholder.fill_null(False), None)
     return ids
 
 
@@ -43,7 +64,7 @@ def reject_total_row(values: pl.Series, context: FileContext) -> None:
         context.reject_values(values, values == values[-1], "is a total row. Remove the row.")
 
 
-def has_plain_characters(text: pa.LargeStringArray) -> bool:
+def _has_plain_characters(text: pa.LargeStringArray) -> bool:
     """Return whether `text` is ASCII without any character that the clean-up of ids looks for."""
     offsets, characters = view_text(text)
     return not _has_special_character(characters[offsets[0] :])
@@ -59,9 +80,12 @@ def _has_special_character(characters: NDArray[np.uint8]) -> bool:
 
 
 def _decode_binary_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return text, or the hexadecimal digits of 16-byte values that are not text: UUIDs."""
     try:
         return values.cast(pl.String)
     except pl.exceptions.PolarsError:
+        if (values.bin.size() == 16).all():
+            return values.bin.encode("hex")
         raise context.create_type_error(values, "integers or strings") from None
 
 
@@ -83,11 +107,12 @@ def _infer_ids(text: pl.Series, context: FileContext) -> pl.Series:
 
 
 def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
-    is_plain = has_plain_characters(export_values(text))
+    is_plain = _has_plain_characters(export_values(text))
     text = text if is_plain else text.str.strip_chars()
-    if (is_null := text.is_in(NULL_SPELLINGS)).any():
+    if (is_null := text.is_in(MISSING_MARKERS)).any():
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
+        text = _expand_jvm_doubles(text)
         if context.separator is not None:
             context.reject_values(
                 text,
@@ -98,6 +123,16 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
         # A writer that holds integers as floats adds ".0", which would break the join.
         text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
     return text
+
+
+def _expand_jvm_doubles(text: pl.Series) -> pl.Series:
+    """Rewrite 1.2345678E7, as the JVM prints a double, if it is an exact integer."""
+    if not (is_double := text.str.contains(_JVM_DOUBLE)).any():
+        return text
+    numbers = text.cast(pl.Float64, strict=False)
+    is_exact = is_double & (numbers.abs() < 2.0**53) & (numbers == numbers.floor())
+    integers = numbers.cast(pl.Int64, strict=False).cast(pl.String)
+    return integers.zip_with(is_exact.fill_null(False), text)
 
 
 def _parse_canonical_integers(text: pl.Series) -> pl.Series | None:

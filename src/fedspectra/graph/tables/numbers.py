@@ -1,32 +1,33 @@
-"""Converts numbers and labels, with either decimal separator."""
+"""Converts numbers, with either decimal separator."""
+
+import re
 
 import numpy as np
 import polars as pl
 
-from fedspectra.graph.tables.context import FileContext, clean_text, is_text
-from fedspectra.graph.tables.source import DecimalSeparator
+from fedspectra.graph.tables.context import FileContext
+from fedspectra.graph.tables.text import clean_text, is_text
 
-BOOLEAN_VALUES = {
-    **dict.fromkeys(("false", "f", "no", "n"), 0),
-    **dict.fromkeys(("true", "t", "yes", "y"), 1),
-}
-UNLABELLED = -1
-MAX_LABEL = 2**15 - 1
-_NUMBER_PATTERNS: dict[DecimalSeparator, str] = {
+_NUMBER_PATTERNS = {
     ".": r"^[+-]?(\d*|[1-9]\d{0,2}(,\d{2,3})*,\d{3})(\.\d*)?([eE][+-]?\d+)?$",
     ",": r"^[+-]?(\d*|[1-9]\d{0,2}(\.\d{3})+)(,\d*)?([eE][+-]?\d+)?$",
 }
-_OTHER_SEPARATOR: dict[DecimalSeparator, DecimalSeparator] = {".": ",", ",": "."}
+_OTHER_SEPARATOR = {".": ",", ",": "."}
+_UNAMBIGUOUS_NUMBER = re.compile(r"-?\d+([.,])(\d\d?|\d{4,})")
+_CURRENCY = r"[A-Z]{0,2}\p{Sc}|^[A-Z]{3}\b|\b[A-Z]{3}$"
 
 
 def convert_numbers(values: pl.Series, context: FileContext, dtype: pl.DataType) -> pl.Series:
     """Return finite numbers of the float type `dtype`, and NaN for each empty cell."""
     if is_text(values):
-        numbers = _parse_numbers(values.cast(pl.String), context).cast(dtype)
+        numbers = _parse_numbers(values.cast(pl.String), context)
+    elif values.dtype.is_decimal():
+        numbers = values.cast(pl.Float64)  # It then rounds as the same number in text does.
     elif values.dtype.is_numeric() or values.dtype in (pl.Boolean, pl.Null):
-        numbers = values.cast(dtype)
+        numbers = values
     else:
         raise context.create_type_error(values, "numbers")
+    numbers = numbers.cast(dtype)
     numbers = numbers.fill_null(np.nan) if numbers.has_nulls() else numbers
     if np.isinf(numbers.to_numpy()).any():
         problem = f"is not finite in type {dtype}. Correct or empty the cell."
@@ -34,55 +35,27 @@ def convert_numbers(values: pl.Series, context: FileContext, dtype: pl.DataType)
     return numbers
 
 
-def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
-    """Return Int16 class indices, and null for each unlabelled account."""
-    named = {text.lower(): index for text, index in context.options.label_values.items()}
-    if is_text(values) or named:
-        replacements = {text: str(index) for text, index in (BOOLEAN_VALUES | named).items()}
-        text = values.cast(pl.String).str.strip_chars().str.to_lowercase().replace(replacements)
-        text = clean_text(text).str.replace(r"[.,]0{1,2}$", "")
-        numbers = text.cast(pl.Float64, strict=False)
-        is_unknown = text.is_not_null() & numbers.is_null()
-    else:
-        numbers = convert_numbers(values, context, pl.Float64()).fill_nan(None)
-        is_unknown = pl.Series([False])
-    fix = "Use 0, 1, true, false or an empty cell, or map it with --label-value TEXT=CLASS."
-    is_valid = numbers.is_between(UNLABELLED, MAX_LABEL) & (numbers == numbers.floor())
-    context.reject_values(values, is_unknown | ~is_valid, f"is not a label. {fix}")
-    labels = numbers.cast(pl.Int16)
-    if not named and (labels == 1).any() and not (labels == 0).any():
-        context.reject_values(
-            values,
-            labels == UNLABELLED,
-            "is ambiguous in a column without 0. Pass --label-value=-1=0 if it is the negative "
-            "class, or --label-value=-1=-1 if it means unlabelled.",
-        )
-    return labels.set((labels == UNLABELLED).fill_null(False), None)
-
-
 def learn_decimal_separator(values: pl.Series, context: FileContext) -> None:
-    """Set the file's decimal separator if `values` is valid with exactly one of the two."""
-    if context.decimal_separator is None and is_text(values):
+    """Set the file's decimal separator to the one with which more of `values` are valid."""
+    if context.get_format("decimal_separator") or not is_text(values) or values.is_empty():
+        return
+    if number := _UNAMBIGUOUS_NUMBER.fullmatch(values[0] or ""):
+        context.set_format("decimal_separator", number[1])
+    elif values.cast(pl.String).str.contains("[.,]").any():
         text = _remove_decoration(clean_text(values))
-        valid = [mark for mark, form in _NUMBER_PATTERNS.items() if text.str.contains(form).all()]
-        if len(valid) == 1:
-            context.decimal_separator = valid[0]
+        point_count, comma_count = (text.str.contains(_NUMBER_PATTERNS[c]).sum() for c in ".,")
+        if point_count != comma_count and 2 * max(point_count, comma_count) > text.count():
+            context.set_format("decimal_separator", "." if point_count > comma_count else ",")
 
 
 def parse_plain_numbers(text: pl.Expr, context: FileContext) -> pl.Expr:
     """Return Float64 for each of `text` that is unambiguous and has no decoration, else null."""
-    if not _is_point_certain(context):
+    separator = context.get_format("decimal_separator")
+    if separator != ".":
         text = text.str.replace(".", "?", literal=True)
-    if context.decimal_separator == ",":
+    if separator == ",":
         text = text.str.replace(",", ".", literal=True)
     return text.cast(pl.Float64, strict=False)
-
-
-def _is_point_certain(context: FileContext) -> bool:
-    # In a file separated by semicolons, "1.234" can be 1234.
-    return context.decimal_separator == "." or (
-        context.decimal_separator is None and context.separator != ";"
-    )
 
 
 def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
@@ -90,24 +63,12 @@ def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
     if numbers.null_count() == values.null_count():
         return numbers
 
-    text = _remove_decoration(clean_text(values))
+    text = clean_text(values)
+    _check_currency(text, context)
+    text = _remove_decoration(text)
     learn_decimal_separator(text, context)
-    if context.decimal_separator is not None:
-        numbers = _parse_with_separator(text, context.decimal_separator)
-    else:
-        numbers = _parse_with_separator(text, ".")
-        comma_numbers = _parse_with_separator(text, ",")
-        if comma_numbers.null_count() < numbers.null_count():
-            numbers = comma_numbers
-        elif numbers.null_count() == text.null_count() and (
-            not _is_point_certain(context) or text.str.contains(",", literal=True).any()
-        ):
-            context.reject_values(
-                values,
-                numbers != comma_numbers,
-                "is ambiguous: the separator can mark decimals or thousands. Pass "
-                "--decimal-separator . or --decimal-separator ,",
-            )
+    separator = context.get_format("decimal_separator") or _assume_separator(text, context)
+    numbers = _parse_with_separator(text, separator)
     context.reject_values(
         values,
         text.is_not_null() & numbers.is_null(),
@@ -116,16 +77,49 @@ def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
     return numbers
 
 
+def _assume_separator(text: pl.Series, context: FileContext) -> str:
+    """Return the decimal separator for `text`, whose values do not determine it."""
+    is_ambiguous = _parse_with_separator(text, ".") != _parse_with_separator(text, ",")
+    # A program that writes decimal commas separates fields with semicolons.
+    is_point_likely = context.separator != ";" and not text.str.contains(",").any()
+    default = "." if is_point_likely else None
+    if is_ambiguous.any() and (separator := context.assume_format("decimal_separator", default)):
+        return separator
+    context.reject_values(
+        text,
+        is_ambiguous,
+        "is ambiguous: the separator can mark decimals or thousands. Pass "
+        "--decimal-separator . or --decimal-separator ,",
+    )
+    return "."
+
+
+def _check_currency(text: pl.Series, context: FileContext) -> None:
+    """Refuse a column whose values have different currency symbols or codes."""
+    currencies = text.str.extract(_CURRENCY, 0).set(
+        ~text.str.contains(r"\d").fill_null(False), None
+    )
+    if currencies.count():
+        name = f"currency of {text.name.lower()}"
+        context.set_format(name, first := context.get_format(name) or currencies.drop_nulls()[0])
+        context.reject_values(
+            text,
+            currencies != first,
+            f"is in another currency than the earlier values, which are in {first}. Convert the "
+            "column to one currency.",
+        )
+
+
 def _remove_decoration(text: pl.Series) -> pl.Series:
-    """Remove currency symbols and digit group spaces, and rewrite other minus notations."""
+    """Remove currencies and digit group spaces, and rewrite other minus notations."""
     return (
-        text.str.replace_all(r"\s*\p{Sc}\s*", "")
+        text.str.replace(rf"\s*({_CURRENCY})\s*", "")
         .str.replace_all(r"[\s'\u2019](\d{3})", "${1}")
         .str.replace(r"^\((.+)\)$|^\u2212(.+)$|^(.+)-$", "-${1}${2}${3}")
     )
 
 
-def _parse_with_separator(text: pl.Series, separator: DecimalSeparator) -> pl.Series:
+def _parse_with_separator(text: pl.Series, separator: str) -> pl.Series:
     plain = text.str.replace_all(_OTHER_SEPARATOR[separator], "", literal=True)
     numbers = plain.str.replace(",", ".", literal=True).cast(pl.Float64, strict=False)
     return numbers.set(~text.str.contains(_NUMBER_PATTERNS[separator]).fill_null(True), None)

@@ -10,8 +10,8 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet
 
-from fedspectra.graph.tables.buffers import MEMORY_POOL
 from fedspectra.graph.tables.context import Decoder, FileContext
+from fedspectra.graph.tables.parts import MEMORY_POOL
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _MAGIC = b"PAR1"
@@ -102,6 +102,7 @@ class ParquetFile:
             buffer_size=buffer_size,
             binary_type=pa.binary_view(),
             coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
+            arrow_extensions_enabled=True,
             page_checksum_verification=True,
         )
         return reader, [i for i, path in enumerate(reader.column_paths) if path[0] in columns]
@@ -109,10 +110,15 @@ class ParquetFile:
 
 def _import_table(table: pa.Table | pa.RecordBatch) -> pl.DataFrame:
     table.validate(full=True)  # The decoder accepts invalid UTF-8.
+    for index, field in enumerate(table.schema):
+        if field.type == pa.uuid():
+            digits = pl.Series(table.column(index).cast(pa.binary(16))).bin.encode("hex")
+            text = digits.str.replace(r"(.{8})(.{4})(.{4})(.{4})", "${1}-${2}-${3}-${4}-")
+            table = table.set_column(index, field.name, text.to_arrow())
     return pl.DataFrame(table)
 
 
-def count_rows(path: Path, file: pa.NativeFile) -> int:
+def read_row_count(path: Path, file: pa.NativeFile) -> int:
     metadata = _read_metadata(file)
     return metadata.num_rows if metadata else sum(_list_group_sizes(path, None))
 

@@ -2,7 +2,7 @@
 
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor, Future
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -51,19 +51,23 @@ class ReadAhead(Generic[T]):
             self._streams.clear()
             self._condition.wait_for(lambda: self._worker_count == 0)
 
-    def iter_next_stream(self) -> Iterator[T]:
-        """Yield the results of the first stream that has not been consumed, or raise its error."""
+    def iter_next_stream(self) -> Generator[T, None, None]:
+        """Yield the results of the next stream, or raise its error. Closing it skips the rest."""
         stream = self._streams[0]
-        while True:
-            with self._condition:
-                self._condition.wait_for(lambda: stream.results or stream.is_exhausted)
-                result = stream.results.popleft() if stream.results else None
-                if result is None:
+        try:
+            while True:
+                with self._condition:
+                    self._condition.wait_for(lambda: stream.results or stream.is_exhausted)
+                    if not stream.results:
+                        return
+                    result = stream.results.popleft()
+                    self._add_worker()
+                yield result.result()
+        finally:
+            with self._condition, suppress(RuntimeError):  # The interpreter is exiting.
+                if self._streams:
                     self._streams.popleft()
-                self._add_worker()
-            if result is None:
-                return
-            yield result.result()
+                    self._add_worker()
 
     def _add_worker(self) -> None:
         # Workers are added one at a time, so that a small file does not start them all.

@@ -2,55 +2,57 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 import polars as pl
+from msgspec.structs import replace
 
 from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.tables.chunks import iter_chunks
 from fedspectra.graph.tables.columns import Header
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.conversion import Converter
-from fedspectra.graph.tables.parts import check_unchanged, list_parts, stat_part
+from fedspectra.graph.tables.formats import SharedFormats
+from fedspectra.graph.tables.listing import list_parts
+from fedspectra.graph.tables.parts import Part, check_unchanged
 from fedspectra.graph.tables.read_ahead import ReadAhead
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES, BankSource, TableOptions
+from fedspectra.graph.tables.source import (
+    ACCOUNT_ROLES,
+    TRANSFER_ROLES,
+    BankSource,
+    Location,
+    TableOptions,
+)
+from fedspectra.graph.tables.table import Table
 from fedspectra.protocol.errors import InputError
 
 
 def iter_account_parts(paths: Iterable[Path], options: TableOptions) -> Iterator[pl.DataFrame]:
     """Yield bounded batches of accounts. Every file must have the features of the first."""
-    for path in paths:
-        for batch in _iter_file(path, ACCOUNT_ROLES, options):
-            if options.features is None and batch.height:
-                options = msgspec.structs.replace(
-                    options, features=tuple(batch.select(pl.col(pl.Float32)).columns)
-                )
-            yield batch
+    return _iter_frames(create_accounts_table(list_parts(tuple(paths)), options))
 
 
-def iter_transfers(path: Path, options: TableOptions) -> Iterator[pl.DataFrame]:
-    """Yield one file's transfers in row order, in bounded batches (at least one).
+def create_accounts_table(parts: Sequence[Part], options: TableOptions) -> Table:
+    """Return the table with the features of `options`, or else of the first part that has rows."""
+    table = Table(parts, ACCOUNT_ROLES, options)
+    if options.features is None and len(parts) > 1:
+        for part in parts:
+            # The error of an invalid part is reported when the table is read.
+            with suppress(InputError, StopIteration):
+                if len(frame := next(iter_chunks(part, table))().frame):
+                    features = tuple(frame.select(pl.col(pl.Float32)).columns)
+                    return Table(parts, ACCOUNT_ROLES, replace(options, features=features))
+    return table
 
-    Commit nothing before the iterator is exhausted: its last step checks that the file was not
+
+def iter_transfers(location: Location, options: TableOptions) -> Iterator[pl.DataFrame]:
+    """Yield the transfers at `location` in row order, in bounded batches (at least one).
+
+    Commit nothing before the iterator is exhausted: its last step checks that no file was
     modified while it was read.
     """
-    return _iter_file(path, TRANSFER_ROLES, options)
-
-
-def iter_transfer_parts(paths: Iterable[Path], options: TableOptions) -> Iterator[pl.DataFrame]:
-    """Yield the transfers of several files. Every file must have the columns of the first."""
-    first_path, first_columns = None, None
-    for path in paths:
-        for batch in iter_transfers(path, options):
-            if first_columns is None:
-                first_path, first_columns = path, batch.columns
-            if batch.columns != first_columns:
-                raise InputError(
-                    f"{path}: the file has the columns {', '.join(batch.columns)} but "
-                    f"{first_path} has {', '.join(first_columns)}. Give all parts the same columns."
-                )
-            yield batch
+    return _iter_frames(Table(list_parts(location), TRANSFER_ROLES, options))
 
 
 def read_accounts(path: Path, options: TableOptions) -> pl.DataFrame:
@@ -66,16 +68,15 @@ def read_labels(path: Path, options: TableOptions) -> pl.DataFrame:
 def create_label_options(options: TableOptions) -> TableOptions:
     """Return the options under which a labels table is an accounts table without features."""
     columns = {"label": "label"} | options.columns
-    return msgspec.structs.replace(options, columns=columns, features=())
+    return replace(options, columns=columns, features=())
 
 
 def read_tables(source: BankSource) -> tuple[pl.DataFrame, pl.DataFrame]:
     """Return all accounts and all transfers of `source` in memory."""
-    account_paths = [part.path for part in list_parts(source.accounts)]
-    transfer_paths = [part.path for part in list_parts(source.transfers)]
+    accounts = _iter_frames(create_accounts_table(list_parts(source.accounts), source))
     return (
-        _concatenate_batches(iter_account_parts(account_paths, source)),
-        _concatenate_batches(iter_transfer_parts(transfer_paths, source)),
+        _concatenate_batches(accounts),
+        _concatenate_batches(iter_transfers(source.transfers, source)),
     )
 
 
@@ -94,20 +95,24 @@ def _convert_frame(frame: pl.DataFrame, roles: Sequence[str], context: FileConte
     return converter.convert_batch(frame[converter.columns], context)
 
 
-def _iter_file(path: Path, roles: Sequence[str], options: TableOptions) -> Iterator[pl.DataFrame]:
-    part = stat_part(path)
-    chunks = iter_chunks(part, roles, options, Converter.convert_batch)
+def _iter_frames(table: Table) -> Iterator[pl.DataFrame]:
+    streams, formats = [iter_chunks(part, table) for part in table.parts], SharedFormats()
     with (
         ThreadPoolExecutor(get_thread_count(), "reader") as pool,
-        ReadAhead([chunks], pool) as frames,
+        ReadAhead(streams, pool) as chunks,
     ):
-        yield from frames.iter_next_stream()
-    check_unchanged(part)
+        for part in table.parts:
+            for chunk in chunks.iter_next_stream():
+                if len(chunk.frame):
+                    formats.add_file(part.name, chunk.formats)
+                yield chunk.frame
+            check_unchanged(part)
 
 
 def _concatenate_batches(batches: Iterable[pl.DataFrame]) -> pl.DataFrame:
     frames = list(batches)
     frames = [frame for frame in frames if frame.height] or frames[:1]
     # Only id columns can differ in type, and String is the one type that holds every id.
-    mixed = [name for name in frames[0].columns if len({f[name].dtype for f in frames}) > 1]
-    return pl.concat(frame.cast(dict.fromkeys(mixed, pl.String)) for frame in frames)
+    names = [name for name, _ in {field for frame in frames for field in frame.schema.items()}]
+    mixed = pl.selectors.by_name({n for n in names if names.count(n) > 1}, require_all=False)
+    return pl.concat((frame.cast({mixed: pl.String}) for frame in frames), how="diagonal")

@@ -6,8 +6,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.tables.columns import normalize_name
-from fedspectra.graph.tables.context import clean_text
+from fedspectra.graph.tables.text import clean_text, normalize_value
 from fedspectra.graph.transfers import CHANNELS
 from fedspectra.protocol.bank_codes import normalize_bank_code
 
@@ -23,10 +22,10 @@ CHANNEL_TYPE = pl.Enum(CHANNELS)
 
 def convert_channels(values: pl.Series, channel_values: Mapping[str, str]) -> pl.Series:
     """Return each of `values` as one of `CHANNELS`: "other" if it is empty or unknown."""
-    known = _RAIL_CHANNELS | {normalize_name(text): name for text, name in channel_values.items()}
+    known = _RAIL_CHANNELS | {normalize_value(text): name for text, name in channel_values.items()}
     text = values.cast(pl.String).fill_null("")
     names = text.unique()
-    channels = [known.get(normalize_name(name).removesuffix(".0"), "other") for name in names]
+    channels = [known.get(normalize_value(name), "other") for name in names]
     return text.replace_strict(names, channels, return_dtype=CHANNEL_TYPE).cast(CHANNEL_TYPE)
 
 
@@ -36,3 +35,10 @@ def encode_bank_codes(values: pl.Series) -> tuple[NDArray[np.uint32], list[str]]
     distinct = text.unique().sort()
     indices = text.cast(pl.Enum(distinct)).to_physical().to_numpy()
     return indices, [normalize_bank_code(code or "") for code in clean_text(distinct)]
+
+
+def qualify_ids(ids: pl.Series, banks: pl.Series) -> pl.Series:
+    """Return "BANK/ID" for `ids` that are unique only within their bank. A null stays null."""
+    indices, codes = encode_bank_codes(banks)
+    prefixes = pl.Series([f"{code}/" for code in codes], dtype=pl.String).gather(indices)
+    return (prefixes + ids.cast(pl.String)).alias(ids.name)

@@ -10,11 +10,11 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedspectra.graph.ids import encode_ids, export_values
-from fedspectra.graph.tables.numbers import UNLABELLED
+from fedspectra.graph.tables.labels import UNLABELLED
 from fedspectra.graph.tables.routing import CHANNEL_TYPE, encode_bank_codes
 from fedspectra.graph.tables.source import (
-    ACCOUNT_ROLES,
     BANK_ROLES,
+    LABEL_ROLES,
     REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
 )
@@ -42,7 +42,7 @@ def extract_account_rows(frame: pl.DataFrame, origin: str) -> Rows:
     labels = np.full(len(frame), UNLABELLED, np.int16)
     if "label" in frame.columns:
         labels = frame["label"].cast(pl.Int16).fill_null(UNLABELLED).to_numpy()
-    roles = [role for role in ACCOUNT_ROLES if role in frame.columns]
+    roles = [role for role in LABEL_ROLES if role in frame.columns]
     if frame.schema.get("labelled_at") == pl.Float32:
         roles.remove("labelled_at")  # The model has a feature of this name.
     features = pl.DataFrame([column for column in frame if column.name not in roles])

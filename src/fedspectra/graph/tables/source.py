@@ -3,14 +3,15 @@
 import codecs
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
 from fedspectra.graph.transfers import CHANNELS
 from fedspectra.protocol.errors import ConfigurationError
 
-ACCOUNT_ROLES = ("account_id", "label", "labelled_at")
+LABEL_ROLES = ("account_id", "label", "labelled_at")
+ACCOUNT_ROLES = (*LABEL_ROLES, "account_bank")
 BANK_ROLES = ("src_bank", "dst_bank")
 """Read only if they are mapped, because a bank that has them sends control totals."""
 TRANSFER_ROLES = (
@@ -29,7 +30,17 @@ REQUIRED_ROLES = ("account_id", "src", "dst")
 Location = Path | tuple[Path, ...]
 """A file, a directory of part files, or several of either."""
 DecimalSeparator = Literal[".", ","]
-DateOrder = Literal["day-first", "month-first"]
+DateOrder = Literal["day-first", "month-first", "year-first"]
+TimeUnit = Literal["s", "ms", "us", "ns", "serial-date", "step"]
+Quoting = Literal["doubled", "backslash", "none"]
+IdMatching = Literal["exact", "loose"]
+_CHOICES = {
+    "decimal_separator": DecimalSeparator,
+    "date_order": DateOrder,
+    "time_unit": TimeUnit,
+    "quoting": Quoting,
+    "id_matching": IdMatching,
+}
 
 
 class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -49,8 +60,16 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Text of the `channel` column to one of `CHANNELS`, in addition to the well-known names."""
     encoding: str = "utf-8"
     decimal_separator: DecimalSeparator | None = None
-    """Required only if the values do not determine it, like `date_order`."""
+    """Required only if the values do not determine it, like the next four."""
     date_order: DateOrder | None = None
+    time_unit: TimeUnit | None = None
+    """The unit of numeric times."""
+    quoting: Quoting | None = None
+    """How a CSV file escapes a quote inside quotes, or "none" if quotes are ordinary text."""
+    id_matching: IdMatching | None = None
+    """Whether ids that differ only in case, punctuation or leading zeros are equal ("loose")."""
+    negative_amounts: bool = False
+    """Read negative amounts as they are, also if the rows look like a statement's."""
     settle_seconds: float = 2.0
     """A CSV file has no end marker, so it is read only after it is unmodified for this long."""
 
@@ -68,14 +87,14 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 raise ConfigurationError(
                     f'channel_values maps "{text}" to "{channel}". Use {", ".join(CHANNELS)}.'
                 )
-        if self.decimal_separator not in (None, ".", ","):
-            raise ConfigurationError(
-                f'Invalid decimal separator "{self.decimal_separator}". Use "." or ",".'
-            )
-        if self.date_order not in (None, "day-first", "month-first"):
-            raise ConfigurationError(
-                f'Invalid date order "{self.date_order}". Use day-first or month-first.'
-            )
+        if self.columns.get("account_bank") and not self.columns.get("src_bank"):
+            raise ConfigurationError("account_bank is mapped. Map src_bank and dst_bank too.")
+        for name, choices in _CHOICES.items():
+            if (value := getattr(self, name)) not in (None, *get_args(choices)):
+                listed = " or ".join(f'"{choice}"' for choice in get_args(choices))
+                raise ConfigurationError(
+                    f'Invalid {name.replace("_", " ")} "{value}". Use {listed}.'
+                )
         try:
             codecs.lookup(self.encoding)
         except LookupError:
@@ -91,6 +110,14 @@ class BankSource(TableOptions, frozen=True, kw_only=True):
     transfers: Location
     labels: Location | None = None
     """Labels that arrive later, as `account_id` and `label`. The last row of an account wins."""
+    is_final: bool = False
+    """The files will not be corrected: an invalid part is an error, and a table may shrink."""
+
+
+def encode_options(options: TableOptions) -> str:
+    """Return the JSON of `options`, without the fields of a subclass."""
+    values = {name: getattr(options, name) for name in TableOptions.__struct_fields__}
+    return msgspec.json.encode(values, order="deterministic").decode()
 
 
 def parse_column_options(options: Iterable[str]) -> dict[str, str]:

@@ -46,6 +46,7 @@ class Feed:
             transfers=tuple(parts),
             labels=tuple(files.labels for files in snapshots if files.labels) or None,
             columns={role: role for role in _BANK_ROLES if _has_bank_columns(window)},
+            is_final=True,
         )
 
     def _split_by_day(self, window: Path) -> list[Path]:

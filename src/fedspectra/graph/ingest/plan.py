@@ -1,0 +1,137 @@
+"""Decides which files an ingest reads, given the problems that reading has found so far."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from fedspectra.graph.ingest.changes import (
+    TABLE_NAMES,
+    IngestedSource,
+    SourceChange,
+    TableChange,
+    TableName,
+    compare_table,
+    list_table,
+)
+from fedspectra.graph.ingest.problems import InputProblem, describe_error
+from fedspectra.graph.ingest.shrinkage import Peak, find_shrinkage
+from fedspectra.graph.tables import BankSource, Part
+from fedspectra.graph.tables.source import encode_options
+from fedspectra.protocol.errors import InputError
+
+
+class PlanChangedError(Exception):
+    """What was read so far is not what the plan now asks for, so the ingest must start again."""
+
+
+class IngestPlan:
+    """The current files of `source`, and the parts and tables among them that cannot be used.
+
+    It takes over the problems of the `previous` plan whose files are unchanged, so that an invalid
+    file is not read again at every ingest.
+    """
+
+    def __init__(
+        self, source: BankSource, ingested: IngestedSource, previous: "IngestPlan | None"
+    ) -> None:
+        self.source = source
+        options = encode_options(source)
+        self.ingested = ingested if ingested.options == options else IngestedSource(options)
+        self.parts: dict[TableName, list[Part]] = {}
+        self.invalid_parts: dict[Part, InputProblem] = {}
+        self.held_tables: dict[TableName, InputProblem] = {}
+        """The tables that keep their stored rows."""
+        self.must_reread = False
+        """Whether to read every file, although the stored rows could be kept."""
+        for table in TABLE_NAMES:
+            try:
+                self.parts[table] = list_table(source, table)
+            except InputError as error:
+                self.parts[table] = []
+                self.hold_table(describe_error(table, None, error))
+        if previous and previous.source == source:
+            self._inherit_problems(previous)
+
+    def list_problems(self) -> list[InputProblem]:
+        return [*self.held_tables.values(), *self.invalid_parts.values()]
+
+    def set_aside(self, table: TableName, part: Part, error: InputError) -> None:
+        if self.source.is_final:
+            raise error
+        self.invalid_parts[part] = describe_error(table, part, error)
+
+    def hold_table(self, problem: InputProblem) -> None:
+        """Keep the stored rows of the problem's table, or raise if there is no stored snapshot."""
+        if self.source.is_final or not self.ingested.transfers:
+            raise problem.create_error()
+        self.held_tables[problem.table] = problem
+
+    def compute_change(self) -> SourceChange:
+        """Return what to read and to drop, which is nothing for a held table."""
+        change = {table: self._compare_table(table) for table in TABLE_NAMES}
+        for table in TABLE_NAMES:
+            if table not in self.held_tables and (
+                problem := self.find_unusable(table, change[table])
+            ):
+                self.hold_table(problem)
+        # New transfers without any stored ones renumber the nodes, which needs every table's files.
+        is_blocked = bool(self.held_tables) and "transfers" not in self.held_tables
+        is_blocked &= not change["transfers"].kept
+        held = TABLE_NAMES if is_blocked else self.held_tables
+        return change | {table: TableChange(kept=self.ingested.get_parts(table)) for table in held}
+
+    def check_sizes(
+        self, peaks: Mapping[TableName, Peak], result: IngestedSource
+    ) -> dict[TableName, Peak]:
+        """Return `peaks` after `result`, or hold a shrunken table and raise `PlanChangedError`."""
+        updated = {}
+        for table in TABLE_NAMES:
+            before, after = self.ingested.get_parts(table), result.get_parts(table)
+            peak = peaks.get(table, Peak()) if before and not self.source.is_final else Peak()
+            if problem := find_shrinkage(table, peak, before, after):
+                self.hold_table(problem)
+                raise PlanChangedError
+            updated[table] = peak.add_size(after)
+        return updated
+
+    def find_unusable(self, table: TableName, change: TableChange) -> InputProblem | None:
+        """Return the table's problem if all of its files are invalid, or most of a replacement."""
+        parts = self.parts[table]
+        if table == "labels" and not self.ingested.labels:
+            return None
+        invalid = [part for part in parts if part in self.invalid_parts]
+        if table != "labels" and not any(part.size for part in parts):
+            message = f"{parts[0].name}: the file is empty. It needs at least a header."
+            return InputProblem(table, None, message, "incomplete")
+        invalid_size = sum(part.size for part in invalid)
+        valid_size = sum(part.size for part in parts) - invalid_size
+        if invalid and (valid_size == 0 or (not change.kept and invalid_size > valid_size)):
+            return replace(self.invalid_parts[invalid[0]], path=None)
+        return None
+
+    def _compare_table(self, table: TableName) -> TableChange:
+        ingested = self.ingested.get_parts(table)
+        return compare_table(table, self.parts[table], ingested, self.invalid_parts)
+
+    def _inherit_problems(self, previous: "IngestPlan") -> None:
+        retried = {"unreadable"}
+        if self.parts["accounts"] != previous.parts["accounts"]:
+            retried.add("unmatched")
+        for table in {problem.table for problem in previous.list_problems()}:
+            parts, known = self.parts[table], previous.invalid_parts
+            inherited = {part: known[part] for part in parts if part in known}
+            causes = {problem.cause for problem in inherited.values()}
+            ingested = self.ingested.get_parts(table)
+            is_unchanged = parts == previous.parts[table] and not causes & retried
+            is_unchanged &= ingested == previous.ingested.get_parts(table)
+            change = compare_table(table, parts, ingested, inherited)
+            # A part can be invalid because of another, such as one with the same account.
+            if is_unchanged or (change.kept and table == "transfers"):
+                self.invalid_parts |= {
+                    part: problem
+                    for part, problem in inherited.items()
+                    if problem.cause not in retried
+                }
+            held = previous.held_tables.get(table)
+            if held and held.cause == "shrunken" and is_unchanged:
+                self.held_tables[table] = held

@@ -1,0 +1,71 @@
+"""What an ingest could not read or did not accept, and the file that reports it."""
+
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedspectra.graph.ingest.changes import TableName
+from fedspectra.graph.tables import Part
+from fedspectra.protocol.errors import IncompleteFileError, InputError
+from fedspectra.protocol.files import write_atomically
+
+logger = logging.getLogger(__name__)
+
+Cause = Literal["invalid", "incomplete", "unreadable", "unmatched", "shrunken"]
+_LOGGED_PROBLEM_LIMIT = 10
+
+
+class EndpointError(InputError):
+    """A part's endpoints do not fit the accounts table, so a change of either can correct it."""
+
+
+class InputProblem(msgspec.Struct, frozen=True):
+    table: TableName
+    path: str | None
+    """The part that is set aside, or None if the whole table keeps its stored rows."""
+    message: str
+    cause: Cause
+
+    def create_error(self) -> InputError:
+        return (IncompleteFileError if self.cause == "incomplete" else InputError)(self.message)
+
+
+class _Report(msgspec.Struct, frozen=True):
+    problems: tuple[InputProblem, ...]
+    format_version: Literal[1] = 1
+
+
+def describe_error(table: TableName, part: Part | None, error: InputError) -> InputProblem:
+    cause: Cause = "invalid"
+    if getattr(error.__cause__, "errno", None):
+        cause = "unreadable"
+    elif isinstance(error, IncompleteFileError):
+        cause = "incomplete"
+    elif isinstance(error, EndpointError):
+        cause = "unmatched"
+    return InputProblem(table, part.name if part else None, str(error), cause)
+
+
+def read_problems(path: Path) -> tuple[InputProblem, ...]:
+    """Return the problems in the report at `path`. The next ingest replaces a damaged report."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_Report).problems
+    except (FileNotFoundError, msgspec.DecodeError):
+        return ()
+
+
+def report_problems(path: Path, problems: Sequence[InputProblem]) -> None:
+    """Replace the report at `path`, and log the problems that it did not have."""
+    known = set(read_problems(path))
+    for problem in [problem for problem in problems if problem not in known][
+        :_LOGGED_PROBLEM_LIMIT
+    ]:
+        action = "Setting aside a part of" if problem.path else "Keeping the stored rows of"
+        logger.warning("%s the %s table: %s", action, problem.table, problem.message)
+    if not problems:
+        path.unlink(missing_ok=True)
+    elif known != set(problems):
+        write_atomically(path, msgspec.json.encode(_Report(tuple(problems))))

@@ -1,0 +1,58 @@
+"""Detection of a table that has lost so many rows that its files are probably incomplete."""
+
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from fedspectra.graph.ingest.changes import IngestedPart, TableName, count_rows
+from fedspectra.graph.ingest.problems import InputProblem
+
+_MIN_SHARE = 0.5
+_MIN_SHARE_AFTER_EXPIRY = 0.2
+"""If half of the files remain: the first file, with the whole history, expires at once."""
+_MIN_SHARE_OF_FEWER_PARTS = 0.9
+_MIN_LOST_ROW_COUNT = 10
+_PEAK_SECONDS = 3600
+
+
+class Peak(msgspec.Struct, frozen=True):
+    """A table's largest recent size, which shows a loss that spans several snapshots."""
+
+    row_count: int = 0
+    part_count: int = 0
+    reached_at: float = 0
+
+    def add_size(self, parts: Sequence[IngestedPart]) -> "Peak":
+        row_count, now = count_rows(parts), time.time()
+        is_replaced = row_count >= self.row_count or now - self.reached_at > _PEAK_SECONDS
+        return Peak(row_count, len(parts), now) if is_replaced else self
+
+
+def find_shrinkage(
+    table: TableName, peak: Peak, before: Sequence[IngestedPart], after: Sequence[IngestedPart]
+) -> InputProblem | None:
+    """Return the problem if the parts `after` a change seem to be only a part of the table.
+
+    That is under half of the rows of `peak`, or a refresh with fewer parts and a tenth fewer rows
+    than `before`.
+    """
+    row_count, expected_count = count_rows(after), peak.row_count
+    if row_count >= count_rows(before):
+        return None
+    old_files = {(part.path, part.changed_ns) for part in before}
+    kept_count = sum((part.path, part.changed_ns) in old_files for part in after)
+    is_expiry = table == "transfers" and kept_count > 0 and 2 * len(after) >= peak.part_count
+    if row_count >= (_MIN_SHARE_AFTER_EXPIRY if is_expiry else _MIN_SHARE) * expected_count:
+        expected_count = min(expected_count, count_rows(before))
+        is_partial_refresh = len(after) < len(before) and (table == "accounts" or kept_count == 0)
+        if not is_partial_refresh or row_count >= _MIN_SHARE_OF_FEWER_PARTS * expected_count:
+            return None
+    if expected_count - row_count < _MIN_LOST_ROW_COUNT:
+        return None
+    message = (
+        f"The {table} table shrank from {expected_count:,} to {row_count:,} rows, and from "
+        f"{len(before):,} to {len(after):,} files. Complete the table or, if it is right, run "
+        "`fedspectra confirm-input BANK_TOML`."
+    )
+    return InputProblem(table, None, message, "shrunken")

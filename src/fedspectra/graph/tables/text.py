@@ -1,0 +1,42 @@
+"""Missing markers, and the form in which two spellings of one value are equal."""
+
+import re
+import unicodedata
+from decimal import Decimal
+
+import polars as pl
+
+MISSING_MARKERS = [
+    *("", "-", "?", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
+    *("None", "NULL", "null", "(null)", "[NULL]", r"\N"),
+]
+_LOWER_CASE_MARKERS = sorted({marker.lower() for marker in MISSING_MARKERS})
+_FLOAT_OR_DECIMAL = re.compile(r"-?(0|[1-9][0-9]*)\.[0-9]+(e\+?[0-9]{1,2})?|0e-[0-9]{1,2}")
+_HYPHEN_BETWEEN_WORDS = re.compile(r"(?<=[^\W\d]{2})-(?=[^\W\d]{2})")
+
+
+def is_text(values: pl.Series) -> bool:
+    """Return whether `values` holds strings, directly or dictionary-encoded."""
+    return values.dtype in (pl.String, pl.Categorical, pl.Enum)
+
+
+def clean_text(values: pl.Series) -> pl.Series:
+    """Return `values` as trimmed strings, with each missing marker, in any case, as null."""
+    text = values.cast(pl.String).str.strip_chars()
+    return text.set(text.str.to_lowercase().is_in(_LOWER_CASE_MARKERS).fill_null(False), None)
+
+
+def normalize_value(text: str) -> str:
+    """Return a label or a category without regard to case, spacing and an integer's notation.
+
+    "2.0" is "2", and "Self-employed" is "self_employed". "BBB-", "-1" and "01" stay distinct from
+    "BBB" and "1".
+    """
+    text = "_".join(unicodedata.normalize("NFKC", text).casefold().strip("\0").split())
+    if _FLOAT_OR_DECIMAL.fullmatch(text) and (number := Decimal(text)) == int(number):
+        return str(int(number))
+    return _HYPHEN_BETWEEN_WORDS.sub("_", re.sub(r"^(-?[0-9]+),00?$", r"\1", text))
+
+
+def is_missing(normalized_value: str) -> bool:
+    return normalized_value in _LOWER_CASE_MARKERS

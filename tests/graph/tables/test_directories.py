@@ -1,0 +1,71 @@
+"""Directories as data tools leave them."""
+
+import gzip
+import os
+
+import polars as pl
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from fedspectra.graph.tables import TableOptions, list_parts, read_accounts
+from fedspectra.protocol.errors import InputError
+from tests.graph.tables.files import read_parts, write_files
+
+CONTENT = "src,dst\n1,2\n"
+OPTIONS = TableOptions(settle_seconds=0)
+
+
+def test_copies_markers_and_empty_files_add_no_rows(tmp_path):
+    skipped = [
+        "0.csv.bak",
+        "0.csv~",
+        "1.csv._COPYING_",
+        "0.csv.done",
+        "lost+found/1",
+        "_temporary/1",
+    ]
+    write_files(tmp_path, dict.fromkeys(skipped, CONTENT))
+    write_files(tmp_path, {"2.csv": "", "3.CSV.GZ": gzip.compress(b"src,dst\n3,4\n")})
+    assert read_parts(tmp_path, CONTENT).rows() == [(1, 2), (3, 4)]
+
+
+def test_partition_directories_are_columns(tmp_path):
+    directories = ["label=0/x=-1.5", "label=1/x=1%2E5", "label=__HIVE_DEFAULT_PARTITION__/x=2"]
+    write_files(
+        tmp_path, {f"{name}/p.csv": f"account_id\n{i}\n" for i, name in enumerate(directories)}
+    )
+    assert read_accounts(tmp_path, OPTIONS).rows() == [(0, 0, -1.5), (1, 1, 1.5), (2, None, 2)]
+
+
+def test_files_with_random_names_are_in_the_order_of_their_jobs(tmp_path):
+    names = [f"part-{index}-{job * 32}.csv" for job in "ba" for index in range(2)]
+    for name, modified_at in zip(names, [2, 1, 3, 4], strict=True):
+        (tmp_path / name).touch()
+        os.utime(tmp_path / name, (modified_at, modified_at))
+    assert [part.path.name for part in list_parts(tmp_path)] == names
+
+
+def test_delta_table_has_the_rows_of_its_latest_version(tmp_path):
+    for first in (0, 2):
+        frame = pl.DataFrame({"src": [first, first + 1], "dst": "a b%"})
+        write_deltalake(tmp_path, frame.to_arrow(), mode="append", partition_by="dst")
+    DeltaTable(tmp_path).optimize.compact()
+    DeltaTable(tmp_path).delete("src = 1")
+    assert sorted(read_parts(tmp_path).rows()) == [(0, "a b%"), (2, "a b%"), (3, "a b%")]
+
+
+def test_iceberg_table_is_refused(tmp_path):
+    write_files(tmp_path, {"metadata/v1.metadata.json": "{}"})
+    with pytest.raises(InputError, match="Iceberg"):
+        read_parts(tmp_path, CONTENT)
+
+
+def test_part_that_renames_the_label_is_refused(tmp_path):
+    write_files(tmp_path, {"1.csv": "account_id,label\n1,0\n", "2.csv": "account_id,fraud\n2,1\n"})
+    with pytest.raises(InputError, match=r"2\.csv: .*1\.csv has account_id, label"):
+        read_accounts(tmp_path, OPTIONS)
+
+
+def test_url_is_refused_with_the_advice_to_mount_it(tmp_path):
+    with pytest.raises(InputError, match=r"^s3://bucket/transfers: .*Mount"):
+        list_parts(tmp_path / "s3://bucket/transfers")

@@ -1,0 +1,143 @@
+"""Spellings of one value are equal, and different values stay different."""
+
+import uuid
+from decimal import Decimal
+
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedspectra.graph.ids import encode_ids
+from fedspectra.graph.tables import TableOptions, convert_accounts, convert_transfers
+from fedspectra.protocol.errors import InputError
+from tests.graph.tables.files import read_column, read_parts
+
+UUID = uuid.UUID("f81d4fae-7dec-11d0-a765-00a0c91e6bf6")
+
+
+def encode_column(role, values, **options):
+    frame = pl.DataFrame({"src": 1, "dst": range(len(values))} | {role: values})
+    return encode_ids(convert_transfers(frame, TableOptions(**options))[role]).tolist()
+
+
+def convert_column(name, values, **options):
+    frame = pl.DataFrame({"account_id": range(len(values)), name: values})
+    return convert_accounts(frame, TableOptions(**options)).drop("account_id").fill_nan(None).rows()
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        [12345678, 12345678.0, Decimal("12345678.000"), "12345678.0000000000", "1.2345678E7"],
+        ["DE89370400440532013000", "DE89 3704 0044 0532 0130 00", "de89370400440532013000"],
+        [str(UUID), UUID.hex, f"{{{UUID}}}".upper(), UUID.bytes],
+    ],
+)
+def test_spellings_of_an_id_join(spellings):
+    assert len({encode_column("src", [spelling])[0] for spelling in spellings}) == 1
+
+
+def test_different_ids_stay_different():
+    ids = ["1", "01", "-1", "1.1", "1.10", "1.000", "1000", "1E3", "1.", "a-1", "a1", "A1"]
+    ids += ["aB12cdefghijklmno", "Ab12cdefghijklmno"]
+    assert len(set(encode_column("src", ids))) == len(ids)
+
+
+def test_parquet_uuids_and_split_decimals_are_read(tmp_path):
+    columns = {"src": pa.array([UUID.bytes], pa.uuid()), "dst": [1], "amount": [Decimal("0.10")]}
+    encodings = {"amount": "BYTE_STREAM_SPLIT"}
+    table = pa.table({"nested": [{"a": 1, "b": [2]}], **columns})
+    pq.write_table(
+        table, tmp_path / "t", use_dictionary=False, column_encoding=encodings, store_schema=False
+    )
+    assert read_parts(tmp_path).row(0) == (str(UUID), 1, pytest.approx(0.1))
+
+
+@pytest.mark.parametrize("role", ["transfer_id", "end_to_end_id"])
+def test_placeholder_reference_is_empty(role):
+    assert encode_column(role, ["NOTPROVIDED", "NONREF", "n/a", "-", "0000", "7"]) == [0] * 5 + [7]
+
+
+def test_each_account_has_its_own_cash_counterparty(tmp_path):
+    transfers = read_parts(tmp_path, "src,dst\n1,\n2,NULL\n,1\n1,2\n")
+    first, second, _, ordinary = transfers["dst"]
+    assert first == transfers["src"][2] != second
+    assert ordinary == "2"
+
+
+@pytest.mark.parametrize("key", ["2", "2.0"])
+@pytest.mark.parametrize(
+    "labels",
+    [
+        [1, 2, None],
+        [1.0, 2.0, float("nan")],
+        ["1.0", "2.00", "nan"],
+        [Decimal("1.000"), Decimal(2), None],
+    ],
+)
+def test_label_value_matches_by_value(key, labels):
+    assert convert_column("label", labels, label_values={key: 0}) == [(1,), (0,), (None,)]
+
+
+def test_label_value_applies_to_booleans():
+    assert convert_column("label", [True, False], label_values={"1": 0, "0": 1}) == [(0,), (1,)]
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [[-1, -1.0, "-1", "-1.0", Decimal("-1.00")], [None, "", "NULL", r"\N", "nan", float("nan")]],
+)
+def test_spellings_of_a_category_are_equal(spellings):
+    assert len({convert_column("x", [value], categorical=("x",))[0] for value in spellings}) == 1
+
+
+def test_different_categories_stay_different():
+    values = ["BBB", "BBB-", "BBB+", "1", "-1", "01", "A-1", "A 1", "NA", None]
+    assert len(set(convert_column("x", values, categorical=("x",)))) == len(values)
+
+
+@pytest.mark.parametrize("values", [["unknown"] * 9 + ["1", "2", "3"], ["12.50 CR", "3.10 DR"]])
+def test_numbers_do_not_become_a_category(values):
+    with pytest.raises(InputError, match=r"is not a number.*--categorical"):
+        convert_column("x", values)
+
+
+def test_amounts_have_one_currency(tmp_path):
+    assert read_column(tmp_path, "amount", ["EUR 1.50", "-2.25 EUR"]) == [1.5, -2.25]
+    with pytest.raises(InputError, match=r"'¥98' is in another currency.*€"):
+        read_column(tmp_path, "amount", ["€1.50", "¥98"])
+    with pytest.raises(InputError, match=r"has ¥ but .*0\.csv has €"):
+        read_column(tmp_path, "amount", ["€1.50"], ["¥98"])
+
+
+def test_decimal_separator_comes_from_another_part(tmp_path):
+    assert read_column(tmp_path, "amount", ["1.250"]) == [1.25]
+    assert read_column(tmp_path, "amount", ["1.250"], ["0,5"], ["1.250"]) == [1250, 0.5, 1250]
+
+
+def test_change_data_export_is_refused(tmp_path):
+    content = "Op,src,dst\nI,1,2\nD,1,2\n"
+    with pytest.raises(InputError, match=r'"Op", data row 2.*--ignore Op'):
+        read_parts(tmp_path, content)
+    assert len(read_parts(tmp_path, content, ignore=("Op",))) == 2
+    assert len(read_parts(tmp_path, content.replace("D,", "I,"))) == 2
+
+
+def test_double_entries_are_refused_but_refunds_are_not(tmp_path):
+    content = "src,dst,amount\n1,2,-5\n2,1,5\n"
+    with pytest.raises(InputError, match=r"opposite signs.*--negative-amounts"):
+        read_parts(tmp_path, content)
+    assert len(read_parts(tmp_path, content, negative_amounts=True)) == 2
+    assert len(read_parts(tmp_path, "src,dst,amount\n1,2,5\n1,2,-5\n")) == 2
+
+
+def test_ids_can_be_unique_only_within_a_bank(tmp_path):
+    columns = {"src": "Account", "dst": "Account.1", "src_bank": "From Bank", "dst_bank": "To Bank"}
+    columns["account_bank"] = "Bank"
+    content = "From Bank,Account,To Bank,Account\n010,8000EBD30,02,8000EBD30\n"
+    transfers = read_parts(tmp_path, content, columns=columns)
+    accounts = pl.DataFrame({"Bank": [10, 2], "account_id": "8000EBD30"})
+    accounts = convert_accounts(accounts, TableOptions(columns=columns))
+    assert accounts.columns == ["account_id", "label"]
+    assert transfers.row(0)[:2] == tuple(accounts["account_id"]) == ("10/8000EBD30", "2/8000EBD30")
