@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from fedspectra.graph.build import build_graph
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.manifest import Contribution, Manifest
+from fedspectra.protocol.manifest import WEIGHTING_RULES, Contribution, Manifest
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import encode_tensors
@@ -95,6 +95,7 @@ def write_version(layout, version, parent_digest, contributors, state):
         committed_at=1.8e9 + 300 * version,
         enrolled_account_count=sum(each.account_count for each in contributors),
         policy=POLICY,
+        weighting_rules=WEIGHTING_RULES,
         contributors=contributors,
     )
     return write_manifest(layout, manifest)

@@ -50,7 +50,9 @@ def _summarize_accounts(files: SnapshotFiles) -> _AccountSummary:
         class_count = max(
             class_count, int(batch["label"].fill_null(0).to_numpy().max(initial=0)) + 1
         )
-        feature_names = tuple(batch.drop("account_id", "label", "labelled_at", strict=False).columns)
+        feature_names = tuple(
+            batch.drop("account_id", "label", "labelled_at", strict=False).columns
+        )
     with locate_input_errors(files.accounts):
         check_reportable(account_count)
         if class_count > MAX_CLASS_COUNT:
