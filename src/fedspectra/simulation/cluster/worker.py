@@ -71,7 +71,7 @@ class SimulatedClient(Client):
             model_version
         ):
             self._start_ingest(model_version)
-            await self._steps["ingest"]
+            await self._steps.wait_for_step("ingest")
         started_at = time.monotonic()
         update = await super().produce_update(model_version)
         if model_version.version > 0:  # The first round includes the process's start-up.
