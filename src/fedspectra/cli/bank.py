@@ -3,7 +3,7 @@
 import logging
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
@@ -26,6 +26,7 @@ ConfigArgument = Annotated[
 ]
 
 
+@table_options.add_table_options
 def inspect_files(
     accounts: Annotated[
         Path | None, typer.Argument(help="Accounts table: a file or a directory of part files.")
@@ -35,22 +36,17 @@ def inspect_files(
         Path | None, typer.Option(help="Take the tables and their options from this TOML file.")
     ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
-    column: table_options.ColumnOption = None,
-    ignore: table_options.IgnoreOption = None,
-    categorical: table_options.CategoricalOption = None,
-    label_value: table_options.LabelValueOption = None,
-    encoding: table_options.EncodingOption = "utf-8",
-    decimal_separator: table_options.DecimalSeparatorOption = None,
-    date_order: table_options.DateOrderOption = None,
+    *,
+    options: dict[str, Any],
 ) -> None:
     """Check one bank's files offline, and show their signature and suspect rows."""
     from fedspectra.client.config import load_client_config
     from fedspectra.client.inspection import inspect_source
+    from fedspectra.graph.tables import BankSource
 
-    options = (column, ignore, categorical, label_value, encoding, decimal_separator, date_order)
     if accounts and transfers and not config:
-        source = table_options.create_source(accounts, transfers, *options)
-    elif config and not accounts and [option for option in options if option] == ["utf-8"]:
+        source = BankSource(accounts=accounts, transfers=transfers, **options)
+    elif config and not accounts and not options:
         source = load_client_config(config).source
     else:
         raise ConfigurationError(
@@ -73,6 +69,20 @@ def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat
 
     configure_logging(log_format)
     run_client(load_client_config(config))
+
+
+def confirm_input(config: ConfigArgument) -> None:
+    """Confirm that a table which has mostly vanished is right, so that the client reads it."""
+    from fedspectra.client.config import load_client_config
+    from fedspectra.graph.store import GraphStore
+
+    directory = load_client_config(config).state_directory / "graphs"
+    tables = (
+        [p.table for p in GraphStore(directory).confirm_shrinkage()] if directory.exists() else []
+    )
+    if not tables:
+        raise ConfigurationError(f"{directory}: no table is waiting for a confirmation.")
+    print(f"The next ingest accepts the smaller {' and '.join(tables)} table.")
 
 
 def predict_accounts(

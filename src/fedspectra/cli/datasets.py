@@ -117,6 +117,7 @@ def generate_dataset(
     _print_summary(dataset)
 
 
+@table_options.add_table_options
 def partition_graph(
     accounts: Annotated[Path, typer.Argument(help="Accounts table: Parquet or CSV.")],
     transfers: Annotated[Path, typer.Argument(help="Transfers table: Parquet or CSV.")],
@@ -138,16 +139,11 @@ def partition_graph(
     fault_timing: TimingOption = None,
     corrupt_largest: LargestOption = False,
     shared_defect: SharedOption = False,
-    column: table_options.ColumnOption = None,
-    ignore: table_options.IgnoreOption = None,
-    categorical: table_options.CategoricalOption = None,
-    label_value: table_options.LabelValueOption = None,
-    encoding: table_options.EncodingOption = "utf-8",
-    decimal_separator: table_options.DecimalSeparatorOption = None,
-    date_order: table_options.DateOrderOption = None,
+    *,
+    options: dict[str, Any],
 ) -> None:
     """Split one real graph into banks, optionally injecting faults."""
-    from fedspectra.graph.tables import read_tables
+    from fedspectra.graph.tables import BankSource, read_tables
     from fedspectra.simulation.dataset import write_dataset
     from fedspectra.simulation.partition import Partition, PartitionSettings
 
@@ -163,17 +159,7 @@ def partition_graph(
             corrupted_share, fault, fault_rate, fault_timing, corrupt_largest, shared_defect
         ),
     )
-    source = table_options.create_source(
-        accounts,
-        transfers,
-        column,
-        ignore,
-        categorical,
-        label_value,
-        encoding,
-        decimal_separator,
-        date_order,
-    )
+    source = BankSource(accounts=accounts, transfers=transfers, **options)
     account_table, transfer_table = read_tables(source)
     partition = Partition(account_table, transfer_table, settings)
     write_dataset(partition.export_banks(), dataset)

@@ -1,78 +1,94 @@
 """The options of every command that reads a bank's files."""
 
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+import functools
+import inspect
+from collections.abc import Callable
+from typing import Annotated, Any
 
 import typer
 
 from fedspectra.protocol.errors import ConfigurationError
 
-if TYPE_CHECKING:
-    from fedspectra.graph.tables import BankSource
 
-
-def _create_option(flag: str, metavar: str, description: str) -> Any:
-    return typer.Option(flag, metavar=metavar, help=description, rich_help_panel="Input files")
-
-
-ColumnOption = Annotated[
-    list[str] | None,
-    _create_option(
-        "--column",
-        "ROLE=NAME",
-        "Column of a role: account_id, label, src, dst, amount, timestamp or transfer_id.",
-    ),
-]
-IgnoreOption = Annotated[
-    list[str] | None, _create_option("--ignore", "NAME", "Account column that is not a feature.")
-]
-CategoricalOption = Annotated[
-    list[str] | None,
-    _create_option("--categorical", "NAME", "Account column whose numbers are categories."),
-]
-LabelValueOption = Annotated[
-    list[str] | None,
-    _create_option("--label-value", "TEXT=CLASS", "Class index of a label; -1 is unlabelled."),
-]
-EncodingOption = Annotated[str, _create_option("--encoding", "NAME", "Encoding of CSV files.")]
-DecimalSeparatorOption = Annotated[
-    str | None, _create_option("--decimal-separator", ".|,", "For numbers such as 1,234.")
-]
-DateOrderOption = Annotated[
-    str | None,
-    _create_option("--date-order", "day-first|month-first", "For dates such as 01/02/2024."),
-]
-
-
-def create_source(
-    accounts: Path,
-    transfers: Path,
-    column: list[str] | None,
-    ignore: list[str] | None,
-    categorical: list[str] | None,
-    label_value: list[str] | None,
-    encoding: str,
-    decimal_separator: Any,
-    date_order: Any,
-) -> "BankSource":
-    """Return the source that the options describe. `BankSource` validates the last three."""
-    from fedspectra.graph.tables import BankSource, parse_column_options
-
-    return BankSource(
-        accounts=accounts,
-        transfers=transfers,
-        columns=parse_column_options(column or ()),
-        ignore=tuple(ignore or ()),
-        categorical=tuple(categorical or ()),
-        label_values=dict(_parse_label_value(option) for option in label_value or ()),
-        encoding=encoding,
-        decimal_separator=decimal_separator,
-        date_order=date_order,
+def _declare_option(
+    field: str, kind: Any, flag: str, metavar: str | None, description: str
+) -> inspect.Parameter:
+    """Return the command parameter that sets the `TableOptions` field `field`."""
+    option = typer.Option(flag, metavar=metavar, help=description, rich_help_panel="Input files")
+    return inspect.Parameter(
+        field,
+        inspect.Parameter.KEYWORD_ONLY,
+        default=None,
+        annotation=Annotated[kind | None, option],
     )
 
 
-def _parse_label_value(option: str) -> tuple[str, int]:
-    text, separator, class_index = option.rpartition("=")
-    if not separator or not class_index.removeprefix("-").isdecimal():
-        raise ConfigurationError(f'--label-value "{option}" is not TEXT=CLASS, such as fraud=1.')
-    return text, int(class_index)
+_PARAMETERS = [
+    _declare_option(
+        "columns",
+        list[str],
+        "--column",
+        "ROLE=NAME",
+        "Column of a role: account_id, label, labelled_at, account_bank, src, dst, amount, "
+        "timestamp, transfer_id, end_to_end_id, src_bank, dst_bank or channel.",
+    ),
+    _declare_option("ignore", list[str], "--ignore", "NAME", "Column that is not a feature."),
+    _declare_option(
+        "categorical", list[str], "--categorical", "NAME", "Column whose numbers are categories."
+    ),
+    _declare_option(
+        "label_values", list[str], "--label-value", "TEXT=CLASS", "A label's class; -1 is none."
+    ),
+    _declare_option(
+        "encoding", str, "--encoding", "NAME", "Encoding of CSV files. Default: utf-8."
+    ),
+    _declare_option(
+        "quoting", str, "--quoting", "STYLE", "CSV quotes: doubled, backslash or none."
+    ),
+    _declare_option("decimal_separator", str, "--decimal-separator", ".|,", "For 1,234 or 1.234."),
+    _declare_option(
+        "date_order", str, "--date-order", "ORDER", "day-first, month-first or year-first."
+    ),
+    _declare_option("time_unit", str, "--time-unit", "UNIT", "s, ms, us, ns, serial-date or step."),
+    _declare_option("id_matching", str, "--id-matching", "exact|loose", "loose joins 00a-1 to A1."),
+    _declare_option(
+        "negative_amounts", bool, "--negative-amounts", None, "A sign does not give the direction."
+    ),
+]
+
+
+def add_table_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the parameter `options` of `command` with one option per `TableOptions` field.
+
+    The command receives the given ones in `options`, as keyword arguments for `BankSource`.
+    """
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        from fedspectra.graph.tables import parse_column_options
+
+        values = {parameter.name: arguments.pop(parameter.name) for parameter in _PARAMETERS}
+        parsers: dict[str, Callable[[Any], Any]] = {"ignore": tuple, "categorical": tuple}
+        parsers |= {"columns": parse_column_options, "label_values": _parse_label_values}
+        options = {
+            name: parsers[name](value) if name in parsers else value
+            for name, value in values.items()
+            if value
+        }
+        command(**arguments, options=options)
+
+    own = [p for name, p in inspect.signature(command).parameters.items() if name != "options"]
+    run_command.__signature__ = inspect.Signature([*own, *_PARAMETERS])  # type: ignore[attr-defined]
+    return run_command
+
+
+def _parse_label_values(options: list[str]) -> dict[str, int]:
+    classes = {}
+    for option in options:
+        text, separator, class_index = option.rpartition("=")
+        if not separator or not class_index.removeprefix("-").isdecimal():
+            raise ConfigurationError(
+                f'--label-value "{option}" is not TEXT=CLASS, such as fraud=1.'
+            )
+        classes[text] = int(class_index)
+    return classes
