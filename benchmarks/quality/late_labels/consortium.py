@@ -1,9 +1,10 @@
 """Rounds of healthy banks in one process, with the product's examples, training and server step."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from benchmarks.quality.late_labels.timeline import BankTimeline
 from fedspectra.coordinator.pipeline.aggregation import apply_step
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
@@ -15,7 +16,7 @@ from fedspectra.learning import (
 from fedspectra.learning.examples import Examples, advance_examples
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import WeightingPolicy
-from fedspectra.protocol.tensors import TensorLayout, decode_tensors, encode_tensors
+from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
 
 
 class Consortium:
@@ -34,6 +35,17 @@ class Consortium:
         arguments = zip(self.examples, graphs, self.graphs, strict=True)
         self.examples = [advance_examples(*each, self.model) for each in arguments]
         self.graphs = graphs
+
+    def replay_days(
+        self, timelines: Sequence[BankTimeline], days: Iterable[float], **options: bool
+    ) -> None:
+        """Ingest the snapshot of each of `days`. `options` are those of `export_tables`."""
+        for day in days:
+            self.ingest_snapshots([each.build_snapshot(day, **options) for each in timelines])
+
+    @property
+    def parameters(self) -> Tensors:
+        return decode_tensors(self._content)
 
     def compute_weights(self) -> np.ndarray:
         sizes = np.array([graph.account_count for graph in self.graphs])

@@ -19,8 +19,9 @@ class LedgerSettings:
     delay_days: tuple[float, float] = (14, 42)
     is_delay_from_ring_end: bool = False
     pattern_banks: tuple[int, ...] = ()
-    """Banks at which a third of the rings have a second pattern during `pattern_days`."""
+    """Banks at which `pattern_share` of the rings have a second pattern during `pattern_days`."""
     pattern_days: tuple[float, float] = (0, 0)
+    pattern_share: float = 1.0
     seed: int = 0
 
 
@@ -47,7 +48,7 @@ def generate_timelines(settings: LedgerSettings) -> list[BankTimeline]:
         end = start + generator.uniform(5, 20)
         first_day, last_day = settings.pattern_days
         is_new = banks[home[0]] in settings.pattern_banks and first_day <= start < last_day
-        pattern[members] = is_new = is_new and generator.random() < 1 / 3
+        pattern[members] = is_new = is_new and generator.random() < settings.pattern_share
         (ledger.add_structuring if is_new else ledger.add_scams)(members, start, end)
         origin = end if settings.is_delay_from_ring_end else start
         started[members], propensity[members] = start, 0
@@ -145,7 +146,7 @@ class _Ledger:
 
     def add_structuring(self, members, start, end):
         """Each of `members` pays many strangers nearly the same small amount."""
-        payers = np.repeat(members, self._generator.poisson(9, len(members)))
+        payers = np.repeat(members, self._generator.poisson(15, len(members)))
         amounts = self._generator.lognormal(2.2, 0.15, len(payers))
         self._add_transfers(
             payers, self.choose_near(payers, self._activity, 0.3), amounts, start, end

@@ -16,6 +16,7 @@ from fedspectra.cli import (
     coordinator,
     dashboard,
     datasets,
+    erasure,
     evaluation,
     operator,
     simulation,
@@ -34,6 +35,7 @@ app.command("simulate")(simulation.simulate_dataset)
 app.command("inspect")(bank.inspect_files)
 app.command("client")(bank.start_client)
 app.command("predict")(bank.predict_accounts)
+app.command("erase")(erasure.erase_accounts)
 app.command("generate")(datasets.generate_dataset)
 app.command("partition")(datasets.partition_graph)
 app.command("evaluate")(evaluation.evaluate_simulation)

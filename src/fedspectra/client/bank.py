@@ -65,7 +65,7 @@ class Client:
     @cached_property
     def graphs(self) -> ScoredGraphs:
         """The bank's graph versions."""
-        return ScoredGraphs.open_or_reset(self.config.state_directory)
+        return ScoredGraphs.open_or_reset(self.config.state_directory, self.config.examples)
 
     async def run(self) -> NoReturn:
         """Take part in every round until cancelled."""

@@ -1,12 +1,13 @@
 """The bank's configuration file."""
 
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
 from fedspectra.graph.tables import BankSource, TableOptions
+from fedspectra.learning.examples import ExampleSettings
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
 
@@ -22,6 +23,7 @@ class ClientConfig:
     """Repair the graph locally while the bank is flagged."""
     metrics_port: int | None = None
     """Loopback port of the Prometheus metrics; None serves none."""
+    examples: ExampleSettings = field(default_factory=ExampleSettings)
 
     def __post_init__(self) -> None:
         self.check_outside_input(self.state_directory, "state_directory")
@@ -45,6 +47,7 @@ class _InputSection(TableOptions, frozen=True, kw_only=True):
 
 class _ConfigFile(Message, frozen=True, kw_only=True):
     input: _InputSection
+    examples: ExampleSettings = ExampleSettings()
     kit_directory: str = "kit"
     state_directory: str = "state"
     repair: bool = True
@@ -74,4 +77,5 @@ def load_client_config(path: Path | str) -> ClientConfig:
         source=BankSource(**options),
         repair=config.repair,
         metrics_port=config.metrics_port,
+        examples=config.examples,
     )

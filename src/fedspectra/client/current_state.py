@@ -47,7 +47,7 @@ def load_current_graph(
             if latest is None or latest.version < model_version.version:
                 save_model_version(directory, latest := model_version)
                 health.version_received_at = time.time()
-            graphs = ScoredGraphs.open_or_reset(directory)
+            graphs = ScoredGraphs.open_or_reset(directory, config.examples)
             graphs.ingest_and_repair([config.source], latest, repair=config.repair)
             graphs.compact_store()
             health.record_ingest(graphs.pin_current().graph, requested_at)

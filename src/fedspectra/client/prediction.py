@@ -7,6 +7,7 @@ from pathlib import Path
 import polars as pl
 
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.examples import exclude_incidents, open_example_store
 from fedspectra.client.participant import Participant
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.tables.write_errors import translate_write_errors
@@ -36,12 +37,15 @@ def score_accounts(
     """Return `account_id` and `score`, the probability of any class but 0, for every account.
 
     With more than two classes, `predicted_label` is the most probable one. Given the bank's
-    `state_directory`, it waits for a running repair and keeps its temporary files there.
+    `state_directory`, it adapts to the examples stored there, waits for a running repair, and
+    keeps its temporary files there.
     """
     model, training = model_version.policy.model, model_version.policy.training
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
-        parameters = adapt_parameters(graph, model_version.parameters, model, training)
-        probabilities = predict_scores(graph, parameters, model, state_directory)
+        stored = open_example_store(state_directory).load_examples() if state_directory else None
+        examples = exclude_incidents(stored, model_version)
+        parameters = adapt_parameters(graph, model_version.parameters, model, training, examples)
+        probabilities = predict_scores(graph, parameters, model, state_directory, examples)
     scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
     columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}
     if probabilities.shape[1] > 2:

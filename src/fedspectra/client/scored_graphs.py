@@ -17,6 +17,7 @@ from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
+from fedspectra.learning.examples import ExampleSettings
 from fedspectra.learning.repair import repair_graph, write_repair_report
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
@@ -62,14 +63,16 @@ class ScoredGraphs:
     One thread may ingest while another repairs. Any thread may read `current`.
     """
 
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(
+        self, state_directory: Path, example_settings: ExampleSettings | None = None
+    ) -> None:
         self.store = GraphStore(state_directory / _STORE_NAME)
         self.current: ScoredGraph | None = None
         self._record_path = state_directory / _RECORD_NAME
         self.repair_report_path = state_directory / "repair-report.parquet"
         self._record: _Record | None = None
         self._lock = threading.Lock()
-        self._derived_stores = DerivedStores(state_directory)
+        self._derived_stores = DerivedStores(state_directory, example_settings)
         self._is_current_recorded = False
         self._trusted_snapshot_id: str | None = None
         self._pinned_snapshot_ids: dict[str, str] = {}
@@ -83,7 +86,9 @@ class ScoredGraphs:
             self.pin_current()
 
     @classmethod
-    def open_or_reset(cls, state_directory: Path) -> Self:
+    def open_or_reset(
+        cls, state_directory: Path, example_settings: ExampleSettings | None = None
+    ) -> Self:
         """Open the stored graphs, or discard them if they are damaged. The caller owns the lock.
 
         Nothing is lost: the next ingest rebuilds the graph from the input files.
@@ -91,7 +96,7 @@ class ScoredGraphs:
         for path in state_directory.glob(".*.tmp"):
             path.unlink()  # A killed process left it, and it may name accounts.
         try:
-            graphs = cls(state_directory)
+            graphs = cls(state_directory, example_settings)
             # Every ingest opens the latest snapshot and reads every snapshot's record.
             graphs.store.get_latest()
             graphs._collect_garbage()
@@ -100,7 +105,7 @@ class ScoredGraphs:
             logger.warning("Rebuilding the graph store from the input files: %s", error)
         (state_directory / _RECORD_NAME).unlink(missing_ok=True)
         shutil.rmtree(state_directory / _STORE_NAME)
-        return cls(state_directory)
+        return cls(state_directory, example_settings)
 
     def ingest_snapshot(self, source: BankSource, model_version: ModelVersion) -> None:
         """Publish the next snapshot, if the files of `source` have changed.

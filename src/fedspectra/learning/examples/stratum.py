@@ -14,6 +14,9 @@ from fedspectra.learning.inputs.subgraphs import Indices, Subgraph, concatenate_
 from fedspectra.learning.label_log import CLOSURE_WINDOW_SHARE, find_account_rows
 from fedspectra.learning.labels import HELD_OUT_PERCENT
 
+_RECENT_DELAY_SHARE = 1 / 3
+"""A label of this age, as a share of the label delay, has half the weight of a new one."""
+
 
 class StoredStratum:
     """Labels and sampling weights of `examples`, which has a segment and a window."""
@@ -51,6 +54,9 @@ class StoredStratum:
         weights[is_case] /= np.bincount(accounts, weights[is_case]).clip(min=1)[accounts]
         self.fraud_count = float(weights.sum())
         """About the number of fraud accounts that have an example."""
+        # New labels weigh more, so that a new pattern is learned soon. Old ones fade only slowly.
+        label_ages = (log.window.end - entries["time"][is_case]).clip(min=0) / log.label_delay
+        weights[is_case] /= 1 + label_ages / _RECENT_DELAY_SHARE
 
         # Controls come from each capture in proportion to its cases, so no capture predicts fraud.
         is_unknown = (rows >= 0) & (bank_labels.inputs[rows] < 0)
