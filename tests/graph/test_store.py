@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.ingest import reading
+from fedspectra.graph.ingest import table_reader
 from fedspectra.graph.storage import arrays
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, read_tables
@@ -83,9 +83,11 @@ def test_append_and_expiry_read_only_the_new_part(bank, monkeypatch):
     bank.ingest()
     size = bank.measure_store_bytes()
     read_paths = []
-    iter_chunks = reading.iter_chunks
+    iter_chunks = table_reader.iter_chunks
     monkeypatch.setattr(
-        reading, "iter_chunks", lambda *args: read_paths.append(args[0].path) or iter_chunks(*args)
+        table_reader,
+        "iter_chunks",
+        lambda *args: read_paths.append(args[0].path) or iter_chunks(*args),
     )
     path = bank.add_transfers(10)
     bank.expire_oldest_part()
@@ -191,3 +193,19 @@ def test_ingest_does_not_import_pandas(bank):
         "GraphStore(Path('other')).ingest(source); assert 'pandas' not in sys.modules"
     )
     subprocess.run([sys.executable, "-c", program], cwd=bank.directory, check=True, timeout=300)
+
+
+def test_changed_accounts_replace_their_rows_with_the_option(bank, monkeypatch):
+    monkeypatch.setattr("fedspectra.graph.ingest.account_updates._CHUNK_ROW_COUNT", 16)
+    bank.source = replace(bank.source, account_updates=True)
+    before = bank.ingest()
+    description = describe_graph(before)
+    changes = pl.DataFrame({"account_id": [40, 50, 7, 40], "label": 0, "x": [1.0, 2.0, 3.0, 4.0]})
+    changes.write_parquet(bank.source.accounts / "0")
+    graph = bank.ingest()
+    assert (graph.account_count, graph.new_row_start) == (51, 300)
+    assert graph.features[[7, 14, 40, 50], 0].tolist() == [3, 2, 4, 2]
+    assert graph.labels[[5, 7]].tolist() == [1, 0]
+    assert describe_graph(before) == description
+    rebuilt = GraphStore(bank.directory / "rebuilt").ingest(bank.source)
+    assert describe_graph(GraphStore(bank.store.directory).get_latest()) == describe_graph(rebuilt)

@@ -43,7 +43,7 @@ def test_invalid_part_is_set_aside_until_it_is_corrected(
     graph = bank.ingest()
     assert list_problems(bank) == [("transfers", path.name)]
     with monkeypatch.context() as patch:
-        patch.setattr(reading.ChangeReader, "read_parts", None)
+        patch.setattr(reading, "TableReader", None)
         assert bank.ingest() is None
     path.unlink()
     assert describe_graph(graph) == bank.describe_rebuild()

@@ -27,8 +27,9 @@ def build_graph(
     builder.remove_accounts()
     builder.labels = None
     builder.add_accounts(convert_account_batch(accounts, "accounts"))
-    builder.add_transfers(convert_transfer_batch(transfers, "transfers", builder.node_table))
-    builder.finish_part("")
+    batch = convert_transfer_batch(transfers, "transfers", builder.node_table)
+    builder.add_transfers(batch)
+    builder.finish_part("", batch.summaries)
     layout = builder.finish_snapshot(
         snapshot=previous.snapshot + 1 if previous else 1,
         new_row_start=base.layout.transfers.row_count if base else 0,

@@ -50,16 +50,19 @@ class RowSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
         )
 
 
-def summarize_rows(columns: Mapping[str, NDArray[Any]]) -> RowSummary:
-    """Return the summary of converted transfer `columns`, which are keyed by role."""
+def summarize_rows(
+    columns: Mapping[str, NDArray[Any]], row_counts: Sequence[int]
+) -> list[RowSummary]:
+    """Summarize each run of `row_counts` rows of converted transfer `columns`, keyed by role."""
     hashes = np.zeros(len(columns["src"]), np.uint64)
     for role in _DIGESTED_ROLES:
         if (values := columns.get(role)) is not None:
             values = view_read_only(values)
             _mix_column(values, values.view(f"u{values.itemsize}"), hashes)
     times = view_read_only(columns.get("timestamp", np.empty(0)))
-    hash_sum, weighted_hash_sum = map(int, _sum_hashes(hashes))
-    return RowSummary(len(hashes), hash_sum, weighted_hash_sum, *_count_times(times))
+    fields = np.empty((len(row_counts), 5), np.uint64)
+    _summarize_runs(hashes, times, np.cumsum([0, *row_counts]), fields)
+    return [RowSummary(count, *row) for count, row in zip(row_counts, fields.tolist(), strict=True)]
 
 
 def classify_times(summaries: Sequence[RowSummary]) -> TimeKind | None:
@@ -82,6 +85,20 @@ def _mix_column(values: NDArray[Any], words: NDArray[Any], hashes: NDArray[np.ui
     for row in range(len(hashes)):
         word = np.uint64(words[row]) if values[row] == values[row] else np.uint64(1)
         hashes[row] = mix_bits(hashes[row] ^ word)
+
+
+@compile_kernel
+def _summarize_runs(
+    hashes: NDArray[np.uint64],
+    times: NDArray[np.float64],
+    bounds: NDArray[np.int64],
+    fields: NDArray[np.uint64],
+) -> None:
+    """Fill row i of `fields` with the last five fields of the summary of `bounds[i : i + 2]`."""
+    for index, row in enumerate(fields):
+        start, stop = bounds[index], bounds[index + 1]
+        row[0], row[1] = _sum_hashes(hashes[start:stop])
+        row[2], row[3], row[4] = _count_times(times[start:stop])
 
 
 @compile_kernel

@@ -22,15 +22,15 @@ from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.changes import IngestedSource, count_rows
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.ingest.problems import InputProblem, read_problems, report_problems
-from fedspectra.graph.ingest.reading import ChangeReader, recycle_memory
+from fedspectra.graph.ingest.reading import apply_change, recycle_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
 from fedspectra.graph.storage.layout import READER_VERSION, iter_references
 from fedspectra.graph.storage.mappings import FileMappings
 from fedspectra.graph.storage.records import (
+    RecordCache,
     SnapshotRecord,
     read_overlay,
-    read_record,
     write_overlay,
     write_record,
 )
@@ -62,6 +62,7 @@ class GraphStore:
         sync_directory(directory)
         self._verifier = ArrayVerifier(self._arrays)
         self._mappings = FileMappings()
+        self._records = RecordCache()
         self._plan: IngestPlan | None = None
         self._latest: Graph | None = None
         self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
@@ -125,7 +126,7 @@ class GraphStore:
             if record_path is None:
                 raise StorageError(f"{self.directory}: graph version {version} is not stored.")
             graph = self._open_graphs.get(snapshot_id) or self._open_record(
-                read_record(record_path)
+                self._records.read_record(record_path)
             )
             if overlay_path:
                 graph = graph.with_overlay(read_overlay(overlay_path))
@@ -204,8 +205,8 @@ class GraphStore:
         with self._lock_file("delete.lock", fcntl.LOCK_EX):
             self._delete_arrays_unless_compacting()
         with recycle_memory(change), self._write_arrays() as storage:
-            builder = SnapshotBuilder(storage, base)
-            ingested = ChangeReader(builder, plan, change).read_parts(storage)
+            builder = SnapshotBuilder(storage, base, accepts_updates=plan.source.account_updates)
+            ingested = apply_change(builder, plan, change, storage)
             peaks = plan.check_sizes(record.peaks if record else {}, ingested)
             storage.start_sync()
             kept_names = {part.path for part in transfers.kept}
@@ -238,7 +239,7 @@ class GraphStore:
 
     def _read_latest_record(self) -> SnapshotRecord | None:
         paths = list(_list_versions(self._snapshots).values())
-        return read_record(paths[-1]) if paths else None
+        return self._records.read_record(paths[-1]) if paths else None
 
     def _open_latest(self, record: SnapshotRecord) -> Graph:
         graph = self._latest
@@ -263,7 +264,10 @@ class GraphStore:
                 self._delete_unreferenced_arrays()
 
     def _delete_unreferenced_arrays(self) -> None:
-        layouts = [read_record(path).layout for path in _list_versions(self._snapshots).values()]
+        layouts = [
+            self._records.read_record(path).layout
+            for path in _list_versions(self._snapshots).values()
+        ]
         names = {array.name for array in iter_references(tuple(layouts))}
         for path in self._arrays.iterdir():
             if path.name not in names:

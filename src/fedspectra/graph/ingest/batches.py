@@ -1,6 +1,7 @@
 """Canonical rows converted to the arrays that are stored. Any thread may convert a batch."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import mix_codes
+from fedspectra.graph.ids import export_values, mix_codes
 from fedspectra.graph.index.node_table import Lookup, NodeTable
 from fedspectra.graph.row_summary import RowSummary, summarize_rows
 from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
@@ -30,6 +31,10 @@ class LabelBatch(Batch):
     labels: NDArray[np.int16]
     label_times: NDArray[np.float64] | None
 
+    def get_label_times(self) -> NDArray[np.float64]:
+        """Return `label_times`, or NaN for each row if the batch has no such column."""
+        return np.full(self.row_count, np.nan) if self.label_times is None else self.label_times
+
 
 @dataclass(frozen=True)
 class AccountBatch(LabelBatch):
@@ -37,6 +42,19 @@ class AccountBatch(LabelBatch):
     id_file: NDArray[np.uint8]
     feature_names: tuple[str, ...]
     features: NDArray[np.float32]
+
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "AccountBatch":
+        ids = export_values(pl.Series(self.ids).filter(is_selected))
+        return replace(
+            self,
+            row_count=len(ids),
+            keys=self.keys[is_selected],
+            labels=self.labels[is_selected],
+            label_times=None if self.label_times is None else self.label_times[is_selected],
+            ids=ids,
+            id_file=_serialize_ids(ids),
+            features=self.features[is_selected],
+        )
 
 
 @dataclass(frozen=True)
@@ -46,7 +64,8 @@ class TransferBatch(Batch):
     optional_columns: dict[str, NDArray[Any]]
     bank_codes: dict[str, list[str]]
     """By column, the codes that its values index."""
-    summary: RowSummary
+    summaries: list[RowSummary]
+    """One for each part file that the batch has rows of."""
 
 
 def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
@@ -63,10 +82,6 @@ def _select_labels(rows: Rows, origin: str) -> LabelBatch:
 def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
     rows = extract_account_rows(frame, origin)
     labelled = _select_labels(rows, origin)
-    ids = pa.RecordBatch.from_arrays([rows.account_ids], ["account_id"])
-    id_file = pa.BufferOutputStream()
-    with pa.ipc.new_file(id_file, ids.schema) as writer:
-        writer.write_batch(ids)
     return AccountBatch(
         origin,
         len(rows),
@@ -74,15 +89,26 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
         labelled.labels,
         labelled.label_times,
         rows.account_ids,
-        np.frombuffer(id_file.getvalue(), np.uint8),
+        _serialize_ids(rows.account_ids),
         rows.feature_names,
         rows.features,
     )
 
 
-def convert_transfer_batch(frame: pl.DataFrame, origin: str, table: NodeTable) -> TransferBatch:
+def convert_transfer_batch(
+    frame: pl.DataFrame, origin: str, table: NodeTable, row_counts: Sequence[int] = ()
+) -> TransferBatch:
+    """Convert transfers of one part file, or of several that have `row_counts` rows."""
     rows = extract_transfer_rows(frame, origin)
     columns = {KEY_COLUMNS.get(role, role): values for role, values in rows.columns.items()}
     src, dst = (table.find_codes(columns.pop(role)) for role in ("src", "dst"))
-    summary = summarize_rows(rows.columns)
-    return TransferBatch(origin, len(rows), src, dst, columns, rows.bank_codes, summary)
+    summaries = summarize_rows(rows.columns, row_counts or [len(rows)])
+    return TransferBatch(origin, len(rows), src, dst, columns, rows.bank_codes, summaries)
+
+
+def _serialize_ids(ids: pa.Array) -> NDArray[np.uint8]:
+    """Return the bytes of an Arrow IPC file."""
+    batch, file = pa.RecordBatch.from_arrays([ids], ["account_id"]), pa.BufferOutputStream()
+    with pa.ipc.new_file(file, batch.schema) as writer:
+        writer.write_batch(batch)
+    return np.frombuffer(file.getvalue(), np.uint8)

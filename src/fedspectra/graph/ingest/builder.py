@@ -1,7 +1,9 @@
 """Construction of a snapshot's arrays from canonical frames."""
 
+import dataclasses
 import secrets
 from collections.abc import Collection, Iterable
+from functools import reduce
 
 import numpy as np
 import polars as pl
@@ -11,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.ingest.account_updates import apply_updates
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBatch
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.storage.arrays import ArrayStorage
@@ -34,16 +37,22 @@ MAX_TRANSFER_COUNT = 2**31 - 1
 
 
 class SnapshotBuilder:
-    """Appends batches to the tables of `base`, or to empty tables."""
+    """Appends batches to the tables of `base`, or to empty tables.
 
-    def __init__(self, storage: ArrayStorage, base: LoadedSnapshot | None) -> None:
+    With `accepts_updates`, a repeated account replaces its earlier row instead of being an error.
+    """
+
+    def __init__(
+        self, storage: ArrayStorage, base: LoadedSnapshot | None, *, accepts_updates: bool = False
+    ) -> None:
+        self._accepts_updates = accepts_updates
+        self._updates: list[AccountBatch] = []
         self._storage = storage
         layout = base.layout if base else None
         self.accounts = layout.accounts if layout else None
         self.labels = layout.labels if layout else None
         self.transfers = layout.transfers if layout else None
         self.parts = list(layout.parts) if layout else []
-        self._part_rows = RowSummary()
         self._bank_indices = {
             code: index for index, code in enumerate(layout.bank_codes if layout else ("",))
         }
@@ -104,10 +113,17 @@ class SnapshotBuilder:
             id_batch_ends=storage.create_array("account_id_batch_ends", np.int64),
         )
         _check_columns(batch.origin, batch.feature_names, accounts.feature_names)
-        features = batch.features
         if batch.feature_names != accounts.feature_names:
-            features = features[:, [*map(batch.feature_names.index, accounts.feature_names)]]
+            order = [*map(batch.feature_names.index, accounts.feature_names)]
+            batch = dataclasses.replace(batch, features=batch.features[:, order])
         nodes = self._assign_nodes(batch.keys, batch.origin)
+        if self._accepts_updates:
+            is_new = (
+                ~self.find_accounts(batch.keys) & pl.Series(nodes).is_first_distinct().to_numpy()
+            )
+            if not is_new.all():
+                self._updates.append(batch.select_rows(~is_new))
+                batch, nodes = batch.select_rows(is_new), nodes[is_new]
         self._assign_account_rows(accounts, batch.ids, nodes, batch.origin)
         ids = storage.append_values(accounts.ids, batch.id_file)
         self.accounts = replace(
@@ -115,7 +131,7 @@ class SnapshotBuilder:
             nodes=storage.append_values(accounts.nodes, nodes),
             labels=storage.append_values(accounts.labels, batch.labels),
             label_times=self._append_label_times(accounts, batch),
-            features=storage.append_values(accounts.features, features),
+            features=storage.append_values(accounts.features, batch.features),
             ids=ids,
             id_batch_ends=storage.append_values(accounts.id_batch_ends, np.array([ids.length])),
         )
@@ -158,16 +174,20 @@ class SnapshotBuilder:
             for name, array in transfers.columns.items()
         }
         self.transfers = replace(transfers, columns=columns)
-        self._part_rows = self._part_rows.append_rows(batch.summary)
 
-    def finish_part(self, name: str) -> None:
-        """Record that the transfers added since the last call come from the file `name`."""
-        self.parts.append(PartLayout(name, self._part_rows))
-        self._part_rows = RowSummary()
+    def finish_part(self, name: str, summaries: Iterable[RowSummary]) -> None:
+        """Record that the next transfers, which have `summaries`, are from the file `name`."""
+        self.parts.append(PartLayout(name, reduce(RowSummary.append_rows, summaries, RowSummary())))
 
     def finish_snapshot(self, snapshot: int, new_row_start: int) -> SnapshotLayout:
         """Index the added transfers. Both tables must have received a batch or have a base."""
         assert self.accounts is not None and self.transfers is not None
+        if self._updates:
+            nodes = self.node_table.find_nodes(
+                np.concatenate([batch.keys for batch in self._updates])
+            )
+            rows = self._account_rows.values[nodes]
+            self.accounts = apply_updates(self._storage, self.accounts, self._updates, rows)
         return SnapshotLayout(
             snapshot,
             digest_key=secrets.token_bytes(32),
@@ -185,13 +205,12 @@ class SnapshotBuilder:
         self, table: AccountsLayout | LabelsLayout, batch: LabelBatch
     ) -> ArrayReference | None:
         """Return the label times of `table` and `batch`, or None if neither has the column."""
-        array, times = table.label_times, batch.label_times
-        if array is None and times is None:
+        array = table.label_times
+        if array is None and batch.label_times is None:
             return None
         storage = self._storage
         array = array or storage.save_array("label_times", np.full(table.labels.length, np.nan))
-        times = np.full(batch.row_count, np.nan) if times is None else times
-        return storage.append_values(array, times)
+        return storage.append_values(array, batch.get_label_times())
 
     def _assign_bank_indices(self, codes: list[str], origin: str) -> NDArray[np.uint16]:
         known = self._bank_indices

@@ -61,17 +61,24 @@ class TableChange:
 SourceChange = dict[TableName, TableChange]
 
 
+def has_corrections(source: BankSource, table: TableName) -> bool:
+    """Return whether a row of `table` can replace an earlier one, so that their order matters."""
+    return table == "labels" or (table == "accounts" and source.account_updates)
+
+
 def list_table(source: BankSource, table: TableName) -> list[Part]:
     """Return the current files of `table`, in the order in which they are read."""
-    if table != "labels":
-        return list_parts(getattr(source, table))
-    # A correction must follow the label that it corrects, whatever the names of their files.
-    paths = (source.labels,) if isinstance(source.labels, Path) else source.labels or ()
-    listings = (list_parts(path, may_be_empty=True) for path in paths)
+    location = getattr(source, table) or ()
+    if not has_corrections(source, table):
+        return list_parts(location)
+    # A correction must follow the row that it corrects, whatever the names of their files.
+    paths = (location,) if isinstance(location, Path) else location
+    listings = (list_parts(path, may_be_empty=table == "labels") for path in paths)
     return [part for parts in listings for part in sorted(parts, key=attrgetter("modified_ns"))]
 
 
 def compare_table(
+    source: BankSource,
     table: TableName,
     parts: Sequence[Part],
     ingested: tuple[IngestedPart, ...],
@@ -96,7 +103,7 @@ def compare_table(
             is_incremental &= old.row_count == 0 or (may_expire and old.path not in current)
     added = dict(valid)
     kept_files = tuple(added.pop(old.path) for old in kept if old.path in added)
-    if table == "labels":
+    if has_corrections(source, table):
         is_incremental &= [*kept_files, *added.values()] == [*valid.values()]
     if not is_incremental:
         return TableChange(ingested, (), tuple(valid.values()))

@@ -1,8 +1,9 @@
 """Checks of a sample of transfers against the accounts table."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
+from itertools import compress
 
 import numpy as np
 import polars as pl
@@ -15,6 +16,7 @@ from fedspectra.graph.tables import TableOptions
 from fedspectra.graph.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
 
 _SAMPLE_SIZE = 128
+_SAMPLE_SIZE_IN_GROUP = 8
 _MIN_ROW_COUNT = 5
 _MIN_SHARE = 0.1
 _SHAPE_LIMIT = 4
@@ -28,42 +30,49 @@ class EndpointChecker:
 
     def check_transfers(self, transfers: pl.DataFrame, origin: str) -> None:
         """Raise `EndpointError` for misspelled account ids, or for rows of statements."""
-        sample = transfers.sample(min(_SAMPLE_SIZE, len(transfers)), seed=0)
-        is_account = {role: self._find_accounts(sample[role]) for role in ("src", "dst")}
-        if self._options.id_matching is None:
-            for role, is_matched in is_account.items():
-                self._check_spelling(sample[role], is_matched, origin)
-        # A later, small part can consist of refunds.
-        is_first = not (self._builder.transfers and self._builder.transfers.row_count)
-        if is_first and "amount" in sample.columns and not self._options.negative_amounts:
-            negative_count = np.count_nonzero(sample["amount"].to_numpy() < 0)
-            least_share, greatest_share = sorted(values.mean() for values in is_account.values())
-            is_one_sided = greatest_share == 1 and least_share < 1 - _MIN_SHARE
-            if is_one_sided and negative_count >= max(
-                _MIN_ROW_COUNT, MIN_NEGATIVE_SHARE * len(sample)
-            ):
+        sample = _sample_rows(transfers, [len(transfers)], _SAMPLE_SIZE)
+        for role in ("src", "dst"):
+            misspelled = self._find_misspelled(sample[role])
+            if len(misspelled) >= max(_MIN_ROW_COUNT, _MIN_SHARE * len(sample)):
                 raise EndpointError(
-                    f"{origin}: {negative_count / len(sample):.0%} of the amounts are negative and "
-                    f"one endpoint column has only the bank's own accounts, {STATEMENT_ADVICE}"
+                    f"{origin}: {len(misspelled) / len(sample):.0%} of the {role} ids are accounts "
+                    f"only under another spelling, such as {misspelled[0]}. Pass --id-matching "
+                    "loose to disregard case, punctuation and leading zeros, or --id-matching "
+                    "exact if these ids are different."
+                )
+        # A later, small part can consist of refunds.
+        if self._is_first() and "amount" in sample.columns and not self._options.negative_amounts:
+            count = np.count_nonzero(sample["amount"].to_numpy() < 0)
+            shares = sorted(self._find_accounts(sample[role]).mean() for role in ("src", "dst"))
+            is_one_sided = shares[0] < 1 - _MIN_SHARE and shares[1] == 1
+            if is_one_sided and count >= max(_MIN_ROW_COUNT, MIN_NEGATIVE_SHARE * len(sample)):
+                raise EndpointError(
+                    f"{origin}: {count / len(sample):.0%} of the amounts are negative and one "
+                    f"endpoint column has only the bank's own accounts, {STATEMENT_ADVICE}"
                 )
 
-    def _check_spelling(self, ids: pl.Series, is_matched: NDArray[np.bool_], origin: str) -> None:
-        min_count = max(_MIN_ROW_COUNT, _MIN_SHARE * len(ids))
-        unmatched = ids.filter(~is_matched).cast(pl.String).to_list()
-        if len(unmatched) < min_count or not self._templates:
-            return
-        if ids.dtype.is_integer() and self._account_ids.dtype.is_integer():
-            return
-        spellings = [_list_spellings(text, self._templates) for text in unmatched]
-        is_found = self._find_accounts(pl.Series([text for row in spellings for text in row]))
-        rows, columns = np.nonzero(is_found.reshape(len(spellings), -1))
-        if (count := len(set(rows))) >= min_count:
-            raise EndpointError(
-                f"{origin}: {count / len(ids):.0%} of the {ids.name} ids are accounts only under "
-                f"another spelling, such as {unmatched[rows[0]]!r} for "
-                f"{spellings[rows[0]][columns[0]]!r}. Pass --id-matching loose to disregard case, "
-                "punctuation and leading zeros, or --id-matching exact if these ids are different."
-            )
+    def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:
+        """Return whether the parts in `transfers`, of `row_counts` rows, need a check each."""
+        sample = _sample_rows(transfers, row_counts, _SAMPLE_SIZE_IN_GROUP)
+        return self._is_first() or any(
+            self._find_misspelled(sample[role]) for role in ("src", "dst")
+        )
+
+    def _is_first(self) -> bool:
+        return not (self._builder.transfers and self._builder.transfers.row_count)
+
+    def _find_misspelled(self, ids: pl.Series) -> list[str]:
+        """Return "ID for ACCOUNT" for each of `ids` that is an account only if it is respelled."""
+        are_integers = ids.dtype.is_integer() and self._account_ids.dtype.is_integer()
+        if self._options.id_matching or are_integers:
+            return []
+        unmatched = ids.filter(~self._find_accounts(ids)).cast(pl.String).to_list()
+        pairs = [
+            (text, new) for text in {*unmatched} for new in _list_spellings(text, self._templates)
+        ]
+        is_account = self._find_accounts(pl.Series([new for _, new in pairs], dtype=pl.String))
+        accounts = dict(compress(pairs, is_account))
+        return [f"{text!r} for {accounts[text]!r}" for text in unmatched if text in accounts]
 
     def _find_accounts(self, ids: pl.Series) -> NDArray[np.bool_]:
         return self._builder.find_accounts(compute_node_keys(ids))
@@ -77,6 +86,16 @@ class EndpointChecker:
         """Some account ids that differ in their length or punctuation."""
         ids = self._account_ids.cast(pl.String)
         return list({re.sub(r"[^\W_]", "0", text): text for text in ids}.values())[:_SHAPE_LIMIT]
+
+
+def _sample_rows(frame: pl.DataFrame, row_counts: Sequence[int], size: int) -> pl.DataFrame:
+    """Return up to `size` rows, spread over each run of `row_counts` rows of `frame`."""
+    counts = np.array(row_counts)[:, None]
+    # Equal distances could select only the debits of alternating debits and credits.
+    offsets = (np.arange(size) + np.random.default_rng(0).random(size)) * np.maximum(counts, size)
+    offsets = (offsets / size).astype(np.int64)
+    rows: NDArray[np.int64] = (counts.cumsum(axis=0) - counts + offsets)[offsets < counts]
+    return frame[rows]
 
 
 def _list_spellings(text: str, templates: Iterable[str]) -> list[str]:

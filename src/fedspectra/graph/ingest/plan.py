@@ -111,7 +111,7 @@ class IngestPlan:
 
     def _compare_table(self, table: TableName) -> TableChange:
         ingested = self.ingested.get_parts(table)
-        return compare_table(table, self.parts[table], ingested, self.invalid_parts)
+        return compare_table(self.source, table, self.parts[table], ingested, self.invalid_parts)
 
     def _inherit_problems(self, previous: "IngestPlan") -> None:
         retried = {"unreadable"}
@@ -124,7 +124,7 @@ class IngestPlan:
             ingested = self.ingested.get_parts(table)
             is_unchanged = parts == previous.parts[table] and not causes & retried
             is_unchanged &= ingested == previous.ingested.get_parts(table)
-            change = compare_table(table, parts, ingested, inherited)
+            change = compare_table(self.source, table, parts, ingested, inherited)
             # A part can be invalid because of another, such as one with the same account.
             if is_unchanged or (change.kept and table == "transfers"):
                 self.invalid_parts |= {

@@ -1,5 +1,6 @@
 """The files that publish a snapshot or an overlay."""
 
+from functools import lru_cache
 from pathlib import Path
 
 import msgspec
@@ -44,7 +45,18 @@ def write_record(directory: Path, record: SnapshotRecord) -> None:
     write_atomically(directory / name, msgspec.json.encode(envelope))
 
 
-def read_record(path: Path) -> SnapshotRecord:
+class RecordCache:
+    """The last few records that were read. One with 8,064 part files has 3 MB."""
+
+    def __init__(self) -> None:
+        self._read_version = lru_cache(4)(lambda path, *identity: _read_record(path))
+
+    def read_record(self, path: Path) -> SnapshotRecord:
+        status = path.stat()
+        return self._read_version(path, status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+def _read_record(path: Path) -> SnapshotRecord:
     try:
         envelope = msgspec.json.decode(path.read_bytes(), type=_Envelope)
     except msgspec.DecodeError as error:

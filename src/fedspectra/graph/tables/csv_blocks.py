@@ -58,6 +58,15 @@ def split_blocks(
             yield block[: scan.rows_end]
 
 
+@compile_kernel
+def count_lines(text: NDArray[np.uint8]) -> int:
+    """Return the number of lines of `text` that are terminated and not empty."""
+    count = 0
+    for index in range(len(text) - 1):
+        count += _is_line_end(text[index + 1]) > _is_line_end(text[index])
+    return count
+
+
 def _create_error(text: NDArray[np.uint8], problem: str) -> csv.Error:
     start = text[:80].tobytes().decode(errors="replace")
     return csv.Error(f"the row that starts with {start!r} {problem}")
@@ -151,4 +160,4 @@ def _scan_rows(
 
 @compile_kernel
 def _is_line_end(character: int) -> bool:
-    return character in (_LINE_FEED, _CARRIAGE_RETURN)
+    return (character == _LINE_FEED) | (character == _CARRIAGE_RETURN)

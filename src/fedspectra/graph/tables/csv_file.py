@@ -16,7 +16,8 @@ import pyarrow.csv
 
 from fedspectra.graph.tables.columns import normalize_name, number_repeated_names
 from fedspectra.graph.tables.context import Decoder, FileContext
-from fedspectra.graph.tables.csv_blocks import split_blocks
+from fedspectra.graph.tables.csv_blocks import count_lines, split_blocks
+from fedspectra.graph.tables.parts import Part, open_part, wait_until_settled
 from fedspectra.graph.tables.source import TableOptions
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
@@ -60,10 +61,34 @@ class CsvFile:
         with self._translate_errors(), pa.input_stream(self._path, self._compression) as source:
             stream = pa.transcoding_input_stream(source, self._encoding, "utf-8")
             stream.read(len(self._prefix))
-            for block in split_blocks(
-                stream, self.separator, len(self.names), self._quoting, _BLOCK_SIZE
-            ):
+            for block in self._split_blocks(stream, _BLOCK_SIZE):
                 yield partial(self._parse_block, block, columns)
+
+    def read_together(
+        self, parts: Sequence[Part], columns: Sequence[str], context: FileContext
+    ) -> tuple[pl.DataFrame, list[int]]:
+        """Return `columns` of all `parts`, and their row counts.
+
+        This file must be the first. All need the same first line, and then one row per line.
+        """
+        contents = []
+        with self._translate_errors():
+            for part in parts:
+                wait_until_settled(part, context.options.settle_seconds)
+                source = pa.input_stream(open_part(part), self._compression)
+                content = pa.transcoding_input_stream(source, self._encoding, "utf-8").read()
+                contents.append(content if content.endswith(b"\n") else content + b"\n")
+            text = b"".join(contents)
+            blocks = self._split_blocks(pa.BufferReader(text), len(text) + 1)
+            frame = self._parse_block(next(blocks), columns, context)
+        header = text[: text.index(b"\n") + 1]
+        row_counts = [count_lines(np.frombuffer(content, np.uint8)) - 1 for content in contents]
+        if len(frame) != sum(row_counts) or not all(other.startswith(header) for other in contents):
+            raise InputError(f"{self._path}: the following parts do not have the same layout.")
+        return frame, row_counts
+
+    def _split_blocks(self, stream: pa.NativeFile, block_size: int) -> Iterator[pa.Buffer]:
+        return split_blocks(stream, self.separator, len(self.names), self._quoting, block_size)
 
     def _parse_block(
         self, block: pa.Buffer, columns: Sequence[str], context: FileContext

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from fedspectra.graph.tables.context import Decoder, FileContext
-from fedspectra.graph.tables.parts import MEMORY_POOL
+from fedspectra.graph.tables.parts import MEMORY_POOL, Part, open_part
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 
 _MAGIC = b"PAR1"
@@ -70,6 +70,22 @@ class ParquetFile:
                 yield partial(lambda frame, context: frame, frame)
             _check_row_count(row_count, sum(sizes))
 
+    def read_together(
+        self, parts: Sequence[Part], columns: Sequence[str], context: FileContext
+    ) -> tuple[pl.DataFrame, list[int]]:
+        """Return `columns` of all `parts`, which need this file's schema, and their row counts."""
+        tables = []
+        with _translate_errors(self._path):
+            for part in parts:
+                reader, indices = _open_reader(open_part(part), None, columns)
+                if self._metadata is None or not reader.metadata.schema.equals(
+                    self._metadata.schema
+                ):
+                    raise InputError(f"{part.name}: the schema is not that of {self._path}.")
+                tables.append(reader.read_all(indices, use_threads=False))
+                _check_row_count(len(tables[-1]), reader.metadata.num_rows)
+            return _import_table(pa.concat_tables(tables).combine_chunks()), [*map(len, tables)]
+
     def _stream_frames(self, columns: Sequence[str], batch_size: int) -> Iterator[pl.DataFrame]:
         if self._metadata is None:
             scan = _scan_file(self._path).select(pl.nth([*map(self.names.index, columns)]))
@@ -77,7 +93,9 @@ class ParquetFile:
             yield next(frames, scan.clear().collect())
             yield from frames
         else:
-            reader, indices = self._open_reader(columns, _STREAM_BUFFER_BYTES)
+            reader, indices = _open_reader(
+                self._file, self._metadata, columns, _STREAM_BUFFER_BYTES
+            )
             groups = range(self._metadata.num_row_groups)
             yield from map(_import_table, reader.iter_batches(batch_size, groups, indices))
 
@@ -85,27 +103,31 @@ class ParquetFile:
         self, groups: range, row_count: int, columns: Sequence[str], context: FileContext
     ) -> pl.DataFrame:
         with _translate_errors(self._path):
-            reader, indices = self._open_reader(columns)
+            reader, indices = _open_reader(self._file, self._metadata, columns)
             table = reader.read_row_groups(groups, indices, use_threads=False)
             _check_row_count(len(table), row_count)
             return _import_table(table)
 
-    def _open_reader(
-        self, columns: Sequence[str], buffer_size: int = 0
-    ) -> tuple[pyarrow.parquet.ParquetReader, list[int]]:
-        """Return a reader for one thread, and the indices of the leaves of `columns`."""
-        reader = pyarrow.parquet.ParquetReader(MEMORY_POOL)
-        reader.open(
-            self._file,
-            metadata=self._metadata,
-            pre_buffer=False,
-            buffer_size=buffer_size,
-            binary_type=pa.binary_view(),
-            coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
-            arrow_extensions_enabled=True,
-            page_checksum_verification=True,
-        )
-        return reader, [i for i, path in enumerate(reader.column_paths) if path[0] in columns]
+
+def _open_reader(
+    file: pa.NativeFile,
+    metadata: pyarrow.parquet.FileMetaData | None,
+    columns: Sequence[str],
+    buffer_size: int = 0,
+) -> tuple[pyarrow.parquet.ParquetReader, list[int]]:
+    """Return a reader for one thread, and the indices of the leaves of `columns`."""
+    reader = pyarrow.parquet.ParquetReader(MEMORY_POOL)
+    reader.open(
+        file,
+        metadata=metadata,
+        pre_buffer=False,
+        buffer_size=buffer_size,
+        binary_type=pa.binary_view(),
+        coerce_int96_timestamp_unit="us",  # Nanoseconds overflow after the year 2262.
+        arrow_extensions_enabled=True,
+        page_checksum_verification=True,
+    )
+    return reader, [i for i, path in enumerate(reader.column_paths) if path[0] in columns]
 
 
 def _import_table(table: pa.Table | pa.RecordBatch) -> pl.DataFrame:

@@ -70,6 +70,8 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Whether ids that differ only in case, punctuation or leading zeros are equal ("loose")."""
     negative_amounts: bool = False
     """Read negative amounts as they are, also if the rows look like a statement's."""
+    account_updates: bool = False
+    """A later row of an account replaces the earlier one, instead of being an error."""
     settle_seconds: float = 2.0
     """A CSV file has no end marker, so it is read only after it is unmodified for this long."""
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import cached_property, lru_cache, partial
 
 import msgspec
+import numpy as np
 import polars as pl
 
 from fedspectra.graph.tables.columns import Header, get_required_names, normalize_name
@@ -78,6 +79,21 @@ class OpenPart:
         columns = [name for name in self.converter.columns if name not in self._partition]
         for decode in self._file.iter_decoders(columns):
             yield partial(self._add_partition_columns, decode) if self._partition else decode
+
+    def read_together(self, parts: Sequence[Part]) -> tuple[pl.DataFrame, list[int]]:
+        """Return one canonical frame of `parts`, of which this is the first, and their row counts.
+
+        Raise `InputError` if a part is invalid, or differs from this one in its layout or formats.
+        """
+        columns = [name for name in self.converter.columns if name not in self._partition]
+        with translate_read_errors(parts[0]):
+            frame, row_counts = self._file.read_together(parts, columns, self.context)
+        for name in self._partition.keys() & self.converter.columns:
+            values = pl.Series(name, [dict(part.partition)[name] for part in parts], pl.String)
+            frame = frame.with_columns(values.gather(np.arange(len(parts)).repeat(row_counts)))
+        for part in parts:
+            check_unchanged(part)
+        return self.converter.convert_batch(frame, self.context), row_counts
 
     def _add_partition_columns(self, decode: Decoder, context: FileContext) -> pl.DataFrame:
         columns = (pl.lit(value, pl.String).alias(name) for name, value in self._partition.items())
