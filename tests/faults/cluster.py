@@ -23,7 +23,7 @@ from tests.faults.history import Genesis, HistoryWriter, Outage
 from tests.faults.load import LoadProcess, Workload
 from tests.faults.network import Address, Network, find_socket_owner
 from tests.faults.observer import Observer, wait_until
-from tests.faults.processes import ControlledProcess
+from tests.faults.processes import REPOSITORY_DIRECTORY, ControlledProcess
 from tests.faults.replica import Replica
 from tests.faults.workload import create_parameters
 
@@ -57,6 +57,8 @@ class ClusterSettings:
     uses_proxies: bool = False
     """Whether replicas reach each other through `Cluster.network`, which partitions need."""
     seeded_bug: str | None = None
+    source_tree: Path = REPOSITORY_DIRECTORY
+    """The working directory of the replicas, which selects their release."""
 
 
 def write_consortium(
@@ -110,6 +112,7 @@ class Cluster:
             self.replicas.append(
                 Replica(self.directory, address.name, etcd_binary, proxy_ports, bug)
             )
+            self.replicas[-1].source_tree = self.settings.source_tree
         await self.recover_replicas()
 
     async def start_load(self, workload: Workload, process_count: int = 2) -> None:

@@ -22,6 +22,7 @@ class ControlledProcess:
 
     def __init__(self, module: str, arguments: list[str], log_path: Path) -> None:
         self.log_path = log_path
+        self.source_tree = REPOSITORY_DIRECTORY
         self.failpoint_reached = asyncio.Event()
         self._command = [sys.executable, "-m", module, *arguments]
         self._process: asyncio.subprocess.Process | None = None
@@ -42,7 +43,8 @@ class ControlledProcess:
     async def start(self) -> None:
         self._process = await asyncio.create_subprocess_exec(
             *self._command,
-            cwd=REPOSITORY_DIRECTORY,
+            cwd=self.source_tree,
+            env={**os.environ, "PYTHONPATH": str(self.source_tree)},
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,

@@ -1,0 +1,81 @@
+"""Upgrades of the replicas of a consortium that the released commit created and ran."""
+
+from tests.faults import checker
+from tests.faults.load import LoadProcess, Workload
+from tests.faults.observer import wait_until
+from tests.faults.processes import REPOSITORY_DIRECTORY
+from tests.upgrade.releases import (
+    read_latest_manifest,
+    restart_process,
+    run_command,
+    run_released_cluster,
+    verify_cluster,
+)
+
+
+async def start_released_load(cluster, tree):
+    clients = list(cluster.settings.account_counts)
+    for index in range(2):
+        cluster.loads.append(LoadProcess(cluster.directory, clients[index::2], Workload()))
+        await restart_process(cluster.loads[-1], tree)
+    await cluster.wait_for_commits(3)
+
+
+async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migration(
+    tmp_path, released_tree, monkeypatch
+):
+    # The checker knows only the current rules, so each release's `verify` checks the weights.
+    monkeypatch.setitem(checker.PROMISES, "auditable_and_private", (checker.check_traffic,))
+    async with run_released_cluster(tmp_path, released_tree) as cluster:
+        await start_released_load(cluster, released_tree)
+        first, second, last = cluster.replicas
+        for replica in (first, second):
+            await restart_process(replica)
+            await cluster.wait_until_ready(replica)
+            await cluster.wait_for_commits(3)
+            assert "weighting_rules" not in await read_latest_manifest(cluster)
+        await verify_cluster(cluster, released_tree)
+
+        for replica in (first, second):
+            replica.send_command(
+                "arm_failpoint", step="replicate_version", moment="after", action="crash"
+            )
+        await last.kill()
+        await wait_until(
+            "a replica dies in the first new commit",
+            lambda: not (first.is_running and second.is_running),
+        )
+        for replica in cluster.replicas:
+            await restart_process(replica)
+        await cluster.wait_for_commits()
+        assert (await read_latest_manifest(cluster))["weighting_rules"] == 2
+
+        await restart_process(last, released_tree)
+        await wait_until("the released replica exits", lambda: last.has_failed)
+        await restart_process(last)
+        assert "has format version 3, expected 2" in last.log_path.read_text()
+        await restart_process(cluster.loads[0])
+        await cluster.wait_until_ready(last)
+        await cluster.wait_for_contributions()
+        assert "were weighed by earlier rules" in await verify_cluster(cluster)
+        assert await cluster.check_promises() == []
+
+
+async def test_released_backup_restores_with_every_version(tmp_path, released_tree):
+    async with run_released_cluster(tmp_path, released_tree) as cluster:
+        await start_released_load(cluster, released_tree)
+        await run_command(
+            released_tree, "backup", tmp_path / "kits" / "operator", tmp_path / "backup"
+        )
+        for replica in cluster.replicas:
+            await replica.destroy()
+            replica.source_tree = REPOSITORY_DIRECTORY
+
+        options = f"--backup={tmp_path / 'backup'}", "--version-floor=1000"
+        restore = await cluster.replicas[0].start_restore(*options)
+        output, _ = await restore.communicate()
+
+        assert restore.returncode == 0, output
+        await cluster.recover_replicas()
+        await cluster.wait_for_contributions()
+        assert "Versions 1 to " in await verify_cluster(cluster)
