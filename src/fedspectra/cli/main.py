@@ -7,6 +7,7 @@ the coordinator start without loading PyTorch.
 import functools
 import os
 import sys
+from typing import Annotated
 
 import typer
 
@@ -55,6 +56,23 @@ _add_operator_command("rollback")(operator.roll_back_model)
 _add_operator_command("audit")(operator.print_audit_log)
 _add_operator_command("backup")(operator.back_up_cluster)
 _add_operator_command("restore")(coordinator.restore_cluster)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from fedspectra.protocol.wire import PROTOCOL_VERSION, RELEASE
+
+        print(f"fedspectra {RELEASE}, protocol version {PROTOCOL_VERSION}")
+        raise typer.Exit
+
+
+@app.callback()
+def _declare_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the release and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

@@ -16,6 +16,8 @@ from fedspectra.protocol.update import Update
 
 HEADER_FORMAT_VERSION = 1
 
+PROTOCOL_VERSION = 2
+"""Version 1, of release 0.1, lacks evidence and control totals, and is still served."""
 RELEASE = importlib.metadata.version("fedspectra")
 USER_AGENT = f"fedspectra/{RELEASE}"
 
