@@ -37,8 +37,8 @@ def skip_graph_version_check(check_graph_version):
 
 
 def publish_equal_weights(encode_weights):
-    async def encode_equal_weights(process):
-        weights = await encode_weights(process)
+    async def encode_equal_weights(process, *arguments):
+        weights = await encode_weights(process, *arguments)
         entries = msgspec.json.decode(weights.contributors.content, type=list[Contributor])
         entries = [msgspec.structs.replace(entry, weight=1 / len(entries)) for entry in entries]
         return msgspec.structs.replace(weights, contributors=encode_contributors(entries))

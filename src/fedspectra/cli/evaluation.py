@@ -75,9 +75,15 @@ def verify_versions(
     else:
         import asyncio
 
+        from fedspectra.client.operator.reconciliation import verify_reconciliation
         from fedspectra.client.operator.verification import verify_replica
 
         verifier = asyncio.run(verify_replica(target, kit, from_version))
+        if versions := asyncio.run(verify_reconciliation(target, kit, from_version)):
+            print(
+                f"Recomputed the reconciliation scores of versions {versions[0]} to {versions[-1]} "
+                "from the control totals."
+            )
     print(
         f"Verified {verifier.version_count:,} versions and {verifier.weight_count:,} weights: "
         "signature, hash chain, model digests, quorum, exactly-once, flags and weights."

@@ -20,6 +20,7 @@ from fedspectra.cli import (
     erasure,
     evaluation,
     operator,
+    reconciliation,
     simulation,
     status,
 )
@@ -37,6 +38,7 @@ app.command("inspect")(bank.inspect_files)
 app.command("client")(bank.start_client)
 app.command("predict")(bank.predict_accounts)
 app.command("erase")(erasure.erase_accounts)
+app.command("disagreements")(reconciliation.print_disagreements)
 app.command("generate")(datasets.generate_dataset)
 app.command("partition")(datasets.partition_graph)
 app.command("evaluate")(evaluation.evaluate_simulation)

@@ -56,6 +56,14 @@ def enroll_bank(
     request: Annotated[Path, typer.Argument(help="The bank's certificate request.")],
     account_count: Annotated[int, typer.Option(min=1, help="Accounts that the bank holds.")],
     output: Annotated[Path, typer.Option(help="Directory for the files to return to the bank.")],
+    bank_codes: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--bank-code",
+            help="A BIC or routing number by which other banks' files name it. Repeat for several; "
+            "they replace the bank's earlier codes.",
+        ),
+    ] = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Sign a bank's certificate request and record its account count. Repeat to change it."""
@@ -64,7 +72,9 @@ def enroll_bank(
     key_digest = call_operator(
         kit_directory,
         timeout,
-        lambda client: certificates.enroll_bank(client, bank_id, request, account_count, output),
+        lambda client: certificates.enroll_bank(
+            client, bank_id, request, account_count, output, bank_codes
+        ),
     )
     print(f"Enrolled {bank_id} with {account_count:,} accounts. Key digest: {key_digest}")
     print(f"Send the files in {output} to the bank.")

@@ -9,6 +9,7 @@ from fedspectra.learning.examples import Examples, ExampleSettings
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.store import StreamStore
+from fedspectra.signature.totals import Timeline, build_timeline
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -17,6 +18,8 @@ class DerivedData:
 
     stream: StreamReport = field(default_factory=StreamReport)
     examples: Examples | None = None
+    timeline: Timeline | None = None
+    """None unless the bank takes part in reconciliation."""
 
 
 class DerivedStores:
@@ -31,6 +34,7 @@ class DerivedStores:
         self._stream = StreamStore(state_directory / "stream")
         self._examples = open_example_store(state_directory)
         self._example_settings = example_settings
+        self._timeline: Timeline | None = None
 
     def record_snapshot(
         self, snapshot: Graph, previous: Graph | None, model_version: ModelVersion
@@ -48,6 +52,7 @@ class DerivedStores:
         incidents = model_version.entry.incidents if model_version.entry else None
         return DerivedData(
             stream=self._stream.record_snapshot(snapshot, incidents),
+            timeline=self._update_timeline(snapshot),
             examples=record_examples(
                 self._examples, snapshot, previous, model_version, self._example_settings
             ),
@@ -58,4 +63,9 @@ class DerivedStores:
         return DerivedData(
             stream=self._stream.load_report(snapshot),
             examples=self._examples.load_examples(),
+            timeline=self._update_timeline(snapshot),
         )
+
+    def _update_timeline(self, snapshot: Graph) -> Timeline | None:
+        self._timeline = timeline = build_timeline(snapshot, self._timeline)
+        return timeline

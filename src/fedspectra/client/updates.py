@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedspectra.client.examples import exclude_incidents
 from fedspectra.client.scored_graphs import ScoredGraph
+from fedspectra.client.totals import create_totals
 from fedspectra.learning import TrainingResult, train_update
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import STREAM_SOURCE
@@ -38,7 +39,8 @@ def create_update(
             pinned.graph, model_version.parameters, policy.model, policy.training, seed, examples
         )
     report = create_report(pinned, model_version.entry)
-    return Update(pinned.graph.version, result.delta, report, result.validation)
+    totals = create_totals(pinned, model_version, client_id)
+    return Update(pinned.graph.version, result.delta, report, result.validation, totals)
 
 
 def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport:

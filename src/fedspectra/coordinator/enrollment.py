@@ -10,6 +10,8 @@ from fedspectra.protocol.wire import RejectedError
 
 MAX_BANK_COUNT = 1000
 MAX_ACCOUNT_COUNT = 2**32 - 1
+MAX_BANK_CODE_COUNT = 256
+MAX_BANK_CODE_LENGTH = 64
 
 
 def validate_enrollment(
@@ -29,7 +31,26 @@ def validate_enrollment(
         raise InputError(
             f"bank {client_id!r} exceeds the limit of {MAX_BANK_COUNT} banks. Revoke one first."
         )
+    if len(enrollment.bank_codes) > MAX_BANK_CODE_COUNT:
+        raise InputError(
+            f"bank {client_id!r} has {len(enrollment.bank_codes)} bank codes; "
+            f"use {MAX_BANK_CODE_COUNT} at most."
+        )
+    for code in enrollment.bank_codes:
+        if not code.strip() or not code.isprintable() or len(code) > MAX_BANK_CODE_LENGTH:
+            raise InputError(
+                f"bank code {code!r} is invalid; "
+                f"use 1 to {MAX_BANK_CODE_LENGTH} printable characters."
+            )
+    codes = enrollment.list_codes(client_id)
     for name, other in others.items():
+        if (enrollment.bank_codes or other.bank_codes) and (
+            shared := codes & other.list_codes(name)
+        ):
+            raise InputError(
+                f"bank code {min(shared)!r} of {client_id!r} already names {name!r}. "
+                f"Enroll {name!r} again with other codes first."
+            )
         if other.key_digest == enrollment.key_digest:
             raise InputError(
                 f"the key of {client_id!r} is already enrolled as {name!r}. "
@@ -53,4 +74,5 @@ def describe_change(current: Enrollment | None, new: Enrollment) -> tuple[AuditA
         return "revoke", f"key {new.key_digest}"
     if current and new.baseline_acceptance_count > current.baseline_acceptance_count:
         return "accept-baseline", f"acceptance {new.baseline_acceptance_count}"
-    return "enroll", f"{new.account_count} accounts, key {new.key_digest}"
+    codes = f", bank codes {' '.join(new.bank_codes)}" if new.bank_codes else ""
+    return "enroll", f"{new.account_count} accounts, key {new.key_digest}{codes}"

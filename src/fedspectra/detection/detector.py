@@ -15,11 +15,12 @@ from fedspectra.detection.accumulation import (
 )
 from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
 from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
+from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE
 from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.detection.stream_statistics import CLOCK_SOURCE
 from fedspectra.detection.trust import compute_trust
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.evidence import STREAM_SOURCE, Interval
+from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, Interval
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.signature import Diagnosis
@@ -55,6 +56,13 @@ class Detector:
     ) -> list[Decision]:
         """Return the decision on each of `contributions`, at most one per bank."""
         banks = [self._copy_bank(each.client_id, accepted_baselines) for each in contributions]
+        contributions = [
+            # The coordinator scored these days before it knew of the acceptance.
+            replace(each, evidence=each.evidence | {DAILY_SOURCE: Evidence()})
+            if each.client_id in accepted_baselines
+            else each
+            for each in contributions
+        ]
         return [
             self._decide_contribution(contribution, bank, ())
             for contribution, bank in zip(contributions, banks, strict=True)

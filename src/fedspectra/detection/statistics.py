@@ -1,5 +1,6 @@
 """Every statistic that the detector accumulates. A score of any other name is ignored."""
 
+from fedspectra.detection.reconciliation.statistics import RECONCILIATION_STATISTICS
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import CLOCK_STATISTICS, STREAM_STATISTICS
 
@@ -8,6 +9,7 @@ STATISTICS: dict[str, Statistic] = {
     for statistic in (
         *STREAM_STATISTICS,
         *CLOCK_STATISTICS,
+        *RECONCILIATION_STATISTICS,
     )
 }
 SOURCES = frozenset(statistic.source for statistic in STATISTICS.values())

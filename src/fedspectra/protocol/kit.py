@@ -7,6 +7,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from fedspectra.pki.role import Role
+from fedspectra.protocol.bank_codes import normalize_bank_code
 from fedspectra.protocol.base import Digest, Message
 from fedspectra.protocol.errors import ConfigurationError, InputError
 
@@ -44,7 +45,7 @@ class Kit(Message, frozen=True, kw_only=True):
     replicas: tuple[ReplicaAddress, ...]
 
 
-class Enrollment(Message, frozen=True):
+class Enrollment(Message, frozen=True, omit_defaults=True):
     """What the consortium records about a bank."""
 
     account_count: int
@@ -55,6 +56,12 @@ class Enrollment(Message, frozen=True):
     """Increased each time an operator accepts the bank's current signature as its baseline."""
     change_count: int = 0
     """Increased by each change, so that a delayed request cannot undo a later one."""
+    bank_codes: tuple[str, ...] = ()
+    """Codes besides its id by which other banks' `src_bank` and `dst_bank` columns name it."""
+
+    def list_codes(self, client_id: str) -> set[str]:
+        """Return the normalized codes of this bank, whose id is `client_id`."""
+        return {normalize_bank_code(code) for code in (client_id, *self.bank_codes)}
 
 
 def format_url(host: str, port: int) -> str:

@@ -3,6 +3,8 @@
 MAX_MODEL_BYTES = 64 << 20
 MAX_METADATA_BYTES = 32 << 10
 """Size of the JSON that follows the tensors in an update."""
+MAX_TOTALS_BYTES = 512 << 10
+"""Size of the control totals that follow the JSON: enough for 1,000 members with their history."""
 MAX_CONTROL_BYTES = 1 << 20
 """Size of any request body that is not an update or a blob."""
 MAX_UPDATE_NORM = 1e9

@@ -35,6 +35,8 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     validation: ValidationMetrics
     evidence: dict[str, Evidence] = {}
     feed: FeedStatus | None = None
+    needs_history: bool = False
+    """Asks the bank to add its half hours and days to its next control totals."""
 
 
 class Contributor(Contribution, frozen=True, kw_only=True):

@@ -1,12 +1,13 @@
 """What a bank receives and produces in one round."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import Tensors
+from fedspectra.protocol.totals import ControlTotals, Disagreement, Members
 
 
 @dataclass(frozen=True)
@@ -18,6 +19,9 @@ class ModelVersion:
     parameters: Tensors
     entry: Contributor | None
     """The bank's entry in the version that counted its previous update, if that is known."""
+    members: Members = field(default_factory=dict)
+    disagreements: tuple[Disagreement, ...] = ()
+    """Where the bank's counts differ from its counterparties', while it is flagged."""
 
 
 @dataclass(frozen=True)
@@ -29,3 +33,4 @@ class Update:
     """Trained parameters minus the base version's parameters."""
     report: ScoreReport
     validation: ValidationMetrics
+    totals: ControlTotals | None = None

@@ -7,10 +7,12 @@ import msgspec
 
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.limits import MAX_METADATA_BYTES
 from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.totals import ControlTotals
 from fedspectra.protocol.unknown_fields import remove_unknown_fields
 from fedspectra.protocol.update import Update
 
@@ -24,6 +26,9 @@ USER_AGENT = f"fedspectra/{RELEASE}"
 KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"
 MODEL_LENGTH_HEADER = "Fedspectra-Model-Length"
 SIGNATURE_HEADER = "Fedspectra-Signature"
+
+_TOTALS_SEPARATOR = b"\0"
+"""Never occurs in JSON."""
 
 RejectionCode = Literal[
     "invalid",
@@ -83,6 +88,8 @@ class VersionNotice(Message, frozen=True, kw_only=True):
     """Seconds until the round that trains on this version starts."""
     entry: Contributor | None
     """The bank's entry in the version that counted its latest update."""
+    members_digest: Digest | None = None
+    """Changes with the reply to `/v1/members`."""
 
 
 class UpdateMetadata(Message, frozen=True, kw_only=True):
@@ -129,7 +136,7 @@ def format_update_id(client_id: ClientId, base_version: int) -> str:
 
 
 def encode_update(client_id: ClientId, base_version: int, update: Update) -> bytes:
-    """Return the request body of `update`: its tensors, followed by its `UpdateMetadata`."""
+    """Return the request body of `update`: its tensors, its `UpdateMetadata` and its totals."""
     metadata = UpdateMetadata(
         client_id=client_id,
         base_version=base_version,
@@ -137,7 +144,23 @@ def encode_update(client_id: ClientId, base_version: int, update: Update) -> byt
         report=update.report,
         validation=update.validation,
     )
-    return encode_tensors(update.delta) + msgspec.json.encode(metadata)
+    totals = _TOTALS_SEPARATOR + msgspec.msgpack.encode(update.totals) if update.totals else b""
+    return encode_tensors(update.delta) + msgspec.json.encode(metadata) + totals
+
+
+def decode_update_suffix(content: bytes) -> tuple[UpdateMetadata, ControlTotals | None]:
+    """Return what follows the tensors in an update, or raise `ProtocolError`."""
+    metadata, separator, totals = content.partition(_TOTALS_SEPARATOR)
+    if len(metadata) > MAX_METADATA_BYTES:
+        raise RejectedError(
+            "too_large",
+            f"the metadata has {len(metadata)} bytes; send {MAX_METADATA_BYTES} at most",
+        )
+    try:
+        decoded = msgspec.msgpack.decode(totals, type=ControlTotals) if separator else None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProtocolError(f"malformed ControlTotals: {error}") from error
+    return decode_message(metadata, UpdateMetadata), decoded
 
 
 def decode_message(content: bytes | memoryview | str, message_type: type[Decoded]) -> Decoded:

@@ -63,7 +63,7 @@ async def test_failure_of_the_weighing_process_names_its_cause(tmp_path):
         revoked_clients=(),
         metadata_offset=0,
     )
-    async with WeighingProcess(tmp_path) as process:
+    async with WeighingProcess(tmp_path, tmp_path) as process:
         with pytest.raises(UnavailableError, match="the detector state is damaged"):
             await process.start_round(start)
         await process.start_round(

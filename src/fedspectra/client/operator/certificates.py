@@ -1,5 +1,6 @@
 """A bank's certificate request, the operator's answer to it, and renewal."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -42,6 +43,7 @@ async def enroll_bank(
     request_path: Path,
     account_count: int,
     output_directory: Path,
+    bank_codes: Sequence[str] | None = None,
 ) -> Digest:
     """Enroll the key of a signing request, and write the public files of the bank's kit.
 
@@ -62,7 +64,7 @@ async def enroll_bank(
     authority = Authority.load(operator.kit_directory)
     key_digest = compute_key_digest(public_key)
     output_directory.mkdir(parents=True, exist_ok=True)
-    await operator.enroll(client_id, account_count, key_digest)
+    await operator.enroll(client_id, account_count, key_digest, bank_codes)
     files = {
         KIT_FILE: encode_kit(kit),
         layout.CERTIFICATE: encode_certificate(

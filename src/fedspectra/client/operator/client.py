@@ -2,6 +2,7 @@
 
 import base64
 import secrets
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -86,6 +87,14 @@ class OperatorClient:
             raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
         return content
 
+    async def list_totals_records(self) -> list[str]:
+        """Return the names of the private records since the latest checkpoint, oldest first."""
+        return await self._request_json("GET", "/v1/totals", list[str])
+
+    async def get_totals_file(self, name: str) -> bytes:
+        """Return a private file of reconciliation. An expired one raises `RejectedError`."""
+        return await self._request_bytes(f"/v1/totals/{name}")
+
     async def get_enrollments(self) -> dict[ClientId, Enrollment]:
         """Return the enrollment of every bank, revoked ones included."""
         return await self._request_json("GET", "/v1/enrollments", dict[ClientId, Enrollment])
@@ -94,8 +103,17 @@ class OperatorClient:
         """Return every operator change, in commit order."""
         return await self._request_json("GET", "/v1/audit", tuple[AuditRecord, ...])
 
-    async def enroll(self, client_id: ClientId, account_count: int, key_digest: Digest) -> None:
-        """Enroll a bank, enroll a revoked bank again, or change a bank's account count."""
+    async def enroll(
+        self,
+        client_id: ClientId,
+        account_count: int,
+        key_digest: Digest,
+        bank_codes: Sequence[str] | None = None,
+    ) -> None:
+        """Enroll a bank, enroll a revoked bank again, or change a bank's account count or codes.
+
+        If `bank_codes` is None, the bank keeps its codes.
+        """
         validate_name(client_id)
         current = (await self.get_enrollments()).get(client_id, Enrollment(0, key_digest))
         if current.key_digest != key_digest and not current.revoked:
@@ -103,8 +121,14 @@ class OperatorClient:
                 f"bank {client_id!r} is enrolled with another key. Choose another id, or revoke "
                 "the bank first to replace its key."
             )
+        codes = current.bank_codes if bank_codes is None else tuple(bank_codes)
         await self._change_enrollment(
-            client_id, current, account_count=account_count, key_digest=key_digest, revoked=False
+            client_id,
+            current,
+            account_count=account_count,
+            bank_codes=codes,
+            key_digest=key_digest,
+            revoked=False,
         )
 
     async def revoke(self, client_id: ClientId) -> None:

@@ -3,7 +3,15 @@
 import asyncio
 from collections import defaultdict
 
-from fedspectra.coordinator.api import metrics, monitoring, operator, peers, updates, versions
+from fedspectra.coordinator.api import (
+    metrics,
+    monitoring,
+    operator,
+    peers,
+    reconciliation,
+    updates,
+    versions,
+)
 from fedspectra.coordinator.api.context import ApiContext, Handler, Route
 from fedspectra.coordinator.api.limits import RequestAllowance
 from fedspectra.coordinator.api.progress import ProgressReporter
@@ -18,7 +26,16 @@ from fedspectra.protocol.wire import RejectedError
 
 _ROUTES: list[Route] = [
     route
-    for module in (updates, versions, peers, monitoring, metrics, operator, dashboard)
+    for module in (
+        updates,
+        versions,
+        peers,
+        reconciliation,
+        monitoring,
+        metrics,
+        operator,
+        dashboard,
+    )
     for route in module.ROUTES
 ]
 

@@ -3,8 +3,10 @@
 import functools
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
+
+import msgspec
 
 from fedspectra.coordinator.concurrency import MemoryBudget
 from fedspectra.coordinator.dashboard.budget import TimeBudget
@@ -12,6 +14,9 @@ from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.role import Role
 from fedspectra.pki.signing import HeaderSigner
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.totals import list_members
 from fedspectra.protocol.wire import SignedHeader
 
 ALL_ROLES: tuple[Role, ...] = ("bank", "operator", "replica")
@@ -33,6 +38,15 @@ class ApiContext:
             return SignedHeader(header=content.decode(), signature=signer.sign(content))
 
         self.sign_header = sign_header
+        self._members: tuple[Mapping[ClientId, Enrollment], bytes, Digest] | None = None
+
+    def encode_members(self) -> tuple[bytes, Digest]:
+        """Return the member list as JSON, and its digest."""
+        enrollments = self.replica.state.enrollments
+        if self._members is None or self._members[0] is not enrollments:
+            content = msgspec.json.encode(list_members(enrollments))
+            self._members = enrollments, content, compute_digest(content)
+        return self._members[1:]
 
 
 Handler = Callable[[ApiContext, Request], Awaitable[Response]]

@@ -6,7 +6,7 @@ from fedspectra.coordinator.api.context import UPLOAD_BUDGET_BYTES, ApiContext, 
 from fedspectra.coordinator.api.versions import check_known_version
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.pipeline import validation
-from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_MODEL_BYTES
+from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_MODEL_BYTES, MAX_TOTALS_BYTES
 
 ROUTES = RouteTable()
 
@@ -22,7 +22,9 @@ async def post_update(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.identity.name
     layout, length = replica.chain.latest.layout, request.content_length
     # A body somewhat larger than a valid one is still read, to name the wrong tensor.
-    max_bytes = min(2 * layout.byte_count, MAX_MODEL_BYTES) + 2 * MAX_METADATA_BYTES
+    max_bytes = (
+        min(2 * layout.byte_count, MAX_MODEL_BYTES) + 2 * MAX_METADATA_BYTES + MAX_TOTALS_BYTES
+    )
     request.check_length(max_bytes)
     await check_known_version(replica, request)
     # While a request waits for memory, TCP flow control holds its body at the client.

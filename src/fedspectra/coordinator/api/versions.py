@@ -78,6 +78,8 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         "start_delay": max(-replica.driver.clock.get_elapsed(), 0.0),
         "entry": msgspec.Raw(entry.content) if entry else None,
     }
+    if request.release:
+        notice["members_digest"] = context.encode_members()[1]
     return Response(
         [model, msgspec.json.encode(notice)], headers={MODEL_LENGTH_HEADER: str(len(model))}
     )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 from typing import NamedTuple
 
 import numpy as np
@@ -19,10 +20,13 @@ from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
 from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.totals import TotalsFiles
 from fedspectra.coordinator.weighing.messages import PendingUpdate, StartRound
 from fedspectra.coordinator.weighing.process import WeighingProcess
 from fedspectra.protocol.base import ClientId, Digest
-from fedspectra.protocol.errors import StorageError, unwrap_exception_group
+from fedspectra.protocol.errors import StorageError, UnavailableError, unwrap_exception_group
+
+logger = logging.getLogger(__name__)
 
 _REPAIR_CONCURRENCY = 4
 
@@ -42,7 +46,7 @@ class Aggregator:
     """Holds nothing but a cache, so any replica can redo a round at any time."""
 
     def __init__(self, store: ReplicatedStore) -> None:
-        self.process = WeighingProcess(store.disk.segment_directory)
+        self.process = WeighingProcess(store.disk.segment_directory, store.disk.totals_directory)
         self._store = store
         self._started_round: _RoundKey | None = None
         self._added_count = 0
@@ -55,8 +59,8 @@ class Aggregator:
 
     async def aggregate_round(
         self, state: RoundState, seal: Seal, parent: LatestVersion
-    ) -> Publication:
-        """Return the version that follows `parent`, from the updates of the sealed `state`."""
+    ) -> tuple[Publication, TotalsFiles | None]:
+        """Return the version after `parent` and its private files, from the sealed `state`."""
         digest = parent.header.optimizer_state_digest
         optimizer_state = await self._store.read_blob(digest) if digest else None
         async with self._lock:
@@ -66,7 +70,7 @@ class Aggregator:
             coefficients = await self.process.weigh_updates(seal)
             with unwrap_exception_group():
                 async with asyncio.TaskGroup() as tasks:
-                    encoding = tasks.create_task(self.process.encode_weights())
+                    encoding = tasks.create_task(self.process.encode_weights(state.enrollments))
                     model, optimizer_state = await asyncio.to_thread(
                         self._compute_model, state, parent, coefficients, optimizer_state
                     )
@@ -81,7 +85,8 @@ class Aggregator:
             seal=seal,
             contributors=encoding.result().contributors,
         )
-        return await asyncio.to_thread(create_publication, content, state.head)
+        publication = await asyncio.to_thread(create_publication, content, state.head)
+        return publication, encoding.result().totals
 
     async def _add_updates(
         self, state: RoundState, parent: LatestVersion, revoked_clients: tuple[ClientId, ...]
@@ -101,6 +106,7 @@ class Aggregator:
                 metadata_offset=parent.layout.byte_count,
             )
             await self.process.start_round(start)
+            await self._load_pair_state(state.head.totals_records)
             self._added_count = 0
         # A round's updates only grow, in the order of their records.
         updates = [
@@ -113,6 +119,17 @@ class Aggregator:
                 raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
         self._added_count += len(updates)
         self._started_round = key
+
+    async def _load_pair_state(self, record_names: tuple[str, ...]) -> None:
+        """Give the process the pair state. If that is lost, the round goes on without it."""
+        if damaged_names := await self.process.load_pair_state(record_names):
+            try:
+                for name in damaged_names:
+                    await self._store.read_totals_file(name)
+            except (StorageError, UnavailableError) as error:
+                logger.warning("reconciliation starts anew from the banks' history: %s", error)
+            else:
+                await self.process.load_pair_state(record_names)
 
     async def _repair_segments(self, state: RoundState, segments: set[str]) -> None:
         batches = [batch for batch in state.batches if batch.segment in segments]

@@ -9,6 +9,8 @@ import asyncio
 import logging
 import time
 
+import msgspec
+
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.pipeline.aggregator import Aggregator
 from fedspectra.coordinator.pipeline.clock import RoundClock
@@ -103,10 +105,11 @@ class RoundDriver:
             return
         self.clock.observe_state(state)
         round_started_at = started_at - self.clock.get_elapsed()
-        publication = await self._aggregator.aggregate_round(state, seal, parent)
+        publication, totals = await self._aggregator.aggregate_round(state, seal, parent)
         if self._metadata.view.state.version != state.version:
             return
-        await self._store.store_blobs(publication.blobs)
+        writes = [self._store.store_totals_files(totals.contents)] if totals else []
+        await asyncio.gather(self._store.store_blobs(publication.blobs), *writes)
         next_start = round_started_at + parent.policy.rounds.round_interval
         head = create_committed_head(
             state,
@@ -114,6 +117,7 @@ class RoundDriver:
             publication.header_digest,
             start_delay=max(next_start - time.monotonic(), 0.0),
         )
+        head = msgspec.structs.replace(head, totals=totals.head if totals else msgspec.UNSET)
         await self._metadata.commit_version(basis, head)
         if self._metadata.view.state.head.header_digest == head.header_digest:
             logger.info(

@@ -10,10 +10,11 @@ from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.coordinator.storage.disk import compute_checksum
 from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import ProtocolError
-from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_UPDATE_NORM
+from fedspectra.protocol.limits import MAX_UPDATE_NORM
 from fedspectra.protocol.signature import validate_signature
 from fedspectra.protocol.tensors import TensorLayout, decode_tensors, get_encoded_length
-from fedspectra.protocol.wire import RejectedError, UpdateMetadata, decode_message
+from fedspectra.protocol.totals import validate_totals
+from fedspectra.protocol.wire import RejectedError, UpdateMetadata, decode_update_suffix
 
 _MAX_ID_LENGTH = 128
 _MAX_SNAPSHOT = 1 << 31
@@ -33,12 +34,9 @@ def validate_update(body: bytes, layout: TensorLayout, client_id: ClientId) -> V
     """Return the update that `client_id` sent as `body`, or raise `ProtocolError`."""
     if not body.startswith(layout.header) or len(body) < layout.byte_count:
         raise ProtocolError(_describe_layout_mismatch(body, layout))
-    if (metadata_bytes := len(body) - layout.byte_count) > MAX_METADATA_BYTES:
-        raise RejectedError(
-            "too_large",
-            f"the metadata has {metadata_bytes} bytes; send {MAX_METADATA_BYTES} at most",
-        )
-    metadata = decode_metadata(body, layout)
+    metadata, totals = decode_update_suffix(body[layout.byte_count :])
+    if totals:
+        validate_totals(totals)
     if metadata.client_id != client_id:
         raise RejectedError(
             "forbidden",
@@ -51,11 +49,6 @@ def validate_update(body: bytes, layout: TensorLayout, client_id: ClientId) -> V
         raise ProtocolError(_describe_bad_values(body, layout, norm))
     key = UpdateKey(client_id, metadata.base_version, compute_digest(body))
     return ValidatedUpdate(key, body, norm, compute_checksum(body))
-
-
-def decode_metadata(body: bytes, layout: TensorLayout) -> UpdateMetadata:
-    """Return the JSON part of an update."""
-    return decode_message(memoryview(body)[layout.byte_count :], UpdateMetadata)
 
 
 def check_graph_version(metadata: UpdateMetadata) -> None:

@@ -59,6 +59,14 @@ class Seal(Message, frozen=True, kw_only=True):
     revoked_clients: tuple[ClientId, ...]
 
 
+class TotalsHead(Message, frozen=True):
+    """The names of the private files from which reconciliation continues."""
+
+    record_names: tuple[str, ...]
+    """Oldest first. The first has a checkpoint."""
+    disagreements_name: str | None = None
+
+
 class Head(Message, frozen=True, kw_only=True):
     """The latest committed version, and whether the next round is sealed."""
 
@@ -73,3 +81,8 @@ class Head(Message, frozen=True, kw_only=True):
     """The operator's baseline acceptances that a seal has passed on to the detector."""
     dropped_clients: tuple[ClientId, ...] = ()
     """The revocations that a seal has passed on to the detector."""
+    totals: TotalsHead | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def totals_records(self) -> tuple[str, ...]:
+        return self.totals.record_names if self.totals else ()

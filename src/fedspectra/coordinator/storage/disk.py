@@ -2,6 +2,7 @@
 
 `blobs/` holds the versions, each file named by its SHA-256 digest. `segments/` holds the updates:
 each file is a concatenation of request bodies, whose offsets and checksums are in etcd.
+`totals/` holds the private files of reconciliation.
 """
 
 import contextlib
@@ -78,10 +79,16 @@ class DiskStore:
         """When a write last failed, on the clock of `time.monotonic`."""
         self._blob_directory = data_directory / "blobs"
         self.segment_directory = data_directory / "segments"
+        self.totals_directory = data_directory / "totals"
         self._staging_directory = data_directory / "staging"
         if self._staging_directory.exists():
             shutil.rmtree(self._staging_directory)
-        for directory in (self._blob_directory, self.segment_directory, self._staging_directory):
+        for directory in (
+            self._blob_directory,
+            self.segment_directory,
+            self.totals_directory,
+            self._staging_directory,
+        ):
             directory.mkdir(parents=True, exist_ok=True)
         sync_directory(data_directory)
         sync_directory(data_directory.parent)
@@ -93,6 +100,10 @@ class DiskStore:
     def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
         self._write_file(self.segment_directory / name, parts)
+
+    def write_totals_file(self, name: str, parts: Sequence[Buffer]) -> None:
+        """Store the concatenation of `parts` durably."""
+        self._write_file(self.totals_directory / name, parts)
 
     def has_blob(self, digest: Digest) -> bool:
         """Return whether the blob's file exists, without verifying it."""
@@ -121,10 +132,11 @@ class DiskStore:
 
     def delete_segments(self, last_round: int) -> None:
         """Delete the segments of the rounds up to `last_round`."""
-        for path in self.segment_directory.glob("[0-9]*-*"):
-            round_text = path.name.partition("-")[0]
-            if round_text.isdecimal() and int(round_text) <= last_round:
-                path.unlink(missing_ok=True)
+        _delete_numbered_files(self.segment_directory, last_round)
+
+    def delete_totals_files(self, last_version: int) -> None:
+        """Delete the private files of the versions up to `last_version`."""
+        _delete_numbered_files(self.totals_directory, last_version)
 
     def _write_file(self, path: Path, parts: Sequence[Buffer]) -> None:
         staged_path = self._staging_directory / uuid.uuid4().hex
@@ -138,6 +150,13 @@ class DiskStore:
             self.failed_at = time.monotonic()
             staged_path.unlink(missing_ok=True)
             raise StorageError(f"{path}: cannot write: {error}") from error
+
+
+def _delete_numbered_files(directory: Path, last_number: int) -> None:
+    for path in directory.glob("[0-9]*-*"):
+        number = path.name.partition("-")[0]
+        if number.isdecimal() and int(number) <= last_number:
+            path.unlink(missing_ok=True)
 
 
 def _read_file(path: Path) -> bytes | None:

@@ -1,4 +1,4 @@
-"""Catching up after a start, background repair, and the deletion of old segments."""
+"""Catching up after a start, background repair, and the deletion of expired files."""
 
 import asyncio
 import logging
@@ -10,6 +10,7 @@ from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
+from fedspectra.detection.reconciliation.records import RETAINED_VERSION_COUNT
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -67,7 +68,7 @@ class Repairer:
             await asyncio.sleep(_REPAIR_INTERVAL)
             # Deletion comes first because it frees the space that a repair may need.
             for step in (
-                self._delete_old_segments,
+                self._delete_expired_files,
                 self._repair_round_segments,
                 self._repair_new_versions,
                 self._scrub_versions,
@@ -77,10 +78,12 @@ class Repairer:
                 except (StorageError, UnavailableError) as error:
                     logger.warning("background repair will be repeated: %s", error)
 
-    async def _delete_old_segments(self) -> None:
+    async def _delete_expired_files(self) -> None:
         latest = self._chain.latest
         last_round = latest.header.round - latest.policy.rounds.payload_retention
         await asyncio.to_thread(self._store.disk.delete_segments, last_round)
+        last_version = latest.header.version - RETAINED_VERSION_COUNT
+        await asyncio.to_thread(self._store.disk.delete_totals_files, last_version)
 
     async def _repair_round_segments(self) -> None:
         state, now = self._metadata.view.state, time.monotonic()

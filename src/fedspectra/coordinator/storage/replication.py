@@ -5,11 +5,14 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
+from functools import partial
 from typing import TypeVar
 
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
+from fedspectra.coordinator.storage.totals import read_totals_file
+from fedspectra.detection.reconciliation.records import is_intact_file
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
@@ -66,20 +69,38 @@ class ReplicatedStore:
 
     async def store_blobs(self, blobs: Mapping[Digest, bytes]) -> None:
         """Send `blobs` to the replicas, and return once a majority, with this one, has them."""
+        await self._store_files("blobs", blobs, self.disk.write_blob)
 
-        async def send_blobs(peer: str) -> bool:
-            requests = [self._send_file(peer, f"/peer/blobs/{key}", [blobs[key]]) for key in blobs]
+    async def store_totals_files(self, contents: Mapping[str, bytes]) -> None:
+        """Like `store_blobs`, for the private files of reconciliation."""
+        await self._store_files("totals", contents, self.disk.write_totals_file)
+
+    async def read_totals_file(self, name: str) -> bytes:
+        """Return a private file. If the local copy is missing or damaged, repair it first."""
+        content = await asyncio.to_thread(read_totals_file, self.disk.totals_directory, name)
+        if content is None:
+            content = await self._fetch_file(f"/peer/totals/{name}", partial(is_intact_file, name))
+            await asyncio.to_thread(self.disk.write_totals_file, name, [content])
+        return content
+
+    async def _store_files(
+        self, kind: str, contents: Mapping[str, bytes], write: Callable[[str, list[bytes]], None]
+    ) -> None:
+        async def send_files(peer: str) -> bool:
+            requests = [
+                self._send_file(peer, f"/peer/{kind}/{key}", [contents[key]]) for key in contents
+            ]
             return all(await asyncio.gather(*requests))
 
-        # An unresponsive peer fetches the blobs itself later, so that requests do not pile up.
+        # An unresponsive peer fetches the files itself later, so that requests do not pile up.
         responsive_count = sum(
             map(self._is_responsive, filter(self._health.is_healthy, self._pools))
         )
         await asyncio.gather(
             self._replicate(
-                send_blobs, max(responsive_count, self._required_peer_count), _HEDGE_DELAY
+                send_files, max(responsive_count, self._required_peer_count), _HEDGE_DELAY
             ),
-            *(asyncio.to_thread(self.disk.write_blob, key, [blobs[key]]) for key in blobs),
+            *(asyncio.to_thread(write, key, [contents[key]]) for key in contents),
         )
 
     async def read_blob(self, digest: Digest) -> bytes:

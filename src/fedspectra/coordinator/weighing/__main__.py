@@ -1,5 +1,6 @@
-"""The weighing process: `python -m fedspectra.coordinator.weighing SEGMENT_DIRECTORY`.
+"""The weighing process: `python -m fedspectra.coordinator.weighing SEGMENTS TOTALS`.
 
+SEGMENTS and TOTALS are the directories that it reads.
 It answers each request on stdin with one reply on stdout, and exits when stdin ends. It writes no
 file and holds only a cache, so the replica may replace it at any time.
 """
@@ -15,9 +16,11 @@ from fedspectra.coordinator.pipeline.publication import encode_contributors
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.weighing import messages
+from fedspectra.coordinator.weighing.reconciliation import ReconciliationCache
 from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.wire import UpdateMetadata, decode_message, format_update_id
+from fedspectra.protocol.wire import UpdateMetadata, decode_update_suffix, format_update_id
 from fedspectra.weighting import RoundWeigher, RoundWeights
 
 
@@ -26,8 +29,14 @@ class _Round:
 
     _weights: RoundWeights
 
-    def __init__(self, segment_directory: Path, start: messages.StartRound) -> None:
+    def __init__(
+        self,
+        segment_directory: Path,
+        start: messages.StartRound,
+        reconciliation: ReconciliationCache,
+    ) -> None:
         self.start = start
+        self._reconciliation = reconciliation
         self._segment_directory = segment_directory
         self._contributions: dict[ClientId, Contribution] = {}
         self._weigher = RoundWeigher(
@@ -35,21 +44,25 @@ class _Round:
         )
 
     def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
-        contributions, damaged_segments = [], set()
+        contributions, totals_by_bank, damaged_segments = [], {}, set()
         reader = SegmentReader(self._segment_directory, (update.segment for update in updates))
         with contextlib.closing(reader):
             for update in updates:
                 if body := reader.read_update(update.segment, update.stored):
-                    metadata = decode_message(body[self.start.metadata_offset :], UpdateMetadata)
+                    metadata, totals = decode_update_suffix(body[self.start.metadata_offset :])
+                    if totals:
+                        totals_by_bank[metadata.client_id] = totals
                     contributions.append(_create_contribution(update, metadata))
                 else:
                     damaged_segments.add(update.segment)
         if not damaged_segments:
+            contributions = self._reconciliation.add_scores(contributions, totals_by_bank)
             self._contributions |= {each.client_id: each for each in contributions}
             self._weigher.score_contributions(contributions)
         return damaged_segments
 
     def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
+        self._accepted_baselines = seal.accepted_baselines
         # An account count can have changed since its update was added.
         contributions = [
             msgspec.structs.replace(contribution, account_count=seal.account_counts[client_id])
@@ -65,9 +78,15 @@ class _Round:
             each.client_id: each.weight * each.clip_factor for each in self._weights.contributors
         }
 
-    def encode_weights(self) -> messages.EncodedWeights:
+    def encode_weights(self, enrollments: dict[ClientId, Enrollment]) -> messages.EncodedWeights:
         contributors = encode_contributors(self._weights.contributors)
-        return messages.EncodedWeights(contributors, self._weights.state)
+        totals = self._reconciliation.encode_round(
+            self.start.parent_version + 1,
+            self._weights.contributors,
+            enrollments,
+            self._accepted_baselines,
+        )
+        return messages.EncodedWeights(contributors, self._weights.state, totals)
 
     def create_successor(self) -> "_Round":
         """Return the round that follows if this one commits and no client is revoked."""
@@ -77,7 +96,7 @@ class _Round:
             parent_version=self.start.parent_version + 1,
             revoked_clients=(),
         )
-        return _Round(self._segment_directory, start)
+        return _Round(self._segment_directory, start, self._reconciliation)
 
 
 def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadata) -> Contribution:
@@ -98,25 +117,29 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
     )
 
 
-def serve_requests(segment_directory: Path) -> None:
+def serve_requests(segment_directory: Path, totals_directory: Path) -> None:
     """Answer requests until stdin ends."""
     decoder: msgspec.msgpack.Decoder[messages.Request] = msgspec.msgpack.Decoder(messages.Request)
     successor: _Round | None = None
+    reconciliation = ReconciliationCache(totals_directory)
     while prefix := sys.stdin.buffer.read(messages.LENGTH_PREFIX.size):
         match decoder.decode(sys.stdin.buffer.read(*messages.LENGTH_PREFIX.unpack(prefix))):
             case messages.StartRound() as start:
                 if successor is None or successor.start != start:
-                    successor = _Round(segment_directory, start)
+                    successor = _Round(segment_directory, start, reconciliation)
                 current, successor = successor, None
                 _send_reply(None)
+            case messages.LoadPairState(record_names):
+                _send_reply(reconciliation.start_round(record_names))
             case messages.AddUpdates(updates):
                 _send_reply(current.add_updates(updates))
             case messages.WeighUpdates(seal):
                 _send_reply(current.weigh_updates(seal))
-            case messages.EncodeWeights():
-                _send_reply(current.encode_weights())
+            case messages.EncodeWeights(enrollments):
+                _send_reply(current.encode_weights(enrollments))
                 # This overlaps the commit and the downloads.
                 successor = current.create_successor()
+                reconciliation.finish_round()
 
 
 def _send_reply(reply: object) -> None:
@@ -128,4 +151,4 @@ if __name__ == "__main__":
     # Ctrl-C reaches the whole process group, and the replica then ends this process.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    serve_requests(Path(sys.argv[1]))
+    serve_requests(Path(sys.argv[1]), Path(sys.argv[2]))

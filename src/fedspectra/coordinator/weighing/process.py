@@ -5,6 +5,7 @@ import contextlib
 import os
 import sys
 from asyncio.subprocess import PIPE, Process
+from collections.abc import Mapping
 from pathlib import Path
 from types import NoneType
 from typing import Self, TypeVar
@@ -15,6 +16,7 @@ from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.weighing import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.kit import Enrollment
 
 Reply = TypeVar("Reply")
 
@@ -31,8 +33,15 @@ ones take a quarter of the weighting's time."""
 class WeighingProcess:
     """A child process that serves one request at a time, and is replaced after any failure."""
 
-    def __init__(self, segment_directory: Path) -> None:
-        self._command = [sys.executable, "-P", "-m", __package__, str(segment_directory)]
+    def __init__(self, segment_directory: Path, totals_directory: Path) -> None:
+        self._command = [
+            sys.executable,
+            "-P",
+            "-m",
+            __package__,
+            str(segment_directory),
+            str(totals_directory),
+        ]
         self._process: Process | None = None
 
     async def __aenter__(self) -> Self:
@@ -47,6 +56,10 @@ class WeighingProcess:
         """Prepare a round. After any failure, this must be the next request."""
         await self._send_request(start, NoneType)
 
+    async def load_pair_state(self, record_names: tuple[str, ...]) -> set[str]:
+        """Load the pair state, or start with an empty one and return the unreadable records."""
+        return await self._send_request(messages.LoadPairState(record_names), set[str])
+
     async def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
         """Read and score `updates`, or add none and return the missing or damaged segments."""
         return await self._send_request(messages.AddUpdates(updates), set[str])
@@ -55,9 +68,13 @@ class WeighingProcess:
         """Return the coefficient of each added update in the sum: weight x clip factor."""
         return await self._send_request(messages.WeighUpdates(seal), dict[ClientId, float])
 
-    async def encode_weights(self) -> messages.EncodedWeights:
+    async def encode_weights(
+        self, enrollments: Mapping[ClientId, Enrollment]
+    ) -> messages.EncodedWeights:
         """Return the rest of the result of `weigh_updates`, which ends the round."""
-        return await self._send_request(messages.EncodeWeights(), messages.EncodedWeights)
+        return await self._send_request(
+            messages.EncodeWeights(dict(enrollments)), messages.EncodedWeights
+        )
 
     async def _send_request(self, request: messages.Request, reply_type: type[Reply]) -> Reply:
         try:

@@ -1,0 +1,64 @@
+"""The endpoints of reconciliation. A bank reads the member list and its own disagreements only."""
+
+import asyncio
+
+import msgspec
+
+from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.http.messages import JSON_TYPE, Request, Response, create_json_response
+from fedspectra.coordinator.storage.replication import BlobNotFoundError
+from fedspectra.coordinator.storage.totals import read_totals_file
+from fedspectra.detection.reconciliation.records import NAME_PATTERN
+from fedspectra.protocol.wire import RejectedError
+
+ROUTES = RouteTable()
+
+_NAME = f"(?P<name>{NAME_PATTERN})"
+_MAX_FILE_BYTES = 2 << 30
+
+
+@ROUTES.add_route("GET", "/v1/members", "bank", "operator")
+async def get_members(context: ApiContext, request: Request) -> Response:
+    return Response([context.encode_members()[0]], JSON_TYPE)
+
+
+@ROUTES.add_route("GET", "/v1/disagreements", "bank")
+async def get_disagreements(context: ApiContext, request: Request) -> Response:
+    totals, by_bank = context.replica.state.head.totals, {}
+    if totals and totals.disagreements_name:
+        content = await _read_file(context, totals.disagreements_name)
+        by_bank = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
+    return create_json_response(by_bank.get(request.identity.name, []))
+
+
+@ROUTES.add_route("GET", "/v1/totals", "operator")
+async def get_record_names(context: ApiContext, request: Request) -> Response:
+    await context.replica.synchronize()
+    return create_json_response(context.replica.state.head.totals_records)
+
+
+@ROUTES.add_route("GET", f"/v1/totals/{_NAME}", "operator")
+async def get_totals_file(context: ApiContext, request: Request) -> Response:
+    return Response([await _read_file(context, request.path_parameters["name"])])
+
+
+@ROUTES.add_route("PUT", f"/peer/totals/{_NAME}", "replica")
+async def put_local_file(context: ApiContext, request: Request) -> Response:
+    disk, name = context.replica.store.disk, request.path_parameters["name"]
+    await asyncio.to_thread(disk.write_totals_file, name, await request.read_parts(_MAX_FILE_BYTES))
+    return Response(status=204)
+
+
+@ROUTES.add_route("GET", f"/peer/totals/{_NAME}", "replica")
+async def get_local_file(context: ApiContext, request: Request) -> Response:
+    directory, name = context.replica.store.disk.totals_directory, request.path_parameters["name"]
+    if (content := await asyncio.to_thread(read_totals_file, directory, name)) is None:
+        raise RejectedError("not_found", f"this replica has no intact copy of {request.path}")
+    return Response([content])
+
+
+async def _read_file(context: ApiContext, name: str) -> bytes:
+    try:
+        return await context.replica.store.read_totals_file(name)
+    except BlobNotFoundError as error:
+        raise RejectedError("not_found", str(error)) from None

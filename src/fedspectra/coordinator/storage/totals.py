@@ -1,0 +1,23 @@
+"""The private files of reconciliation. Unlike blobs, they expire, and no bank can read them."""
+
+from pathlib import Path
+
+from fedspectra.coordinator.rounds.records import TotalsHead
+from fedspectra.detection.reconciliation.records import is_intact_file
+from fedspectra.protocol.base import Message
+
+
+class TotalsFiles(Message, frozen=True):
+    """The new private files of a version, and the names that its head keeps."""
+
+    contents: dict[str, bytes]
+    head: TotalsHead
+
+
+def read_totals_file(directory: Path, name: str) -> bytes | None:
+    """Return the file `name` in `directory`, or None if it is missing or damaged."""
+    try:
+        content = (directory / name).read_bytes()
+    except OSError:
+        return None
+    return content if is_intact_file(name, content) else None

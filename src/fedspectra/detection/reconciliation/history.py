@@ -1,0 +1,89 @@
+"""Collects a day of half hours from every bank, once a day and whenever a bank joins."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedspectra.detection.reconciliation.baseline import learn_baseline
+from fedspectra.detection.reconciliation.clocks import OFFSET_STEP
+from fedspectra.detection.reconciliation.references import LEAD_SLOTS
+from fedspectra.detection.reconciliation.reports import Counts, Report
+from fedspectra.detection.reconciliation.state import PairState, Ring
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.protocol.totals import HALF_HOUR_COUNT, ControlTotals, decode_counts
+
+COLLECTION_ROUNDS = 24
+"""Rounds for which half hours are kept, so that a slow bank's are still compared with them."""
+MAX_BASELINE_AGE = SLOTS_PER_DAY * 5 // 4
+"""In slots. The history is usually sent sooner, when a day is complete."""
+MIN_INSTANT_SHARE = 0.1
+
+
+def needs_history(state: PairState, report: Report | None, totals: ControlTotals) -> bool:
+    """Return whether the bank that sent `totals` is to add its half hours and days next time.
+
+    `report` is their decoded form, or None if the bank is not yet a member in `state`.
+    """
+    if totals.days and (totals.half_hours or not totals.slots):
+        return False
+    if report is None or (
+        not totals.days and totals.complete_days != state.reported_days[report.bank]
+    ):
+        return True
+    if totals.slots is None or totals.late_share is None:
+        return False
+    if state.half_hours:
+        return not state.is_collected[report.bank]
+    return bool(abs(state.reported_slots - state.learned_slots)[report.bank] >= MAX_BASELINE_AGE)
+
+
+def collect_half_hours(state: PairState, reports: Sequence[Report]) -> bool:
+    """Store the half hours of `reports`, and learn from them. Return whether a baseline changed."""
+    state.collection_age += 1
+    if state.collection_age > COLLECTION_ROUNDS:
+        state.half_hours = state.instant_half_hours = None
+        state.is_collected[:] = state.is_learning[:] = False
+    is_new = np.zeros_like(state.is_collected)
+    is_new[[report.bank for report in reports if report.half_hours]] = True
+    is_new &= ~state.is_collected
+    is_due = np.abs(state.reported_slots - state.learned_slots) >= SLOTS_PER_DAY // 2
+    if state.half_hours is None:
+        if not (is_new & is_due).any():
+            return False
+        state.half_hours = Ring.create(HALF_HOUR_COUNT, len(is_new))
+        state.half_hours.move_to((int(state.slots.periods.max()) + 1 - LEAD_SLOTS) // OFFSET_STEP)
+        state.collection_age[...] = 0
+    if not is_new.any():
+        return False
+    for report in reports:
+        if report.half_hours and is_new[report.bank]:
+            _store_half_hours(state, state.half_hours, report.bank, report.half_hours)
+    state.is_collected |= is_new
+    state.is_learning |= is_new & (is_due | ~state.has_baseline)
+    encoded = state.half_hours.counts
+    if state.instant_half_hours:
+        is_instant = state.has_channel[:, None, None] & state.has_channel
+        encoded = np.where(is_instant, state.instant_half_hours.counts, encoded)
+    counts = decode_counts(encoded)
+    counts[state.half_hours.periods[:, None] * OFFSET_STEP < state.accepted_slots] = np.nan
+    learn_baseline(state, counts, is_new)
+    return True
+
+
+def _store_half_hours(state: PairState, ring: Ring, bank: int, counts: Counts) -> None:
+    periods = counts.periods - state.clock_offsets[bank] // OFFSET_STEP
+    ring.store_counts(bank, periods, counts.all_channels)
+    has_channel = False
+    if counts.instant is not None:
+        if state.instant_half_hours is None:
+            state.instant_half_hours = Ring.create(HALF_HOUR_COUNT, len(state.member_keys))
+            state.instant_half_hours.periods = ring.periods
+        state.instant_half_hours.store_counts(bank, periods, counts.instant)
+        instant_count, row_count = (
+            np.nansum(decode_counts(each)) for each in (counts.instant, counts.all_channels)
+        )
+        has_channel = bool(instant_count > MIN_INSTANT_SHARE * row_count)
+    if has_channel != state.has_channel[bank]:
+        state.has_channel[bank] = has_channel
+        state.slots.counts[:, bank] = state.slots.counts[:, :, :, bank] = np.nan
+        state.clear_baseline(bank)

@@ -1,0 +1,94 @@
+"""Stores a round's slots, and decides which of them other banks can be compared with."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedspectra.detection.reconciliation import slots
+from fedspectra.detection.reconciliation.clocks import find_clock_offset
+from fedspectra.detection.reconciliation.reports import Counts, Report, select_channel
+from fedspectra.detection.reconciliation.slots import Rows
+from fedspectra.detection.reconciliation.state import SLOT_RING_LENGTH, Integers, Mask, PairState
+
+LEAD_SLOTS = 3
+"""How far a bank can be ahead of the median bank."""
+SPIKE_FACTOR = 1.6
+SIGNIFICANT_DEVIATION = 2.5
+DISPERSION_DECAY = 0.97
+MAX_LEARNING_BURST_SHARE = 0.15
+TREND_DECAY = 0.85
+
+
+def store_slots(state: PairState, reports: Sequence[Report]) -> tuple[Integers, Integers]:
+    """Align the clocks and store the new slots of `reports`. Return their banks and slots."""
+    ring, by_bank = state.slots, {report.bank: report.slots for report in reports if report.slots}
+    if ends := [each.periods[-1] + 1 - state.clock_offsets[bank] for bank, each in by_bank.items()]:
+        ring.move_to(int(np.quantile(ends, 0.5, method="higher")) + LEAD_SLOTS)
+    was_reported = ring.is_reported.copy()
+    for bank, counts in by_bank.items():
+        _store_new_slots(state, bank, counts)
+    for bank, counts in by_bank.items():
+        offset = find_clock_offset(state, bank, counts.periods, select_channel(state, bank, counts))
+        if offset != state.clock_offsets[bank]:
+            state.clock_offsets[bank] = offset
+            ring.clear_bank(bank)
+            was_reported[:, bank] = False
+            _store_new_slots(state, bank, counts)
+            state.scored_slots[bank] = state.reported_slots[bank]
+            # A baseline from a clock that never fitted is wrong.
+            if state.is_learning[bank] and slots.compute_dispersions(state)[bank].min() >= 1:
+                state.clear_baseline(bank)
+    indices, banks = np.nonzero(ring.is_reported & ~was_reported)
+    return banks, ring.periods[indices]
+
+
+def classify_rows(state: PairState, rows: Rows) -> None:
+    """Record which of the newly stored `rows` have an excess or a deficit, and learn from the rest.
+
+    A batch posting at one bank looks like a deficit at all others, so excesses are found first.
+    """
+    index, is_reported = (rows.indices, slice(None), rows.banks), state.slots.is_reported
+    state.volumes[index] = rows.volumes
+    ordered = np.sort(np.where(is_reported[:, None], state.volumes, np.inf), axis=0)
+    usual = ordered[is_reported.sum(axis=0)[rows.banks] // 3, :, rows.banks]
+    state.has_excess[index] = rows.volumes > SPIKE_FACTOR * usual + 3 * np.sqrt(usual + 1)
+    for _ in range(2):
+        references = slots.select_references(state, rows, state.has_excess)
+        effects, variances = slots.estimate_rows(state, references)
+        limits = SIGNIFICANT_DEVIATION * np.sqrt(variances) + slots.PAIR_ERROR
+        state.has_excess[index] |= effects > limits
+    state.slot_effects[index], state.has_deficit[index] = effects, effects < -limits
+    _learn_dispersions(state, references, np.abs(effects) <= limits)
+
+
+def update_trends(state: PairState, rows: Rows) -> None:
+    """Add the scored `rows`, oldest first within a bank, to `state.pair_trends`."""
+    rows = rows.exclude_pairs((state.has_excess | state.is_flagged)[rows.indices, ::-1])
+    variances = slots.compute_dispersions(state)[rows.banks, :, None] * rows.sizes
+    deviations = rows.differences.sum(axis=1) / np.sqrt(variances.sum(axis=1) + 1)
+    increments = deviations.clip(-6, 6) * (1 - TREND_DECAY**2) ** 0.5
+    for bank, increment in zip(rows.banks, increments, strict=True):
+        state.pair_trends[bank] = TREND_DECAY * state.pair_trends[bank] + increment
+
+
+def _store_new_slots(state: PairState, bank: int, counts: Counts) -> None:
+    periods = counts.periods - state.clock_offsets[bank]
+    is_new = ~state.slots.is_reported[periods % SLOT_RING_LENGTH, bank]
+    state.slots.store_counts(bank, periods[is_new], select_channel(state, bank, counts)[is_new])
+    state.reported_slots[bank] = periods[-1] + 1
+
+
+def _learn_dispersions(state: PairState, rows: Rows, is_healthy: Mask) -> None:
+    """Add each `is_healthy` [row, direction] of an unflagged bank to its dispersion."""
+    weights = slots.weigh_pairs(rows.sizes)
+    dispersions = slots.compute_pair_dispersions(state, rows.banks)
+    variances = dispersions + slots.compute_pair_errors(state, rows.banks) ** 2 * rows.sizes
+    clipped = np.minimum(np.square(rows.differences), 12 * variances * rows.sizes + 4)
+    squares = np.vecdot(weights, clipped * dispersions / variances)
+    sizes = np.vecdot(weights, rows.sizes)
+    is_calm = slots.compute_burst_shares(state, rows).max(axis=1) < MAX_LEARNING_BURST_SHARE
+    is_learned = is_healthy & (sizes > 0) & (is_calm & ~state.is_flagged[rows.banks])[:, None]
+    decays = np.where(is_learned, DISPERSION_DECAY, 1)
+    np.multiply.at(state.dispersion_sums, rows.banks, decays[:, :, None])
+    sums = np.stack([squares, sizes], axis=-1) * is_learned[:, :, None]
+    np.add.at(state.dispersion_sums, rows.banks, sums)

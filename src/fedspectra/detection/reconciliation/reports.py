@@ -1,0 +1,75 @@
+"""A bank's control totals, with their counterparties in the order of the pair state."""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.detection.reconciliation.state import Integers, PairState
+from fedspectra.protocol.totals import ControlTotals, Series
+
+
+class BankTotals(NamedTuple):
+    """The totals of one update, and the sequence number of its snapshot."""
+
+    snapshot: int
+    totals: ControlTotals
+
+
+class Counts(NamedTuple):
+    """A decoded `Series`. The arrays are [period, direction, counterparty], and NaN if unknown."""
+
+    periods: Integers
+    all_channels: NDArray[np.float16]
+    instant: NDArray[np.float16] | None
+
+
+class Report(NamedTuple):
+    """The decoded `ControlTotals` of the member with index `bank`."""
+
+    bank: int
+    snapshot: int
+    slots: Counts | None
+    late_share: float | None
+    half_hours: Counts | None
+    days: Counts | None
+
+
+def decode_report(state: PairState, bank: int, sent: BankTotals) -> Report:
+    """Return `sent` of `bank`. A member that they lack, such as a new one, is unknown."""
+    snapshot, totals = sent
+    columns = _find_columns(totals.member_keys, state.member_keys.tobytes())
+
+    def decode_layer(content: bytes) -> NDArray[np.float16]:
+        counts = np.frombuffer(content, "<f2").reshape(-1, 2, len(totals.member_keys) // 4)
+        counts = counts.take(columns, axis=2)
+        counts[:, :, [bank, *np.flatnonzero(columns < 0)]] = np.nan
+        return counts
+
+    def decode_series(series: Series | None) -> Counts | None:
+        if series is None:
+            return None
+        counts = decode_layer(series.counts)
+        instant = decode_layer(series.instant_counts) if series.instant_counts else None
+        return Counts(np.arange(series.end - len(counts), series.end), counts, instant)
+
+    slots, half_hours, days = map(decode_series, (totals.slots, totals.half_hours, totals.days))
+    return Report(bank, snapshot, slots, totals.late_share, half_hours, days)
+
+
+def select_channel(state: PairState, bank: int, counts: Counts) -> NDArray[np.float16]:
+    """Return the instant `counts` where both banks name that channel, and else all of them."""
+    if not state.has_channel[bank]:
+        return counts.all_channels
+    instant = np.float16("nan") if counts.instant is None else counts.instant
+    return np.where(state.has_channel, instant, counts.all_channels)
+
+
+@lru_cache(maxsize=4)
+def _find_columns(reported_keys: bytes, member_keys: bytes) -> Integers:
+    """Return the index in `reported_keys` of each of `member_keys`, or -1."""
+    indices = {key: index for index, key in enumerate(np.frombuffer(reported_keys, "<u4").tolist())}
+    return np.array(
+        [indices.get(key, -1) for key in np.frombuffer(member_keys, np.uint32).tolist()]
+    )

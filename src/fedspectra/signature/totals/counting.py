@@ -1,0 +1,117 @@
+"""Counts a snapshot's rows by period, direction and counterparty."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.transfers import CHANNELS
+from fedspectra.graph.version import Graph
+from fedspectra.protocol import totals
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.protocol.totals import CREDIT, DAY_SECONDS, DEBIT, ControlTotals, Members, Series
+from fedspectra.signature.totals.timeline import Timeline
+
+_INSTANT = CHANNELS.index("instant")
+
+
+def count_totals(
+    graph: Graph,
+    timeline: Timeline,
+    client_id: ClientId,
+    members: Members,
+    *,
+    with_days: bool,
+    with_half_hours: bool,
+) -> ControlTotals:
+    """Return the control totals of bank `client_id`, from the ingested rows of `graph`.
+
+    A repair overlay is ignored, so that it cannot hide a fault. `timeline` is that of `graph`.
+    """
+    indices = {
+        code: index
+        for index, (member_id, codes) in enumerate(members.items())
+        if member_id != client_id
+        for code in codes
+    }
+    member_indices = np.array([indices.get(code, -1) for code in graph.bank_codes], np.int32)
+
+    def count_series(period_seconds: int, period_count: int) -> Series:
+        counts = np.zeros((2, period_count, 2, len(members)), np.int64)
+        return _fill_series(graph, timeline, member_indices, period_seconds, counts)
+
+    has_slots = timeline.has_time_of_day
+    return ControlTotals(
+        member_keys=np.array([*totals.compute_member_keys(members).values()], "<u4").tobytes(),
+        complete_days=timeline.end_slot * SLOT_SECONDS // DAY_SECONDS,
+        slots=count_series(SLOT_SECONDS, totals.SLOT_COUNT) if has_slots else None,
+        late_share=timeline.late_share,
+        half_hours=count_series(totals.HALF_HOUR_SECONDS, totals.HALF_HOUR_COUNT)
+        if has_slots and with_half_hours
+        else None,
+        days=count_series(DAY_SECONDS, totals.DAY_COUNT) if with_days else None,
+    )
+
+
+def _fill_series(
+    graph: Graph,
+    timeline: Timeline,
+    member_indices: NDArray[np.int32],
+    period_seconds: int,
+    counts: NDArray[np.int64],
+) -> Series:
+    """Count the latest complete periods into `counts`: [is instant, period, direction, member]."""
+    end = timeline.end_slot * SLOT_SECONDS // period_seconds
+    start_times = np.arange(end - counts.shape[1], end) * float(period_seconds)
+    is_daily = period_seconds == DAY_SECONDS
+    has_channel = graph.has_column("channel") and not is_daily
+    for start, stop in timeline.iter_blocks(start_times[0]):
+        rows = graph.slice_transfers(start, stop, ("timestamp", "src_bank", "dst_bank", "channel"))
+        assert (
+            rows.timestamp is not None and rows.src_bank is not None and rows.dst_bank is not None
+        )
+        _count_rows(
+            rows.timestamp,
+            rows.src_bank,
+            rows.dst_bank,
+            rows.channel if has_channel and rows.channel is not None else np.empty(0, np.uint8),
+            member_indices,
+            start_times[0] / timeline.unit_seconds,
+            period_seconds / timeline.unit_seconds,
+            is_daily,
+            counts,
+        )
+    is_covered = (start_times + SLOT_SECONDS > timeline.start_time)[:, None, None]
+
+    def encode_layer(layer: NDArray[np.int64]) -> bytes:
+        return totals.encode_counts(np.where(is_covered, layer, np.nan)).tobytes()
+
+    return Series(
+        end=end,
+        counts=encode_layer(counts.sum(axis=0)),
+        instant_counts=encode_layer(counts[1]) if has_channel else None,
+    )
+
+
+@compile_kernel
+def _count_rows(
+    timestamps: NDArray[np.float64],
+    src_banks: NDArray[np.uint16],
+    dst_banks: NDArray[np.uint16],
+    channels: NDArray[np.uint8],
+    member_indices: NDArray[np.int32],
+    start_time: float,
+    period_length: float,
+    includes_dates: bool,
+    counts: NDArray[np.int64],
+) -> None:
+    """Add each row that names exactly one other member to `counts`. `channels` may be empty."""
+    stop_time = start_time + period_length * counts.shape[1]
+    for row in range(len(timestamps)):
+        time = timestamps[row]
+        if start_time <= time < stop_time and (includes_dates or int(time) % DAY_SECONDS != 0):
+            payer, payee = member_indices[src_banks[row]], member_indices[dst_banks[row]]
+            is_instant = len(channels) > 0 and channels[row] == _INSTANT
+            period = int((time - start_time) / period_length)
+            direction = DEBIT if payer < 0 else CREDIT
+            counts[int(is_instant), period, direction, max(payer, payee, 0)] += (payer ^ payee) < 0
