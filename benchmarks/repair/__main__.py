@@ -1,4 +1,4 @@
-"""Run `python -m benchmarks.repair [recovery|alternatives] [--quick] [--dataset NAME ...]`."""
+"""Run `python -m benchmarks.repair [streams|windows] [--quick] [--dataset NAME ...]`."""
 
 import argparse
 import json
@@ -22,18 +22,21 @@ _MIN_LOSS = 0.005
 def main(arguments: Sequence[str] | None = None) -> dict:
     """Print the tables, then the summary as JSON, and return the summary."""
     parser = argparse.ArgumentParser(prog="python -m benchmarks.repair")
-    parser.add_argument("suite", nargs="?", choices=SUITES, default="recovery")
-    parser.add_argument("--quick", action="store_true", help="2 seeds, 6 banks and 3 faults")
+    parser.add_argument("suite", nargs="?", choices=SUITES, default="streams")
+    parser.add_argument("--quick", action="store_true", help="2 seeds, less data and 3 faults")
     parser.add_argument("--dataset", nargs="+", choices=("economy", "tuning", *PUBLIC_DATASETS))
     parser.add_argument("--data", type=Path, help="holds the public datasets")
     parser.add_argument("--first-seed", type=int, default=200)
+    parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--records", type=Path, help="Parquet file for the results per bank")
     options = parser.parse_args(arguments)
     datasets = options.dataset or ["economy", *(PUBLIC_DATASETS if options.data else ())]
+    if options.suite == "streams":
+        datasets = ["generated"]
     if options.data is None and set(datasets) & set(PUBLIC_DATASETS):
         parser.error("a public dataset needs --data")
-    seeds = range(options.first_seed, options.first_seed + (2 if options.quick else 5))
+    seeds = range(options.first_seed, options.first_seed + (2 if options.quick else options.seeds))
     jobs = [(dataset, seed) for dataset in datasets for seed in seeds]
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(min(options.workers, len(jobs)), context) as pool:
@@ -42,9 +45,8 @@ def main(arguments: Sequence[str] | None = None) -> dict:
         records.write_parquet(options.records)
 
     keys = ["dataset", "case", "history"]
-    if options.suite == "recovery":
-        _print_table(summarize_records(records, [*keys, "fault"]).drop("case"))
-    summary = summarize_records(records, keys if options.suite == "recovery" else [*keys, "design"])
+    _print_table(summarize_records(records, [*keys, "fault"]).drop("case"))
+    summary = summarize_records(records, keys)
     _print_table(summary)
     result = {"suite": options.suite, "seeds": list(seeds), "results": summary.to_dicts()}
     print(json.dumps(result))
@@ -54,7 +56,7 @@ def main(arguments: Sequence[str] | None = None) -> dict:
 def summarize_records(records: pl.DataFrame, keys: list[str]) -> pl.DataFrame:
     """Return means over the seeds, with the half-widths of their 95% intervals."""
     by_seed = records.group_by(*keys, "seed", maintain_order=True).agg(
-        pl.mean("clean", "before", "after", "^unadapted_.*$")
+        pl.mean("clean", "before", "after", "^(unadapted_.*|flagged|.*_rows)$")
     )
     seed_count = records["seed"].n_unique()
     margin_factor = scipy.stats.t.ppf(0.975, seed_count - 1) / seed_count**0.5
@@ -64,7 +66,7 @@ def summarize_records(records: pl.DataFrame, keys: list[str]) -> pl.DataFrame:
     return (
         by_seed.group_by(keys, maintain_order=True)
         .agg(
-            pl.mean("clean", "before", "after", "^unadapted_.*$"),
+            pl.mean("clean", "before", "after", "^(unadapted_.*|flagged|.*_rows)$"),
             gain=gain.mean(),
             gain_margin=gain.std() * margin_factor,
             recovered=pl.when(has_loss).then(recovered),

@@ -72,6 +72,6 @@ def _repair_healthy_bank(
 def _repair_snapshot(trial, model, snapshot, arguments, auprcs: dict) -> dict:
     repaired, result = model.repair_snapshot(snapshot, *arguments)
     after = (
-        trial.compute_auprc(model.predict_fraud(repaired)) if result.overlay else auprcs["before"]
+        trial.compute_auprc(model.predict_fraud(repaired)) if repaired.overlay else auprcs["before"]
     )
     return auprcs | {"after": after, "applied": [change.reason for change in result.changes]}

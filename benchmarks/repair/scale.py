@@ -33,11 +33,11 @@ from fedspectra.learning import (
     predict_scores,
     train_update,
 )
-from fedspectra.learning.repair import procedure, repair_graph, write_repair_report
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import Tensors, decode_tensors
+from fedspectra.repair import procedure, repair_graph, write_repair_report
 from fedspectra.signature import compute_signature
 
 _ROUND_INTERVAL = 15.0

@@ -14,9 +14,10 @@ from benchmarks.quality.federation import Federation, predict_fraud
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
 from fedspectra.learning import predict_scores
-from fedspectra.learning.repair import RepairResult, repair_graph
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
-from fedspectra.protocol.signature import Diagnosis, FaultKind
+from fedspectra.protocol.signature import FaultKind
+from fedspectra.repair import Repair, repair_window
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
@@ -48,25 +49,25 @@ class Trial:
     true_labels: np.ndarray
     kinds: tuple[FaultKind, ...]
     rate: float
-    is_append: bool = False
 
     def build_graphs(self) -> tuple[Graph, Graph, Graph]:
         """Return the clean earlier snapshot, then the clean and the corrupted current one."""
         trusted = build_graph(self.earlier.accounts, self.earlier.clean_transfers)
         clean, corrupted = (
-            build_graph(self.current.accounts, rows, trusted, self.is_append)
+            build_graph(self.current.accounts, rows, trusted)
             for rows in (self.current.clean_transfers, self.current.transfers)
         )
         return trusted, clean, corrupted
 
-    def create_diagnosis(self, kind: FaultKind | None = None) -> Diagnosis:
+    def create_diagnosis(self, kind: FaultKind | None = None) -> Incident:
         """Return the first correct kind, or `kind`, with an inaccurate rate."""
         error = np.random.default_rng(self.current.transfers.height).lognormal(0, _RATE_ERROR)
-        return Diagnosis(
+        return Incident(
             kind=kind or self.kinds[0],
             rate=float(error * self.rate / len(self.kinds)),
             first_snapshot=2,
-            evidence={"new.growth": 0.0} if self.is_append else {},
+            evidence={},
+            opened_version=1,
         )
 
     def compute_auprc(self, scores: np.ndarray) -> float:
@@ -93,9 +94,9 @@ class GlobalModel:
         return predict_scores(graph, self.parameters, self.spec)[:, 1]
 
     def repair_snapshot(
-        self, snapshot: Graph, trusted: Graph | None, diagnosis: Diagnosis, previous: Graph | None
-    ) -> tuple[Graph, RepairResult]:
-        result = repair_graph(snapshot, trusted, diagnosis, self.parameters, self.spec, previous)
+        self, snapshot: Graph, trusted: Graph | None, diagnosis: Incident, previous: Graph | None
+    ) -> tuple[Graph, Repair]:
+        result = repair_window(snapshot, trusted, diagnosis, self.parameters, self.spec, previous)
         return result.graph, result
 
 
@@ -103,7 +104,7 @@ class HeldOutSource:
     """The generator that repair was not tuned on."""
 
     fault_kinds = economy.FAULT_CATEGORIES
-    windows = ("sliding", "disjoint", "append")
+    windows = ("sliding", "disjoint")
 
     def __init__(self, seed: int, bank_count: int) -> None:
         self._settings = economy.Settings(
@@ -111,7 +112,6 @@ class HeldOutSource:
             bank_count=bank_count,
             snapshot_count=2,
             account_count_range=_ACCOUNT_COUNT_RANGE,
-            append_fraction=0.5,
             corrupted_fraction=1.0,
             fault_rates=RATES,
             timings=("from_start",),
@@ -127,7 +127,6 @@ class HeldOutSource:
                 current.true_labels,
                 self.fault_kinds[fault],
                 current.fault_rate,
-                current.is_append,
             )
 
     def _convert_snapshot(self, snapshot: economy.Snapshot) -> Export:

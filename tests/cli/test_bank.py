@@ -12,6 +12,7 @@ import typer
 from fedspectra.cli import bank
 from fedspectra.client import prediction
 from fedspectra.client.health import Health
+from fedspectra.client.inspection import inspect_source
 from fedspectra.client.model_cache import save_model_version
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
@@ -60,6 +61,26 @@ def test_predict_uses_the_saved_model_when_no_coordinator_answers(files, run_pre
     assert "The newest transfer file is 0:" in output
     with pytest.raises(UnavailableError):
         run_predict(version=6)
+
+
+def test_predict_warns_of_a_part_that_was_set_aside_earlier(files, run_predict, caplog):
+    pl.DataFrame({"other": [1]}).write_parquet(files.source.transfers / "invalid.parquet")
+    run_predict()
+    caplog.clear()
+
+    run_predict()
+
+    assert "invalid.parquet" in caplog.text
+
+
+def test_inspect_names_the_file_and_the_row_of_a_suspect(files):
+    first_row_count = files.row_count
+    files.append_part(replayed_row_count=1)
+
+    suspects = inspect_source(files.source).suspect_rows["repeated_ids"]
+
+    path = files.source.transfers / "1.parquet"
+    assert suspects.first_locations == [(str(path), files.row_count - first_row_count)]
 
 
 def test_predict_refuses_a_damaged_saved_model(tmp_path, run_predict):

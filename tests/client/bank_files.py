@@ -1,14 +1,18 @@
 """One bank's input files, and model versions that carry decisions about it."""
 
 import polars as pl
+from msgspec.structs import asdict
 
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.repairs import Repairer
 from fedspectra.graph.tables import BankSource
 from fedspectra.learning import create_initial_parameters
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import Diagnosis
-from fedspectra.protocol.update import ModelVersion
+from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
@@ -46,6 +50,17 @@ class BankFiles:
     def ingest_into(self, graphs):
         graphs.ingest_snapshot(self.source, self.create_version(0))
 
+    def update_repair(self, graphs, diagnosis=DUPLICATE_DIAGNOSIS):
+        """Run a new repairer for `diagnosis`, and return it."""
+        current, directory = graphs.current, graphs.store.directory.parent
+        config = ClientConfig(
+            kit_directory=directory, state_directory=directory, source=self.source
+        )
+        update = Update(current.graph.version, {}, current.report, ValidationMetrics())
+        repairer = Repairer(graphs, config)
+        repairer.update_repair(self.create_version(1, update, diagnosis))
+        return repairer
+
     def append_part(self, replayed_row_count=0):
         index, part = next(self._parts)
         part = pl.concat([part, part.head(replayed_row_count)])
@@ -74,6 +89,7 @@ class BankFiles:
             staleness_discount=1.0,
             clip_factor=1.0,
             weight=0.5,
+            incidents=(Incident(**asdict(diagnosis), opened_version=1),) if diagnosis else (),
         )
         parameters = create_initial_parameters(self.policy.model, seed=0)
         return ModelVersion(version, self.policy, parameters, entry)

@@ -3,14 +3,13 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.client import scored_graphs
 from fedspectra.client.derived_data import DerivedStores
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.update import Update
 from fedspectra.signature import compute_signature
-from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+from tests.client.bank_files import BankFiles
 
 
 @pytest.fixture
@@ -54,7 +53,7 @@ def test_snapshot_without_new_transfers_is_not_new_evidence(tmp_path, files, gra
     files.ingest_into(graphs)
     graphs.compact_store()
     restarted = ScoredGraphs(tmp_path)
-    restarted.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+    files.update_repair(restarted)
 
     report = restarted.current.report
     assert report.snapshot == restarted.current.graph.snapshot == flagged.snapshot + 1
@@ -72,31 +71,16 @@ def test_repaired_version_has_both_signatures_and_survives_a_restart(tmp_path, f
     files.ingest_into(graphs)
     snapshot = graphs.current.graph
 
-    graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+    files.update_repair(graphs)
     graphs.compact_store()
 
     restored = ScoredGraphs(tmp_path).current
     assert restored.graph.transfer_count == files.row_count - 200
     assert restored.report.graph_version == restored.graph.version != snapshot.version
     assert restored.report.scores == compute_signature(snapshot, previous)
-    assert restored.report.repaired_scores == compute_signature(restored.graph, previous)
-
-
-def test_repair_of_a_replaced_snapshot_is_discarded(files, graphs, monkeypatch):
-    files.append_part(replayed_row_count=200)
-    files.ingest_into(graphs)
-    repair_graph = scored_graphs.repair_graph
-
-    def ingest_during_repair(*arguments):
-        files.append_part()
-        files.ingest_into(graphs)
-        return repair_graph(*arguments)
-
-    monkeypatch.setattr(scored_graphs, "repair_graph", ingest_during_repair)
-    graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
-
-    assert graphs.current.report.snapshot == 3
-    assert graphs.current.graph.transfer_count == files.row_count
+    assert restored.report.repaired_scores == compute_signature(restored.graph, previous) | {
+        "unrepaired_share": 0.4
+    }
 
 
 def test_derived_stores_see_every_snapshot_in_order_after_a_crash(
@@ -167,7 +151,7 @@ def test_damaged_earlier_snapshot_stops_neither_repair_nor_ingest(tmp_path, file
 
     restarted = ScoredGraphs.open_or_reset(tmp_path)
     files.ingest_into(restarted)
-    restarted.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
+    files.update_repair(restarted)
 
     assert restarted.current.report.snapshot == 3
     assert restarted.current.report.repaired_scores is not None
@@ -200,19 +184,8 @@ def test_damaged_record_of_an_earlier_snapshot_does_not_stop_ingest(tmp_path, fi
 def test_repair_waits_for_inference_and_ingest_does_not(tmp_path, files, graphs):
     files.append_part(replayed_row_count=200)
     with ThreadPoolExecutor(1) as pool, lock_whole_graph_work(tmp_path):
-        repair = pool.submit(graphs.repair_snapshot, DUPLICATE_DIAGNOSIS, files.create_version(1))
+        repair = pool.submit(files.update_repair, graphs)
         files.ingest_into(graphs)
         assert not wait([repair], timeout=0.5).done
     repair.result()
     assert graphs.current.report.repaired_scores is not None
-
-
-def test_overlay_is_removed_once_the_entry_has_no_diagnosis(files, graphs):
-    files.append_part(replayed_row_count=200)
-    files.ingest_into(graphs)
-    graphs.repair_snapshot(DUPLICATE_DIAGNOSIS, files.create_version(1))
-    assert graphs.current.graph.overlay is not None
-
-    graphs.ingest_and_repair([], files.create_version(2), repair=True)
-
-    assert graphs.current.graph.overlay is None

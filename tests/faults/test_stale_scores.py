@@ -42,8 +42,9 @@ class RacingBank:
         self._is_training = False
         self._active_count = 0
         self._write_next_snapshot()
-        for step in ("ingest_snapshot", "repair_snapshot"):
-            setattr(self.client.graphs, step, self._delay_step(step))
+        owners = {"ingest_snapshot": self.client.graphs, "update_repair": self.client.repairer}
+        for step, owner in owners.items():
+            setattr(owner, step, self._delay_step(step, getattr(owner, step)))
 
     def train_update(self, train_update, graph, *arguments):
         with self._condition:
@@ -67,9 +68,8 @@ class RacingBank:
                 frame = getattr(snapshot, table)
                 real_banks.write_table(self._directory, snapshot.bank_id, table, frame)
 
-    def _delay_step(self, step):
+    def _delay_step(self, step, function):
         graphs = self.client.graphs
-        function = getattr(graphs, step)
 
         def run_step(*arguments, **options):
             with self._condition:
@@ -145,5 +145,5 @@ async def test_every_counted_score_describes_the_graph_that_was_trained_on(tmp_p
             repaired_count += entry["repaired_scores"] is not None
     races = sum((bank.races for bank in banks.values()), Counter())
     assert races["ingest_snapshot"] >= len(banks)
-    assert races["repair_snapshot"] > 0
+    assert races["update_repair"] > 0
     assert repaired_count > 0

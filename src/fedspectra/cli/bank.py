@@ -1,5 +1,6 @@
 """The commands that a bank runs."""
 
+import itertools
 import logging
 import time
 from pathlib import Path
@@ -142,7 +143,8 @@ def _format_inspection(inspection: "Inspection") -> str:
         "Suspect rows" if inspection.suspect_rows else "No suspect rows",
     ]
     for reason, rows in inspection.suspect_rows.items():
-        examples = ", ".join(map(str, rows.first_rows))
-        suffix = ", ..." if rows.count > len(rows.first_rows) else ""
-        lines.append(f"  {reason}: {rows.count:,} (data rows {examples}{suffix})")
+        suffix = ", starting with" if rows.count > len(rows.first_rows) else ""
+        lines.append(f"  {reason}: {rows.count:,}{suffix}")
+        for name, locations in itertools.groupby(rows.first_locations, lambda each: each[0]):
+            lines.append(f"    {name}: data rows {', '.join(str(row) for _, row in locations)}")
     return "\n".join(lines)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import cached_property, partial
 from typing import NoReturn
 
@@ -14,6 +15,7 @@ from fedspectra.client.health import Health
 from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.participant import Participant
+from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.client.steps import StepRunner
@@ -28,7 +30,6 @@ from fedspectra.protocol.errors import (
 )
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.manifest import Contributor
-from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.update import ModelVersion, Update
 
 logger = logging.getLogger(__name__)
@@ -59,13 +60,16 @@ class Client:
         self._steps = StepRunner(self.health, self.metrics, self.handle_failure)
         self._entry: Contributor | None = None
         self._model_version: ModelVersion | None = None
-        self._repaired_snapshot_id: str | None = None
-        self._repair_version = 0
 
     @cached_property
     def graphs(self) -> ScoredGraphs:
         """The bank's graph versions."""
         return ScoredGraphs.open_or_reset(self.config.state_directory, self.config.examples)
+
+    @cached_property
+    def repairer(self) -> Repairer:
+        """Repairs `graphs`."""
+        return Repairer(self.graphs, self.config)
 
     async def run(self) -> NoReturn:
         """Take part in every round until cancelled."""
@@ -101,12 +105,10 @@ class Client:
             self._log_decision(model_version.version, model_version.entry)
             self._entry = model_version.entry
             self.graphs.record_decision(self._entry)
-        if self._get_diagnosis():
+        if self._entry and self._entry.flagged and self.config.repair:
             # A flagged bank ingests early, so that a paced round finds the repair finished.
             self._start_ingest(model_version)
-            self._start_repair(model_version)
-        elif self.graphs.current and self.graphs.current.report.repaired_scores is not None:
-            self._steps.start_step("repair", self.graphs.remove_overlay)
+        self._start_repair(model_version)
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Bring the graph up to date, pin one version of it, and train on that version."""
@@ -138,10 +140,6 @@ class Client:
             ) from error
         logger.error("%s: %s failed, and will be tried again: %s", self.client_id, step, error)
 
-    def _get_diagnosis(self) -> Diagnosis | None:
-        """Return the diagnosis that a repair should act on, if any."""
-        return self._entry.diagnosis if self._entry and self.config.repair else None
-
     async def _poll_files(self, interval: float) -> NoReturn:
         """Ingest whatever has changed, under the latest version that the bank has received."""
         compacted_at = time.monotonic()
@@ -149,8 +147,7 @@ class Client:
             before, started_at = self.graphs.current, time.monotonic()
             if self._model_version:
                 self._start_ingest(self._model_version)
-                if self._get_diagnosis():
-                    self._start_repair(self._model_version)
+                self._start_repair(self._model_version)
             await self._steps.wait_for_step("ingest")
             is_changed = self.graphs.current is not before
             if is_changed or started_at - compacted_at > _MAX_COMPACTION_INTERVAL:
@@ -176,28 +173,15 @@ class Client:
         def ingest_files(source: BankSource) -> None:
             started_at = time.time()
             self.graphs.ingest_snapshot(source, model_version)
-            assert self.graphs.current is not None
-            self.health.record_ingest(self.graphs.current.graph, started_at)
+            self.health.record_ingest(self.graphs, started_at)
             self.health.save(self.config.state_directory)
 
         if source := self.select_source(model_version):
             self._steps.start_step("ingest", partial(ingest_files, source))
 
     def _start_repair(self, model_version: ModelVersion) -> None:
-        def repair_if_due() -> None:
-            current, diagnosis = self.graphs.current, self._get_diagnosis()
-            if current is None or diagnosis is None:
-                return
-            # Early versions are poor judges, so a lasting snapshot is repaired again each time
-            # that the version number has doubled.
-            is_repaired = current.graph.snapshot_id == self._repaired_snapshot_id
-            if is_repaired and model_version.version < 2 * self._repair_version:
-                return
-            self.graphs.repair_snapshot(diagnosis, model_version)
-            self._repaired_snapshot_id = current.graph.snapshot_id
-            self._repair_version = model_version.version
-
-        self._steps.start_step("repair", repair_if_due, after="ingest")
+        repair = partial(self.repairer.update_repair, replace(model_version, entry=self._entry))
+        self._steps.start_step("repair", repair, after="ingest")
 
     def _log_decision(self, version: int, entry: Contributor) -> None:
         summary = (
@@ -211,7 +195,7 @@ class Client:
         evidence = ", ".join(f"{name} {value:+.1f}" for name, value in diagnosis.evidence.items())
         logger.warning(
             "%s. The bank is FLAGGED: %s fault in about %.0f%% of the rows since snapshot %d "
-            "(deviations: %s). `fedspectra inspect` lists suspect rows.",
+            "(deviations: %s). The state directory has the reports that locate it.",
             summary,
             diagnosis.kind,
             100 * diagnosis.rate,

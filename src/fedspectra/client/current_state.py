@@ -7,6 +7,7 @@ from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.prediction import fetch_model
+from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.protocol.errors import UnavailableError
@@ -48,9 +49,10 @@ def load_current_graph(
                 save_model_version(directory, latest := model_version)
                 health.version_received_at = time.time()
             graphs = ScoredGraphs.open_or_reset(directory, config.examples)
-            graphs.ingest_and_repair([config.source], latest, repair=config.repair)
+            graphs.ingest_snapshot(config.source, latest)
+            Repairer(graphs, config).update_repair(latest)
             graphs.compact_store()
-            health.record_ingest(graphs.pin_current().graph, requested_at)
+            health.record_ingest(graphs, requested_at)
             health.save(directory)
         else:
             health = _wait_for_ingest(config, requested_at)

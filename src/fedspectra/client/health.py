@@ -9,7 +9,7 @@ from typing import Literal, Self
 import msgspec
 import numpy as np
 
-from fedspectra.graph.version import Graph
+from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.policy import RoundPolicy
 
@@ -33,6 +33,8 @@ class Health(msgspec.Struct, kw_only=True):
     """Of the steps that are running."""
     step_errors: dict[str, str] = msgspec.field(default_factory=dict)
     """Of the steps whose latest run failed."""
+    input_problems: tuple[str, ...] = ()
+    """Why the latest ingest set parts aside, or kept a table's stored rows."""
 
     @classmethod
     def load(cls, state_directory: Path) -> Self:
@@ -50,13 +52,15 @@ class Health(msgspec.Struct, kw_only=True):
         """Publish this state to other processes."""
         write_atomically(state_directory / _FILE_NAME, msgspec.json.encode(self))
 
-    def record_ingest(self, graph: Graph, started_at: float) -> None:
-        """Record that `graph` has every file that was delivered before `started_at`."""
-        self.checked_at = started_at
+    def record_ingest(self, graphs: ScoredGraphs, started_at: float) -> None:
+        """Record an ingest into `graphs` of the files that were delivered before `started_at`."""
+        assert graphs.current is not None
+        self.input_problems = tuple(problem.message for problem in graphs.store.read_problems())
         with suppress(OSError, IndexError):  # The file may have been removed since.
-            modified_at = Path(graph.transfer_parts[-1].name).stat().st_mtime
+            modified_at = Path(graphs.current.graph.transfer_parts[-1].name).stat().st_mtime
             if modified_at > max(self.delivery_times, default=0):
                 self.delivery_times = (*self.delivery_times[-_DELIVERY_GAP_COUNT:], modified_at)
+        self.checked_at = started_at
 
     def is_overdue(self, step: str) -> bool:
         """Return whether `step` has been running for longer than a round's deadline."""
@@ -89,9 +93,9 @@ class Health(msgspec.Struct, kw_only=True):
         return messages
 
     def list_problems(self) -> list[str]:
-        """Return a message for each delay and each failing step."""
+        """Return a message for each delay, each failing step and each input problem."""
         failures = (f"{step} failed: {error}" for step, error in self.step_errors.copy().items())
-        return [*self.list_delays().values(), *failures]
+        return [*self.list_delays().values(), *failures, *self.input_problems]
 
 
 def format_age(unix_time: float) -> str:

@@ -6,10 +6,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
+from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature import compute_signature, find_suspect_rows
@@ -23,6 +25,8 @@ class SuspectRows(msgspec.Struct, frozen=True):
     count: int
     first_rows: list[int]
     """Data rows counted from 1, across the part files in order."""
+    first_locations: list[tuple[str, int]]
+    """The same rows, each as its part file and its data row in that file, from 1."""
 
 
 class Inspection(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,8 +62,19 @@ def inspect_source(source: BankSource) -> Inspection:
             ],
             scores=compute_signature(graph),
             suspect_rows={
-                reason: SuspectRows(len(rows), (rows[:_EXAMPLE_COUNT] + 1).tolist())
+                reason: _summarize_rows(graph, rows)
                 for reason, rows in find_suspect_rows(graph).items()
                 if len(rows)
             },
         )
+
+
+def _summarize_rows(graph: Graph, rows: NDArray[np.uint32]) -> SuspectRows:
+    examples = rows[:_EXAMPLE_COUNT].tolist()
+    locations = [
+        (part.name, row - part.start + 1)
+        for row in examples
+        for part in graph.transfer_parts
+        if part.start <= row < part.stop
+    ]
+    return SuspectRows(len(rows), [row + 1 for row in examples], locations)

@@ -56,6 +56,9 @@ class ClientMetrics:
         self._create_time_gauge("data", "the newest transfer file was modified").set_function(
             lambda: max(health.delivery_times, default=0)
         )
+        self._create_gauge("input_problems", "Parts set aside and tables held back").set_function(
+            lambda: len(health.input_problems)
+        )
         overdue = self._create_gauge("step_overdue", "1 while a step is overdue", "step")
         for step in _MONITORED_STEPS:
             overdue.labels(step).set_function(partial(health.is_overdue, step))

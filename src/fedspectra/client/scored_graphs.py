@@ -3,7 +3,6 @@
 import logging
 import shutil
 import threading
-from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Self
@@ -12,25 +11,24 @@ import msgspec
 from msgspec.structs import replace
 
 from fedspectra.client.derived_data import DerivedData, DerivedStores
-from fedspectra.client.state_lock import lock_whole_graph_work
-from fedspectra.graph.compute import use_background_pool
+from fedspectra.detection.trust import UNREPAIRED_SHARE
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import ExampleSettings
-from fedspectra.learning.repair import repair_graph, write_repair_report
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
 from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import (
     MIN_ACCOUNT_COUNT,
-    ROW_FAULT_KINDS,
-    Diagnosis,
     ScoreReport,
+    Signature,
     check_reportable,
 )
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.repair import Repair, extend_repair
+from fedspectra.repair.changes import Change
 from fedspectra.signature import compute_signature
 
 logger = logging.getLogger(__name__)
@@ -43,16 +41,21 @@ _RECORD_NAME = "scores.json"
 class ScoredGraph:
     """What a round pins. The update and its scores both come from this one object."""
 
-    graph: Graph
+    repair: Repair
     report: ScoreReport
     derived: DerivedData
+
+    @property
+    def graph(self) -> Graph:
+        """The snapshot, with the overlay of `repair` if that has one."""
+        return self.repair.graph
 
 
 class _Record(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     report: ScoreReport
     previous_snapshot_id: str | None
-    """The snapshot that the signatures compare with."""
+    """The version, repaired or not, whose snapshot the signatures compare with."""
     trusted_snapshot_id: str | None
     """The latest snapshot that was counted without a flag. Repair restores rows from it."""
 
@@ -69,7 +72,6 @@ class ScoredGraphs:
         self.store = GraphStore(state_directory / _STORE_NAME)
         self.current: ScoredGraph | None = None
         self._record_path = state_directory / _RECORD_NAME
-        self.repair_report_path = state_directory / "repair-report.parquet"
         self._record: _Record | None = None
         self._lock = threading.Lock()
         self._derived_stores = DerivedStores(state_directory, example_settings)
@@ -81,7 +83,9 @@ class ScoredGraphs:
             graph = self.store.open_version(record.report.graph_version)
             snapshot = self.store.open_version(graph.snapshot_id)
             derived = self._derived_stores.load_snapshot(snapshot)
-            self.current = ScoredGraph(graph, record.report, derived)
+            # The hidden rows stay hidden through appends until the repair is fitted again.
+            changes = (Change("copy", graph.overlay.removed_rows),) if graph.overlay else ()
+            self.current = ScoredGraph(Repair(graph, changes), record.report, derived)
             self._trusted_snapshot_id = record.trusted_snapshot_id
             self.pin_current()
 
@@ -116,7 +120,7 @@ class ScoredGraphs:
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             derived = self._derived_stores.record_snapshot(snapshot, None, model_version)
             with self._lock:
-                self.current = ScoredGraph(self.current.graph, self.current.report, derived)
+                self.current = ScoredGraph(self.current.repair, self.current.report, derived)
         self._is_current_recorded = True
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
         stored = self.store.get_latest()
@@ -150,7 +154,8 @@ class ScoredGraphs:
         derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
         record = self._score_snapshot(snapshot)
         with self._lock:
-            self._publish_graph(snapshot, record, derived)
+            repair = self.current.repair if self.current and previous else None
+            self._publish_version(snapshot, repair, record, derived)
         logger.info(
             "Ingested snapshot %d: %d accounts, %d transfers",
             snapshot.snapshot,
@@ -158,68 +163,25 @@ class ScoredGraphs:
             snapshot.transfer_count,
         )
 
-    def repair_snapshot(self, diagnosis: Diagnosis, model_version: ModelVersion) -> None:
-        """Replace the current overlay with a new repair, unless a later snapshot comes first."""
-        if diagnosis.kind not in ROW_FAULT_KINDS:
-            return
-        with lock_whole_graph_work(self._record_path.parent), use_background_pool():
-            self._repair_snapshot(diagnosis, model_version)
-
-    def _repair_snapshot(self, diagnosis: Diagnosis, model_version: ModelVersion) -> None:
+    def open_references(self) -> tuple[Graph, Graph | None, Graph | None]:
+        """Return the current snapshot, the version before it, and an earlier trusted snapshot."""
         with self._lock:
-            record = self._record
-            assert record is not None and self.current is not None
+            assert self._record is not None and self.current is not None
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
-            previous = self._open_earlier_snapshot(record.previous_snapshot_id)
+            previous = self._open_earlier_snapshot(self._record.previous_snapshot_id)
             trusted = self._open_earlier_snapshot(self._trusted_snapshot_id)
-            derived = self.current.derived
-        result = repair_graph(
+        return (
             snapshot,
-            trusted if trusted and trusted.snapshot < snapshot.snapshot else None,
-            diagnosis,
-            model_version.parameters,
-            model_version.policy.model,
             previous,
+            None if trusted and trusted.snapshot == snapshot.snapshot else trusted,
         )
-        graph, repaired_scores = snapshot, None
-        if result.overlay is not None:
-            graph = self.store.publish_graph(result.graph)
-            repaired_scores = compute_signature(graph, previous)
-        report = replace(
-            record.report, graph_version=graph.version, repaired_scores=repaired_scores
-        )
-        with self._lock:
-            if self._record is not record:
-                return
-            self._publish_graph(graph, replace(record, report=report), derived)
-        if result.overlay is not None:
-            write_repair_report(self.repair_report_path, snapshot, result)
-            logger.info(
-                "Repaired snapshot %d; the changed rows are in %s",
-                snapshot.snapshot,
-                self.repair_report_path,
-            )
 
-    def remove_overlay(self) -> None:
-        """Return to the ingested snapshot."""
+    def publish_repair(self, repair: Repair | None) -> None:
+        """Replace or remove the current repair. It is extended to any rows appended since."""
         with self._lock:
-            record = self._record
-            assert record is not None and self.current is not None
+            assert self._record is not None and self.current is not None
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
-            report = replace(record.report, graph_version=snapshot.version, repaired_scores=None)
-            self._publish_graph(snapshot, replace(record, report=report), self.current.derived)
-
-    def ingest_and_repair(
-        self, sources: Iterable[BankSource], model_version: ModelVersion, *, repair: bool
-    ) -> None:
-        """Ingest `sources` in order, then match the overlay to the entry in `model_version`."""
-        for source in sources:
-            self.ingest_snapshot(source, model_version)
-        assert self.current is not None
-        if repair and model_version.entry and model_version.entry.diagnosis:
-            self.repair_snapshot(model_version.entry.diagnosis, model_version)
-        elif self.current.report.repaired_scores is not None:
-            self.remove_overlay()
+            self._publish_version(snapshot, repair, self._record, self.current.derived)
 
     def compact_store(self) -> None:
         """Merge the store's segments, and delete the versions that are no longer needed."""
@@ -249,12 +211,14 @@ class ScoredGraphs:
                 # It has no new rows, so as new evidence it would release a flagged bank.
                 evidence_id = record.report.snapshot_id
             else:
-                previous_id = current.graph.snapshot_id
+                # The repair of a full export can build on that of the export before.
+                graph = current.graph
+                previous_id = graph.snapshot_id if snapshot.new_row_start else graph.version
         report = ScoreReport(
             graph_version=snapshot.version,
             snapshot=snapshot.snapshot,
             snapshot_id=evidence_id,
-            scores=compute_signature(snapshot, self._open_earlier_snapshot(previous_id)),
+            scores=self._compute_signature(snapshot, previous_id),
         )
         return _Record(
             report=report,
@@ -262,10 +226,27 @@ class ScoredGraphs:
             trusted_snapshot_id=self._trusted_snapshot_id,
         )
 
-    def _publish_graph(self, graph: Graph, record: _Record, derived: DerivedData) -> None:
+    def _publish_version(
+        self, snapshot: Graph, repair: Repair | None, record: _Record, derived: DerivedData
+    ) -> None:
+        """Make `snapshot` current, with `repair` of it or of an earlier snapshot. Hold the lock."""
+        repair, repaired_scores = repair or Repair(snapshot), None
+        if repair.graph.snapshot_id != snapshot.snapshot_id:
+            repair = extend_repair(repair, snapshot)
+        if repair.graph.overlay:
+            self.store.publish_graph(repair.graph)
+            repaired_scores = self._compute_signature(repair.graph, record.previous_snapshot_id)
+            if repair.unrepaired_share is not None:
+                repaired_scores[UNREPAIRED_SHARE] = repair.unrepaired_share
+        version = repair.graph.version
+        report = replace(record.report, graph_version=version, repaired_scores=repaired_scores)
+        record = replace(record, report=report)
         write_atomically(self._record_path, msgspec.json.encode(record))
-        self._record = record
-        self.current = ScoredGraph(graph, record.report, derived)
+        self._record, self.current = record, ScoredGraph(repair, report, derived)
+
+    def _compute_signature(self, graph: Graph, previous_version: str | None) -> Signature:
+        previous = self._open_earlier_snapshot(previous_version)
+        return compute_signature(graph, previous and self.store.open_version(previous.snapshot_id))
 
     def _open_earlier_snapshot(self, snapshot_id: str | None) -> Graph | None:
         """Return an earlier snapshot. Scoring and repair also work without it."""

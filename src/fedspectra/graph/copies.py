@@ -6,6 +6,7 @@ also has the timestamp and the non-empty `transfer_id` of an earlier row. A stan
 reuses its reference every week is therefore not repeated.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,9 @@ from fedspectra.graph.row_keys import find_first_indices, hash_rows
 from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
 
-_CHUNK_SENDER_COUNT = 1 << 12
+Indices = NDArray[np.intp]
+
+_CHUNK_SENDER_COUNT = 1 << 11
 
 
 class Copies(NamedTuple):
@@ -49,20 +52,40 @@ def find_copies(graph: Graph, start: int, stop: int) -> Copies:
     Only the rows of their senders are read, so the cost does not depend on the size of the graph.
     """
     copies = Copies(np.empty(stop - start), np.empty(stop - start, np.bool_))
-    senders = np.unique(graph.slice_transfers(start, stop, ()).src)
 
-    def compare_senders(first: int, last: int) -> None:
-        rows = graph.gather_rows(senders[first:last], "outgoing")[1]
-        # With the new rows first, an earlier row of the same pair has a new row as its first.
-        new_rows = rows[(rows >= start) & (rows < stop)]
-        rows = np.concatenate((new_rows, rows[rows < start]))
-        pairs = find_first_indices(hash_rows(graph.read_transfers(rows, ()), ()))
-        rows = np.roll(rows[pairs < len(new_rows)], -len(new_rows))
-        for result, values in zip(copies, compare_rows(graph.read_transfers(rows)), strict=True):
-            result[new_rows - start] = values[-len(new_rows) :]
+    def compare_pairs(transfers: Transfers, positions: Indices, indices: Indices) -> None:
+        for result, values in zip(copies, compare_rows(transfers), strict=True):
+            result[indices] = values[positions]
 
-    run_in_parallel(compare_senders, len(senders), chunk_size=_CHUNK_SENDER_COUNT)
+    visit_pairs(graph, np.arange(start, stop, dtype=np.uint32), stop, compare_pairs)
     return copies
+
+
+def visit_pairs(
+    graph: Graph,
+    rows: NDArray[np.uint32],
+    stop: int,
+    visit: Callable[[Transfers, Indices, Indices], None],
+) -> None:
+    """Call `visit(transfers, positions, indices)` in parallel for groups of the distinct `rows`.
+
+    `transfers` has, in row order, every row before `stop` that shares its sender and receiver with
+    one of `rows[indices]`. Those rows themselves are at `positions`.
+    """
+    senders = graph.read_transfers(rows, ()).src
+    order = np.argsort(senders)
+    senders, starts = np.unique(senders[order], return_index=True)
+    starts = np.append(starts, len(rows))
+
+    def visit_senders(first: int, last: int) -> None:
+        indices = order[starts[first] : starts[last]]
+        related = graph.gather_rows(senders[first:last], "outgoing")[1]
+        related = related[related < stop]
+        keys = hash_rows(graph.read_transfers(np.concatenate((rows[indices], related)), ()), ())
+        related = np.sort(related[find_first_indices(keys)[len(indices) :] < len(indices)])
+        visit(graph.read_transfers(related), related.searchsorted(rows[indices]), indices)
+
+    run_in_parallel(visit_senders, len(senders), chunk_size=_CHUNK_SENDER_COUNT)
 
 
 @compile_kernel

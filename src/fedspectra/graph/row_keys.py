@@ -51,16 +51,6 @@ def _hash_columns(
 
 
 @compile_kernel
-def hash_undirected_pairs(payers: Nodes, payees: Nodes) -> Keys:
-    """Return a key for each pair that equals the key of its reverse."""
-    keys = np.empty(len(payers), np.uint64)
-    for index in range(len(keys)):
-        payer, payee = payers[index], payees[index]
-        keys[index] = _hash_pair(min(payer, payee), max(payer, payee))
-    return keys
-
-
-@compile_kernel
 def _hash_pair(first: np.uint32, second: np.uint32) -> np.uint64:
     return mix_bits(np.uint64(first) << np.uint64(32) | np.uint64(second))
 

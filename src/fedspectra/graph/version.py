@@ -118,6 +118,10 @@ class Graph:
         """Whether an earlier release read the files, so that the values may differ from today's."""
         return self.storage.layout.reader_version != READER_VERSION
 
+    def get_column(self, name: Column) -> NDArray[Any]:
+        """Return a view of a column of the snapshot's rows, including any that are hidden."""
+        return self.storage.columns[name]
+
     def has_column(self, name: Column) -> bool:
         return name in self.storage.columns
 

@@ -1,4 +1,4 @@
-"""The GNN, local training, inference and repair."""
+"""The GNN, local training and inference."""
 
 from fedspectra.learning.architectures import register_architecture
 from fedspectra.learning.inference import predict_accounts, predict_scores

@@ -5,9 +5,9 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.warm_up import compile_graph_kernels
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.repair import repair_graph
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
-from fedspectra.protocol.signature import Diagnosis
+from fedspectra.repair import repair_window
 from fedspectra.signature import compute_signature
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
@@ -26,12 +26,10 @@ def compile_kernels() -> None:
     train_update(graph, parameters, model, TrainingSpec(local_steps=1), seed=0)
     InputBuilder(graph, model).with_phantoms(0.5).sample_transfers(graph.account_nodes)
     predict_scores(graph, parameters, model)
-    # With a third of the rows as its history, a repair runs every step. An append has its own.
+    # With a third of the rows as its history, a repair runs every step.
     trusted = build_graph(snapshot.accounts, snapshot.transfers[: graph.transfer_count // 3])
-    diagnosis = Diagnosis(kind="phantom", rate=0.5, first_snapshot=1, evidence={})
-    repair_graph(graph, trusted, diagnosis, parameters, model)
-    appended = build_graph(snapshot.accounts, snapshot.transfers[-10:], trusted, append=True)
-    repair_graph(appended, trusted, diagnosis, parameters, model)
+    fault = Incident(kind="phantom", rate=0.5, evidence={}, first_snapshot=1, opened_version=1)
+    repair_window(graph, trusted, fault, parameters, model)
 
 
 if __name__ == "__main__":

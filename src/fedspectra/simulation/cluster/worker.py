@@ -14,6 +14,7 @@ from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.participant import Participant
 from fedspectra.client.prediction import score_accounts, write_scores
+from fedspectra.client.repairs import Repairer
 from fedspectra.graph.compute import set_thread_count
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import FedspectraError
@@ -81,17 +82,20 @@ class SimulatedClient(Client):
     def write_results(self, model_version: ModelVersion, layout: RunLayout) -> None:
         """Score every account of the last snapshot under `model_version`."""
         indices = range(self._count_snapshots(), len(self._plan.feed.snapshots))
-        sources = map(self._plan.feed.create_source, indices)
-        self.graphs.ingest_and_repair(sources, model_version, repair=self.config.repair)
+        for index in indices:
+            self.graphs.ingest_snapshot(self._plan.feed.create_source(index), model_version)
+        # A new repairer fits the repair under the final version, and reports it without delay.
+        repairer = Repairer(self.graphs, self.config)
+        repairer.update_repair(model_version)
         assert self.graphs.current is not None
         scores = score_accounts(
             self.graphs.current.graph, model_version, self.config.state_directory
         )
         write_scores(scores, layout.get_predictions_path(self.client_id))
-        if self.graphs.current.report.repaired_scores is not None:
+        if repairer.report_path.exists():
             destination = layout.directory / "repairs" / f"{self.client_id}.parquet"
             destination.parent.mkdir(exist_ok=True)
-            shutil.copyfile(self.graphs.repair_report_path, destination)
+            shutil.copyfile(repairer.report_path, destination)
 
     def _find_due_index(self, model_version: ModelVersion) -> int:
         snapshot_count = len(self._plan.feed.snapshots)

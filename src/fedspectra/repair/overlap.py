@@ -9,11 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.row_keys import find_unique_keys, match_keys
+from fedspectra.graph.row_keys import Keys, Mask, find_unique_keys, match_keys
 from fedspectra.graph.transfers import Transfers
-from fedspectra.learning.repair.rows import measure_time_range
+from fedspectra.repair.rows import measure_time_range
 from fedspectra.signature.coverage import find_plausible_times
-from fedspectra.signature.grouping import Floats, Keys, Mask
 
 _MIN_MATCH_COUNT = 30
 _MIN_WINDOW_MATCH_SHARE = 0.3
@@ -74,7 +73,7 @@ def find_overlap(
     return Overlap(interval, interval)
 
 
-def _find_first_matched_time(times: Floats, is_matched: Mask) -> float | None:
+def _find_first_matched_time(times: NDArray[np.float64], is_matched: Mask) -> float | None:
     """Return the time from which rows are matched. Placeholder dates do not move it."""
     order = np.argsort(times)
     order = order[find_plausible_times(times)[order]]

@@ -1,16 +1,18 @@
 """Which rows each step selects."""
 
+from unittest import mock
+
 import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.graph import version
 from fedspectra.graph.compute import get_thread_count, set_thread_count
-from fedspectra.learning.repair import partitions, write_repair_report
-from fedspectra.protocol.errors import StorageError
-from fedspectra.simulation.injection import Fault, inject_fault
-from tests.learning.repair.exports import (
-    ACCOUNT_COUNT,
+from fedspectra.graph.version import Graph
+from fedspectra.repair import buckets
+from tests.repair.exports import (
     DAY,
+    corrupt_rows,
     create_accounts,
     create_graph,
     export_days,
@@ -25,24 +27,17 @@ ALL_COLUMNS = ("amount", "timestamp", "transfer_id")
 COLUMN_SETS = [ALL_COLUMNS, ("timestamp",), ("amount",), ("transfer_id",), ()]
 
 
-def corrupt_rows(transfers, mode, rate=0.3, seed=0):
-    """Return the corrupted rows, and the indices of the injected ones."""
-    account_ids = pl.Series(np.arange(ACCOUNT_COUNT))
-    rows = inject_fault(transfers, account_ids, Fault(mode, rate), seed, mark_rows=True)
-    return rows.drop("is_injected"), set(rows["is_injected"].arg_true())
-
-
 def test_replayed_batch_is_undone_exactly_without_history_or_labels():
     clean = export_days(0, 40)
     snapshot = create_graph(corrupt_rows(clean, "replayed_batch")[0], create_accounts(False))
     result = repair_snapshot(snapshot, None, "drop", 0.5)
-    assert read_rows(snapshot.with_overlay(result.overlay)) == read_rows(create_graph(clean))
+    assert read_rows(result.graph) == read_rows(create_graph(clean))
 
 
 def test_identical_rows_with_empty_ids_are_not_repeated_ids():
     rows = export_days(0, 40).with_columns(transfer_id=pl.lit(None, pl.Int64))
     snapshot = create_graph(pl.concat([rows, rows.head(500)]), create_accounts(False))
-    assert repair_snapshot(snapshot, None, "duplicate", 0.1).overlay is None
+    assert repair_snapshot(snapshot, None, "duplicate", 0.1).graph.overlay is None
 
 
 @pytest.mark.parametrize("mode", ["duplicate_new_id", "duplicate_jittered"])
@@ -98,7 +93,7 @@ def test_healthy_window_with_placeholder_timestamps_is_unchanged(placeholder):
         create_graph(export_days(day, day + 40).with_columns(times)) for day in (0, 10)
     )
     for earlier in (trusted, None):
-        assert repair_snapshot(snapshot, earlier, "duplicate", 0.3).overlay is None
+        assert repair_snapshot(snapshot, earlier, "duplicate", 0.3).graph.overlay is None
 
 
 def test_overlap_is_found_in_files_that_list_newest_rows_first():
@@ -132,14 +127,14 @@ def test_restored_rows_bring_back_their_external_nodes():
     snapshot, trusted = create_graph(clean.filter(~is_dropped)), create_graph(clean)
     result = repair_snapshot(snapshot, trusted, "drop", 0.25)
     assert snapshot.node_count < trusted.node_count
-    assert read_rows(snapshot.with_overlay(result.overlay)) == read_rows(trusted)
+    assert read_rows(result.graph) == read_rows(trusted)
 
 
 def test_rows_of_closed_account_are_not_restored():
     clean = export_days(0, 40)
     accounts = create_accounts().filter(pl.col("account_id") >= 50)
     snapshot = create_graph(clean.filter(pl.min_horizontal("src", "dst") >= 50), accounts)
-    assert repair_snapshot(snapshot, create_graph(clean), "drop", 0.1).overlay is None
+    assert repair_snapshot(snapshot, create_graph(clean), "drop", 0.1).graph.overlay is None
 
 
 def test_history_of_acquired_accounts_is_not_backdated():
@@ -167,7 +162,7 @@ def test_phantoms_that_differ_between_flagged_exports_are_hidden_and_none_is_add
     backdated = get_changed_rows(result, "backdated")
     assert backdated <= injected
     assert len(backdated) > 0.7 * len(injected)
-    assert result.overlay.added is None
+    assert result.graph.overlay.added_count == 0
 
 
 @pytest.mark.parametrize("is_labelled", [False, True])
@@ -194,21 +189,44 @@ def test_healthy_window_has_no_conflicts(columns, is_shuffled, days):
     assert sum(map(len, conflicts)) <= limit
 
 
-def test_append_changes_only_appended_rows():
+def test_restored_rows_pass_to_the_next_export_once_the_trusted_one_is_deleted():
+    def export_without_partition(day):
+        return create_graph(export_days(day, day + 40).filter(pl.col("src") >= 100))
+
+    first = repair_snapshot(
+        export_without_partition(1), create_graph(export_days(0, 40)), "drop", 0.2
+    )
+    second = repair_snapshot(export_without_partition(2), None, "drop", 0.2, first.graph)
+
+    assert set(read_rows(create_graph(export_days(3, 39)))) < set(read_rows(second.graph))
+
+
+def test_streaming_gives_the_same_repair_and_evicts_only_the_trusted_export(monkeypatch):
+    monkeypatch.setattr("fedspectra.repair.history.CHUNK_ROW_COUNT", 64)
+    monkeypatch.setattr(version, "evict_pages", evict_pages := mock.Mock())
     trusted = create_graph(export_days(0, 40))
-    rows, injected = corrupt_rows(export_days(40, 45), "duplicate_jittered", 0.5)
-    snapshot = create_graph(rows, previous=trusted, append=True)
-    removed = repair_snapshot(snapshot, trusted, "duplicate", 0.05).overlay.removed_rows
-    assert removed.min() >= snapshot.new_row_start
-    assert len(removed) == pytest.approx(len(injected), rel=0.02)
+    snapshot = create_graph(corrupt_rows(export_days(20, 60), "wrong_join")[0], previous=trusted)
+    expected = repair_snapshot(snapshot, trusted, "phantom", 0.5)
+    assert {"restored", "backdated", "imputed"} <= {change.reason for change in expected.changes}
+    evict_pages.assert_not_called()
+
+    monkeypatch.setattr(Graph, "has_resident_rows", lambda graph: graph is trusted)
+    assert (
+        repair_snapshot(snapshot, trusted, "phantom", 0.5).graph.version == expected.graph.version
+    )
+    evicted = [call.args[0] for call in evict_pages.call_args_list]
+    assert any(0 < len(values) < len(values.base) for values in evicted if values.base is not None)
+    for retained in snapshot.storage.arrays.values():
+        assert not any(np.may_share_memory(retained, values) for values in evicted)
 
 
 def test_imputation_fills_dropped_partition_from_disjoint_window():
     clean = export_days(40, 80)
     snapshot = create_graph(clean.filter(pl.col("src") >= 100))
-    added = repair_snapshot(snapshot, create_graph(export_days(0, 40)), "drop", 0.2).overlay.added
+    graph = repair_snapshot(snapshot, create_graph(export_days(0, 40)), "drop", 0.2).graph
+    (added,) = graph.iter_transfers(snapshot.row_count)
     assert len(added) == pytest.approx(clean.height - snapshot.transfer_count, rel=0.2)
-    assert np.mean(snapshot.account_rows[added.src] < 100) > 0.5
+    assert np.mean(graph.account_rows[added.src] < 100) > 0.5
     assert 39 * DAY < added.timestamp.min() < added.timestamp.max() < 81 * DAY
 
 
@@ -219,10 +237,10 @@ def test_result_is_independent_of_thread_count_and_chunk_size(monkeypatch):
     try:
         for threads, chunk_size in ((1, 1 << 17), (4, 100)):
             set_thread_count(threads)
-            monkeypatch.setattr(partitions, "_BUCKET_ROW_COUNT", chunk_size)
-            monkeypatch.setattr(partitions, "_MIN_BUFFER_WORD_COUNT", 30 * chunk_size)
-            overlay = repair_snapshot(snapshot, trusted, "phantom", 0.3).overlay
-            versions.add(snapshot.with_overlay(overlay).version)
+            monkeypatch.setattr(buckets, "_BUCKET_ROW_COUNT", chunk_size)
+            monkeypatch.setattr(buckets, "_CHUNK_ROW_COUNT", 10 * chunk_size)
+            monkeypatch.setattr(buckets, "_PASS_BYTES", 500 * chunk_size)
+            versions.add(repair_snapshot(snapshot, trusted, "phantom", 0.3).graph.version)
     finally:
         set_thread_count(thread_count)
     assert len(versions) == 1
@@ -245,53 +263,6 @@ def test_degenerate_snapshot_gives_valid_overlay(rows, kind, rate):
     graphs = create_graph(rows), create_graph(export_days(10, 50))
     for snapshot, trusted in (graphs, graphs[::-1]):
         result = repair_snapshot(snapshot, trusted, kind, rate)
-        graph = snapshot.with_overlay(result.overlay) if result.overlay else snapshot
-        balance = sum(len(c.rows) * (1 if c.is_addition else -1) for c in result.changes)
-        assert graph.out_degree.sum() == snapshot.transfer_count + balance
-
-
-def test_report_locates_each_changed_row(tmp_path):
-    trusted_rows = export_days(0, 40)
-    rows, _ = corrupt_rows(export_days(10, 50), "duplicate_and_drop")
-    trusted = create_graph(trusted_rows)
-    snapshot = create_graph(rows, previous=trusted)
-    result = repair_snapshot(snapshot, trusted, "duplicate", 0.15)
-    write_repair_report(tmp_path / "report.parquet", snapshot, result)
-    report = pl.read_parquet(tmp_path / "report.parquet")
-    for action, index, source, count in (
-        ("hidden", 2, rows, len(result.overlay.removed_rows)),
-        ("added", 1, trusted_rows, len(result.overlay.added)),
-    ):
-        changed = report.filter(action=action, snapshot=index)
-        assert changed.height == count > 0
-        expected = source[changed["row"]].with_columns(
-            pl.col("src").cast(pl.String),
-            pl.when(pl.col("dst") < ACCOUNT_COUNT).then("dst").cast(pl.String),
-        )
-        columns = ["src", "dst", "amount", "timestamp"]
-        assert changed[columns].equals(expected[columns])
-
-
-def test_large_report_lists_every_row_and_details_only_the_first(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedspectra.learning.repair.report.DETAILED_ROW_COUNT", 10)
-    snapshot = create_graph(corrupt_rows(export_days(0, 40, ("transfer_id",)), "replayed_batch")[0])
-    result = repair_snapshot(snapshot, None, "duplicate", 0.3)
-    write_repair_report(tmp_path / "report.parquet", snapshot, result)
-    report = pl.read_parquet(tmp_path / "report.parquet")
-    assert report["row"].to_list() == result.overlay.removed_rows.tolist()
-    assert report["src"].count() == 10
-
-
-def test_failed_report_leaves_the_previous_report_and_no_temporary_file(tmp_path, monkeypatch):
-    def write_partially(_frame, path, **_options):
-        path.write_bytes(b"PAR1")
-        raise pl.exceptions.ComputeError("underlying IO error: No space left on device")
-
-    snapshot, path = create_graph(export_days(0, 1)), tmp_path / "report.parquet"
-    result = repair_snapshot(snapshot, None, "duplicate", 0.0)
-    write_repair_report(path, snapshot, result)
-    monkeypatch.setattr(pl.LazyFrame, "sink_parquet", write_partially)
-    with pytest.raises(StorageError, match=r"repair report.*No space"):
-        write_repair_report(path, snapshot, result)
-    assert list(tmp_path.iterdir()) == [path]
-    assert pl.read_parquet(path).is_empty()
+        signs = {"added": 1, "hidden": -1, "kept": 0}
+        balance = sum(len(change.rows) * signs[change.action] for change in result.changes)
+        assert result.graph.out_degree.sum() == snapshot.transfer_count + balance

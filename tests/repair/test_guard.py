@@ -1,22 +1,18 @@
 """Repair under a trained model: it helps, and it refuses changes that would harm."""
 
-import numpy as np
 import polars as pl
 import pytest
 from sklearn.metrics import average_precision_score
 
 from fedspectra.graph.build import build_graph
 from fedspectra.learning import predict_scores
-from fedspectra.learning.repair import repair_graph
-from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.phantoms import select_phantoms
-from fedspectra.learning.repair.row_analysis import RowAnalysis
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.signature import Diagnosis
+from fedspectra.repair import repair_window
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.injection import Fault, inject_fault
 from tests.learning.small_banks import train_federated
+from tests.repair.exports import create_incident
 
 
 class TrainedBank:
@@ -48,8 +44,9 @@ class TrainedBank:
         return build_graph(accounts, transfers.drop("is_injected", strict=False))
 
     def repair_snapshot(self, snapshot, trusted, kind):
-        diagnosis = Diagnosis(kind=kind, rate=0.5, first_snapshot=2, evidence={})
-        return repair_graph(snapshot, trusted, diagnosis, self.parameters, self.model)
+        return repair_window(
+            snapshot, trusted, create_incident(kind, 0.5), self.parameters, self.model
+        )
 
     def measure_auprc(self, graph):
         scores = predict_scores(graph, self.parameters, self.model)[:, 1]
@@ -65,7 +62,7 @@ def bank():
 @pytest.mark.parametrize(("mode", "kind"), [("wrong_join", "phantom"), ("random_drop", "drop")])
 def test_repair_recovers_half_of_the_loss_on_withheld_labels(bank, mode, kind):
     snapshot = bank.create_graph(bank.corrupt_rows(bank.last, mode))
-    repaired = snapshot.with_overlay(bank.repair_snapshot(snapshot, bank.trusted, kind).overlay)
+    repaired = bank.repair_snapshot(snapshot, bank.trusted, kind).graph
     clean = bank.create_graph(bank.last.transfers)
     clean_auprc, corrupted_auprc, repaired_auprc = map(
         bank.measure_auprc, (clean, snapshot, repaired)
@@ -78,10 +75,12 @@ def test_repair_recovers_half_of_the_loss_on_withheld_labels(bank, mode, kind):
     ("mode", "kind", "reason"),
     [("random_drop", "phantom", "backdated"), ("uniform_phantom", "drop", "restored")],
 )
-def test_guard_does_not_undo_the_fix_of_an_undetected_fault(bank, mode, kind, reason):
+def test_guard_does_not_undo_the_fix_of_an_undetected_fault(bank, mode, kind, reason, caplog):
+    caplog.set_level("INFO")
     trusted = bank.create_graph(bank.corrupt_rows(bank.first, mode), bank.first.accounts)
     result = bank.repair_snapshot(bank.create_graph(bank.last.transfers), trusted, kind)
-    assert [each.is_applied for each in result.decisions if each.reason == reason] == [False]
+    assert f"{reason} rows are not" in caplog.text
+    assert reason not in [change.reason for change in result.changes]
 
 
 @pytest.mark.parametrize("is_fraud_new", [False, True])
@@ -99,26 +98,4 @@ def test_without_labels_only_lossless_changes_apply(bank):
     accounts = bank.last.accounts.with_columns(label=pl.lit(None, pl.Int16))
     snapshot = bank.create_graph(bank.corrupt_rows(bank.last, "wrong_join"), accounts)
     result = bank.repair_snapshot(snapshot, bank.trusted, "phantom")
-    assert [change.reason for change in result.changes] == ["restored"]
-    assert "backdated" in [decision.reason for decision in result.decisions]
-
-
-def test_pruning_selects_phantoms_and_spares_payments_to_fraud_accounts(bank):
-    rows = bank.corrupt_rows(bank.last, "uniform_phantom")
-    is_injected = rows["is_injected"].to_numpy()
-    analysis = RowAnalysis(bank.create_graph(rows), None)
-    is_pruned = np.zeros(rows.height, np.bool_)
-    is_pruned[select_phantoms(analysis, is_injected.sum(), bank.parameters, bank.model)] = True
-    is_fraud = rows["dst"].is_in(bank.labels.filter(label=1)["account_id"].implode()).to_numpy()
-    assert is_injected[is_pruned].mean() > 0.7
-    assert is_pruned[is_injected].mean() > 0.4
-    assert is_pruned[is_fraud & ~is_injected].mean() < 0.1
-
-
-def test_pair_known_from_trusted_snapshot_is_never_pruned(bank):
-    rows = bank.corrupt_rows(bank.last, "uniform_phantom")
-    snapshot = bank.create_graph(rows)
-    analysis = RowAnalysis(snapshot, History(snapshot, bank.trusted))
-    pruned = rows[select_phantoms(analysis, rows.height, bank.parameters, bank.model)]
-    assert pruned.height > 0
-    assert pruned.join(bank.first.transfers, ["src", "dst"]).is_empty()
+    assert [change.reason for change in result.changes if change.action != "kept"] == ["restored"]

@@ -5,9 +5,10 @@ import polars as pl
 
 from fedspectra.graph.build import build_graph
 from fedspectra.learning import create_initial_parameters
-from fedspectra.learning.repair import repair_graph
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.protocol.signature import Diagnosis
+from fedspectra.repair import repair_window
+from fedspectra.simulation.injection import Fault, inject_fault
 
 MODEL = ModelSpec(feature_names=("risk",))
 PARAMETERS = create_initial_parameters(MODEL, seed=0)
@@ -57,12 +58,22 @@ def create_graph(transfers, accounts=None, **options):
     return build_graph(create_accounts() if accounts is None else accounts, transfers, **options)
 
 
+def corrupt_rows(transfers, mode, rate=0.3, seed=0):
+    """Return the corrupted rows, and the indices of the injected ones."""
+    account_ids = pl.Series(np.arange(ACCOUNT_COUNT))
+    rows = inject_fault(transfers, account_ids, Fault(mode, rate), seed, mark_rows=True)
+    return rows.drop("is_injected"), set(rows["is_injected"].arg_true())
+
+
+def create_incident(kind, rate, **fields):
+    defaults = {"evidence": {}, "first_snapshot": 2, "opened_version": 1}
+    return Incident(kind=kind, rate=rate, **defaults | fields)
+
+
 def repair_snapshot(snapshot, trusted, kind, rate, previous=None):
-    diagnosis = Diagnosis(kind=kind, rate=rate, first_snapshot=1, evidence={})
-    result = repair_graph(snapshot, trusted, diagnosis, PARAMETERS, MODEL, previous)
-    expected = snapshot.with_overlay(result.overlay) if result.overlay else snapshot
-    assert result.graph.version == expected.version
-    return result
+    return repair_window(
+        snapshot, trusted, create_incident(kind, rate), PARAMETERS, MODEL, previous
+    )
 
 
 def get_changed_rows(result, reason):

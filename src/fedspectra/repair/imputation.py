@@ -6,18 +6,10 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.row_keys import draw_uniform
-from fedspectra.graph.transfers import Column, Transfers
-from fedspectra.learning.repair.changes import Change
-from fedspectra.learning.repair.history import History
-from fedspectra.learning.repair.row_analysis import RowAnalysis
-from fedspectra.learning.repair.rows import (
-    SAMPLE_ROW_COUNT,
-    Rows,
-    RowStatus,
-    find_rows,
-    measure_time_range,
-)
-from fedspectra.signature.grouping import Floats
+from fedspectra.graph.transfers import Transfers
+from fedspectra.repair.changes import Change
+from fedspectra.repair.history import UNMATCHED, History
+from fedspectra.repair.rows import Rows, measure_time_range
 
 _TIME_BIN_COUNT = 28
 _PRIOR_ROW_COUNT = 2
@@ -25,39 +17,37 @@ _LOSS_EXPONENT = 3
 """Any node can lose a few rows by chance, so only a large loss counts fully."""
 _MIN_LOSS = 0.02
 _CHUNK_SIZE = 1 << 18
-_COLUMNS: tuple[Column, ...] = ("timestamp",)
 
 
-def select_imputed_rows(analysis: RowAnalysis, history: History, row_count: float) -> Change:
+def select_imputed_rows(history: History, row_count: float) -> Change:
     """Return about `row_count` trusted rows from before the overlap, moved to the new period.
 
     A row is more likely to be chosen if its sender, its receiver or its part of the period has
     lost more rows. That covers dropped partitions, hubs and time windows alike.
     """
-    rows = find_rows(history.statuses, RowStatus.UNMATCHED)
-    if len(rows) == 0:
-        return Change("imputed", rows)
-    time_shift = _measure_time_shift(analysis.sample, history.sample)
-    model = _LossModel(analysis, history, time_shift)
-    sample_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
-    sample = history.select_rows(sample_rows, _COLUMNS).copy_transfers()
-    factor = _solve_factor(model.estimate_losses(sample), row_count / len(rows))
-    candidates = history.select_rows(rows, _COLUMNS)
+    candidate_count = np.count_nonzero(history.statuses == UNMATCHED)
+    sample = history.sample.select_rows(history.statuses[history.sample.row] == UNMATCHED)
+    if len(sample) == 0:
+        return Change("imputed", sample.row)
+    time_shift = _measure_time_shift(history.snapshot_sample, history.sample)
+    model = _LossModel(history, time_shift)
+    factor = _solve_factor(model.estimate_losses(sample), row_count / int(candidate_count))
 
     def select_chunk(start: int, stop: int) -> Rows:
-        transfers = candidates.read_transfers(start, stop)
+        indices = np.flatnonzero(history.statuses[start:stop] == UNMATCHED)
+        transfers = history.read_chunk(history.graph, start, stop).select_rows(indices)
         limits = factor * model.estimate_losses(transfers)
         return transfers.row[draw_uniform(transfers.row) < limits]
 
-    chunks = run_in_parallel(select_chunk, len(rows), chunk_size=_CHUNK_SIZE)
-    return Change("imputed", np.concatenate(chunks), time_shift)
+    chunks = run_in_parallel(select_chunk, len(history.statuses), chunk_size=_CHUNK_SIZE)
+    return Change("imputed", np.concatenate(chunks), history.graph.snapshot, time_shift)
 
 
 class _LossModel:
     """The share of its rows that each node and each time bin has lost."""
 
-    def __init__(self, analysis: RowAnalysis, history: History, time_shift: float) -> None:
-        snapshot, trusted = analysis.snapshot, history.graph
+    def __init__(self, history: History, time_shift: float) -> None:
+        snapshot, trusted = history.snapshot, history.graph
         self._sender_losses, self._receiver_losses = (
             _compute_node_losses(np.append(degrees, 0), trusted_degrees, history)
             for degrees, trusted_degrees in (
@@ -66,7 +56,7 @@ class _LossModel:
             )
         )
         self._bin_edges, self._bin_losses = np.empty(0), np.zeros(1, np.float32)
-        times, trusted_times = analysis.sample.timestamp, history.sample.timestamp
+        times, trusted_times = history.snapshot_sample.timestamp, history.sample.timestamp
         if time_shift and times is not None and trusted_times is not None:
             edges = np.nanquantile(trusted_times, np.linspace(0, 1, _TIME_BIN_COUNT + 1))
             observed = np.histogram(times - time_shift, edges)[0]
@@ -91,7 +81,7 @@ def _compute_node_losses(
 ) -> NDArray[np.float32]:
     """`degrees` ends with a 0, which the nodes that are absent from the snapshot read."""
     expected = trusted_degrees.astype(np.float32)
-    observed = degrees.astype(np.float32).take(history.snapshot_nodes, mode="clip")
+    observed = degrees.astype(np.float32).take(history.snapshot_nodes)
     return np.asarray(np.clip((expected - observed) / (expected + _PRIOR_ROW_COUNT), 0, 1))
 
 
@@ -106,6 +96,6 @@ def _measure_time_shift(current: Transfers, trusted: Transfers) -> float:
 
 def _solve_factor(weights: NDArray[np.float32], share: float) -> float:
     """Return the factor for which the mean of `min(factor * weights, 1)` is `share`."""
-    factors: Floats = np.geomspace(1e-3, 1 / _MIN_LOSS, 64)
+    factors = np.geomspace(1e-3, 1 / _MIN_LOSS, 64)
     shares = [np.minimum(factor * weights, 1).mean() for factor in factors]
     return float(np.interp(share, shares, factors))

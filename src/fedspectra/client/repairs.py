@@ -1,0 +1,163 @@
+"""Keeps a bank's repair and its reports in step with its incidents."""
+
+import logging
+import math
+import time
+from collections.abc import Callable, Hashable
+from functools import partial
+from typing import NamedTuple
+
+import polars as pl
+from msgspec.structs import asdict
+
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.state_lock import lock_whole_graph_work
+from fedspectra.graph.compute import use_background_pool
+from fedspectra.graph.tables.write_errors import translate_write_errors
+from fedspectra.protocol.files import replace_atomically
+from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.signature import ROW_FAULT_KINDS
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.repair import Repair, is_append, repair_stream, repair_window
+from fedspectra.repair.missing_rows import find_missing_rows
+from fedspectra.repair.report import write_repair_report
+from fedspectra.repair.stream import locate_incidents
+
+logger = logging.getLogger(__name__)
+
+_REFIT_GROWTH = 1.5
+"""A stream's repair is fitted again each time that the incident's rows grow by this factor."""
+_REPORT_DELAY_FACTOR = 20
+"""The reports are rewritten at most once per this multiple of the time that it takes."""
+
+
+class _Plan(NamedTuple):
+    """The inputs of a repair. It is fitted again when `key` changes."""
+
+    key: Hashable
+    fit_repair: Callable[[], Repair]
+    find_missing_rows: Callable[[], pl.DataFrame] | None
+
+
+class Repairer:
+    """Fits a repair when an incident or an export is new. Each ingest then extends it."""
+
+    def __init__(self, graphs: ScoredGraphs, config: ClientConfig) -> None:
+        self._graphs, self._config = graphs, config
+        self.report_path = config.state_directory / "repair-report.parquet"
+        self.missing_rows_path = config.state_directory / "missing-rows.parquet"
+        self._inputs: object = None
+        self._fit_key: Hashable = None
+        self._reported_version: str | None = None
+        self._next_report_time = 0.0
+
+    def update_repair(self, model_version: ModelVersion) -> None:
+        """Match the current graph's overlay and the reports to `model_version.entry`."""
+        if self._graphs.current is None:
+            return
+        incidents = _list_incidents(model_version.entry) if self._config.repair else []
+        inputs = (self._get_repair().graph.snapshot_id, model_version.version, incidents)
+        if inputs == self._inputs and not self._is_report_due():
+            return
+        plan = _plan_repair(self._graphs, incidents, model_version)
+        if plan and plan.key != self._fit_key:
+            with lock_whole_graph_work(self._config.state_directory), use_background_pool():
+                # A snapshot may have arrived during the wait for the lock.
+                if plan := _plan_repair(self._graphs, incidents, model_version):
+                    self._graphs.publish_repair(plan.fit_repair())
+                    self._fit_key, self._reported_version = plan.key, None
+                    self._next_report_time = 0.0
+        if plan is None:
+            self._remove_repair()
+        elif self._is_report_due():
+            self._update_reports(plan)
+        self._inputs = inputs
+
+    def _get_repair(self) -> Repair:
+        assert self._graphs.current is not None
+        return self._graphs.current.repair
+
+    def _is_report_due(self) -> bool:
+        is_outdated = self._fit_key and self._reported_version != self._get_repair().graph.version
+        return bool(is_outdated) and time.monotonic() >= self._next_report_time
+
+    def _remove_repair(self) -> None:
+        if self._fit_key or self._get_repair().graph.overlay:
+            self._graphs.publish_repair(None)
+        self._fit_key = None
+        self._delete_reports()
+
+    def _delete_reports(self) -> None:
+        self.report_path.unlink(missing_ok=True)
+        self.missing_rows_path.unlink(missing_ok=True)
+
+    def _update_reports(self, plan: _Plan) -> None:
+        repair, started_at = self._get_repair(), time.monotonic()
+        try:
+            with use_background_pool():
+                self._write_reports(repair, plan)
+        except Exception:
+            self._delete_reports()  # An outdated report could name an erased account.
+            raise
+        finally:
+            duration = time.monotonic() - started_at
+            self._next_report_time = started_at + _REPORT_DELAY_FACTOR * duration
+        self._reported_version = repair.graph.version
+
+    def _write_reports(self, repair: Repair, plan: _Plan) -> None:
+        if repair.changes:
+            write_repair_report(self.report_path, repair, self._config.source)
+            counts = (f"{len(c.rows):,} {c.reason} rows {c.action}" for c in repair.changes)
+            logger.info("Repair: %s. They are listed in %s", ", ".join(counts), self.report_path)
+        else:
+            self.report_path.unlink(missing_ok=True)
+        if plan.find_missing_rows is None:
+            self.missing_rows_path.unlink(missing_ok=True)
+            return
+        with (
+            translate_write_errors(self.missing_rows_path, "the missing rows"),
+            replace_atomically(self.missing_rows_path) as path,
+        ):
+            plan.find_missing_rows().write_parquet(path, metadata={"format_version": "1"})
+        logger.info("%s shows where rows are missing", self.missing_rows_path)
+
+
+def _plan_repair(
+    graphs: ScoredGraphs, incidents: list[Incident], model_version: ModelVersion
+) -> _Plan | None:
+    """Return the plan for the current snapshot, or None if it has no row of `incidents`."""
+    if not incidents:
+        return None
+    snapshot, previous, trusted = graphs.open_references()
+    latest, model = incidents[-1], (model_version.parameters, model_version.policy.model)
+    extent: Hashable
+    if 0 < snapshot.new_row_start < snapshot.row_count or (
+        previous and is_append(previous, snapshot)
+    ):
+        ranges, trusted = locate_incidents(snapshot, incidents), None
+        is_affected = latest.is_open or any(ranges)
+        extent = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
+        fit_repair = partial(repair_stream, snapshot, incidents, *model)
+    else:
+        is_affected, extent = latest.is_open, snapshot.transfer_parts
+        fit_repair = partial(repair_window, snapshot, trusted, latest, *model, previous)
+    if not is_affected:
+        return None
+    faults = tuple((each.opened_version, each.kind, each.is_open) for each in incidents)
+    is_dropping = latest.is_open and latest.kind == "drop"
+    return _Plan(
+        # Early versions are poor judges, so each doubling of the version number is a new fit too.
+        (faults, extent, model_version.version.bit_length()),
+        fit_repair,
+        partial(find_missing_rows, snapshot, latest, trusted) if is_dropping else None,
+    )
+
+
+def _list_incidents(entry: Contributor | None) -> list[Incident]:
+    """Return the incidents of `entry` that have added or dropped rows, oldest first."""
+    incidents = entry.incidents if entry else ()
+    if entry and entry.diagnosis and not incidents:
+        incidents = (Incident(**asdict(entry.diagnosis), opened_version=0),)
+    return [each for each in incidents if each.kind in ROW_FAULT_KINDS and not each.is_accepted]

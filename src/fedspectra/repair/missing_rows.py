@@ -1,0 +1,138 @@
+"""Finds where a bank's rows are missing, by comparing an incident's rows with earlier ones."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+
+from fedspectra.graph.transfers import CHANNELS
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.incident import Incident
+from fedspectra.repair.rows import locate_period, measure_time_range, sample_rows
+
+SCHEMA = pl.Schema(
+    {
+        "dimension": pl.String(),
+        "value": pl.String(),
+        "expected_rows": pl.Int64(),
+        "observed_rows": pl.Int64(),
+    }
+)
+_HOUR, _DAY = 3600, 86_400
+_MAX_PERIOD_COUNT = 200
+_MIN_HOURLY_ROW_COUNT = 100
+_ACCOUNT_RANGE_COUNT = 64
+_MAX_RATIO = 0.75
+_MIN_Z_SCORE = 4
+
+
+class _Sample(NamedTuple):
+    """Sampled rows with a column per dimension. Each stands for `weight` rows."""
+
+    frame: pl.DataFrame
+    weight: float
+
+    def select_period(self, start: float, end: float, shift: float = 0.0) -> "_Sample":
+        frame = self.frame.with_columns(pl.col("period") + shift)
+        return self._replace(frame=frame.filter(pl.col("period").is_between(start, end)))
+
+
+def find_missing_rows(snapshot: Graph, incident: Incident, trusted: Graph | None) -> pl.DataFrame:
+    """Return the total, then each period, direction, counterparty, channel and range of accounts
+    that lacks clearly more rows than the rest, with `SCHEMA`. It is empty without a reference.
+
+    A full export is compared with the `trusted` one. Without that, the incident's period is
+    compared with the same hours of an earlier week or, in a short window, an earlier day.
+    """
+    account_ids = snapshot.read_account_ids()
+    ids = account_ids.gather(sample_rows(range(len(account_ids)))).sort()
+    bounds = ids.gather_every(len(ids) // _ACCOUNT_RANGE_COUNT + 1)
+    all_rows = range(snapshot.row_count)
+    window = measure_time_range(snapshot.read_transfers(sample_rows(all_rows)))
+    if trusted is not None:
+        observed = _draw_sample(snapshot, all_rows, bounds)
+        expected = _draw_sample(trusted, range(trusted.row_count), bounds)
+    elif window and (start := incident.started_at) is not None:
+        end = incident.ended_at or max(window[1], incident.detected_at or start)
+        cycles = (7 * _DAY, _DAY, 1)
+        shifts = (cycle * ((end - start) // cycle + 1) for cycle in cycles)
+        if not (shift := next((each for each in shifts if start - each >= window[0]), None)):
+            return SCHEMA.to_frame()
+        observed, expected = (
+            _draw_sample(snapshot, locate_period(snapshot, start - each, end - each + 1), bounds)
+            .select_period(start, end, each)
+            for each in (0, shift)
+        )  # fmt: skip
+        window = start, end
+    else:
+        return SCHEMA.to_frame()
+    rows = _compare_samples(snapshot, observed, expected, window)
+    return pl.DataFrame(list(rows), SCHEMA, orient="row")
+
+
+def _draw_sample(graph: Graph, rows: range, bounds: pl.Series) -> _Sample:
+    """Describe a sample of `rows`. `bounds` has the first id of each range of accounts."""
+    transfers = graph.read_transfers(
+        sample_rows(rows), ("timestamp", "src_bank", "dst_bank", "channel")
+    )
+    senders, receivers = graph.account_rows[transfers.src], graph.account_rows[transfers.dst]
+    directions = pl.Series(["foreign", "incoming", "outgoing", "internal"])
+    ids = graph.read_account_ids().gather(np.where(senders >= 0, senders, receivers).clip(0))
+    names = bounds.cast(pl.String)
+    ranges = "from " + names + (" to before " + names.shift(-1)).fill_null("")
+    range_indices = bounds.search_sorted(ids.cast(bounds.dtype, strict=False), "right").clip(1) - 1
+    columns = {
+        "direction": directions.gather(2 * (senders >= 0) + (receivers >= 0)),
+        "accounts": ranges.gather(range_indices),
+    }
+    if transfers.timestamp is not None:
+        columns["period"] = pl.Series(transfers.timestamp)
+    if transfers.src_bank is not None and transfers.dst_bank is not None:
+        codes = np.where(senders >= 0, transfers.dst_bank, transfers.src_bank)
+        columns["counterparty"] = pl.Series(graph.bank_codes).gather(codes)
+    if transfers.channel is not None:
+        columns["channel"] = pl.Series(CHANNELS).gather(transfers.channel)
+    return _Sample(pl.DataFrame(columns), len(rows) / max(len(transfers), 1))
+
+
+def _compare_samples(
+    snapshot: Graph, observed: _Sample, expected: _Sample, window: tuple[float, float] | None
+) -> Iterator[tuple[str, str, int, int]]:
+    """Yield the rows of the result. Periods are compared only within `window`."""
+    totals = [round(each.frame.height * each.weight) for each in (expected, observed)]
+    yield "total", "all rows", totals[0], totals[1]
+    for dimension in ("period", "direction", "counterparty", "channel", "accounts"):
+        samples, key = [expected, observed], pl.col(dimension)
+        if any(dimension not in each.frame for each in samples):
+            continue
+        ratio = min(totals[1] / max(totals[0], 1), 1.0)
+        if dimension == "period":
+            if window is None:
+                continue
+            samples = [each.select_period(*window) for each in samples]
+            key, ratio = (
+                _name_periods(snapshot, window[1] - window[0], samples[0].frame.height),
+                1.0,
+            )
+        expected_counts, observed_counts = (
+            dict(each.frame.group_by(key).agg(pl.len() * each.weight).iter_rows())
+            for each in samples
+        )
+        for value, expected_count in sorted(expected_counts.items()):
+            count, mean = observed_counts.get(value, 0), ratio * expected_count
+            error = np.sqrt(count * observed.weight + mean * ratio * expected.weight)
+            if count < min(_MAX_RATIO * mean, mean - _MIN_Z_SCORE * error):
+                yield dimension, str(value), round(expected_count), round(count)
+
+
+def _name_periods(snapshot: Graph, duration: float, row_count: int) -> pl.Expr:
+    """Return the first step, or the hour or day in UTC, of the period that a row is in."""
+    times = pl.col("period")
+    if snapshot.time_kind == "step":
+        return times - times % (duration // _MAX_PERIOD_COUNT + 1)
+    is_hourly = snapshot.time_kind == "instant" and duration < max(
+        _DAY, _HOUR * row_count / _MIN_HOURLY_ROW_COUNT
+    )
+    instants = pl.from_epoch(times.cast(pl.Int64))
+    return instants.dt.to_string("%Y-%m-%dT%H:00Z" if is_hourly else "%Y-%m-%d")

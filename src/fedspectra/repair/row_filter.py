@@ -1,0 +1,87 @@
+"""Selects the copies and phantoms of one fault. It is fitted once, and then applies to any row."""
+
+from dataclasses import dataclass
+from typing import Literal, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import concatenate_words
+from fedspectra.graph.row_keys import draw_uniform
+from fedspectra.graph.version import Graph
+from fedspectra.learning import LinkScorer
+from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.tensors import Tensors
+from fedspectra.repair.copies import estimate_copy_shares
+from fedspectra.repair.pairs import ONE_OFF, REPEATED, PairClasses
+from fedspectra.repair.phantoms import PhantomShares, Sample
+from fedspectra.repair.rows import Rows
+
+FilterReason = Literal["repeated_id", "copy", "phantom", "unlikely_pair"]
+
+MIN_HIDDEN_SHARE = 0.9
+"""A payment to a fraud account looks invented too, and losing one costs about as much as keeping
+nine phantoms (journal/repair-streams.md)."""
+MIN_REPORTED_SHARE = 0.5
+MIN_BASELINE_ROW_COUNT = 1000
+_REASONS: tuple[FilterReason, ...] = ("repeated_id", "copy", "phantom", "unlikely_pair")
+_CHUNK_ROW_COUNT = 1 << 17
+
+
+@dataclass(frozen=True)
+class RowFilter:
+    """The shares of faulty rows by class, and the global model that judges pairs of accounts."""
+
+    copy_shares: NDArray[np.float64]
+    phantom_shares: PhantomShares
+    parameters: Tensors
+    model: ModelSpec
+
+    @classmethod
+    def fit(
+        cls,
+        snapshot: Graph,
+        sample: Sample,
+        baseline: Sample | None,
+        fault: Incident,
+        parameters: Tensors,
+        model: ModelSpec,
+    ) -> Self:
+        """Compare a `sample` of the rows of `fault` with a `baseline` of correct rows, if any."""
+        rate = fault.rate if fault.kind == "duplicate" else 0.0
+        copy_shares = estimate_copy_shares(sample[1], baseline[1] if baseline else None, rate)
+        uses_scorer = fault.kind == "phantom" and baseline is not None
+        scorer = LinkScorer(snapshot, parameters, model) if uses_scorer else None
+        phantom_shares = PhantomShares.estimate(snapshot, sample, baseline, scorer)
+        return cls(copy_shares, phantom_shares, parameters, model)
+
+    def select_rows(
+        self, snapshot: Graph, first_row: int, classes: PairClasses
+    ) -> dict[FilterReason, Rows]:
+        """Return the faulty rows by reason, given the `classes` of the rows from `first_row` on."""
+        phantoms, scorer = self.phantom_shares, None
+        if phantoms.needs_scorer(MIN_REPORTED_SHARE):
+            scorer = LinkScorer(snapshot, self.parameters, self.model)
+
+        def select_chunk(start: int, stop: int) -> tuple[Rows, ...]:
+            rows = np.arange(first_row + start, first_row + stop, dtype=np.uint32)
+            chunk = classes[start:stop]
+            one_offs, probabilities = rows[:0], np.empty(0)
+            if phantoms.shares.max() >= MIN_REPORTED_SHARE:
+                one_offs = rows[chunk == ONE_OFF]
+                probabilities = phantoms.score_rows(snapshot, one_offs, scorer)
+            is_hidden = probabilities >= MIN_HIDDEN_SHARE
+            return (
+                rows[chunk == REPEATED],
+                rows[draw_uniform(rows) < self.copy_shares.take(chunk)],
+                one_offs[is_hidden],
+                one_offs[~is_hidden & (probabilities >= MIN_REPORTED_SHARE)],
+            )
+
+        chunks = run_in_parallel(select_chunk, len(classes), chunk_size=_CHUNK_ROW_COUNT)
+        return {
+            reason: concatenate_words([chunk[index] for chunk in chunks])
+            for index, reason in enumerate(_REASONS)
+        }

@@ -1,0 +1,66 @@
+"""Selections and bounded samples of a snapshot's rows."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import run_in_parallel
+from fedspectra.graph.gather import concatenate_words
+from fedspectra.graph.row_keys import Mask
+from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.version import Graph
+from fedspectra.signature.coverage import find_plausible_times
+
+Rows = NDArray[np.uint32]
+"""Ascending row indices."""
+
+SAMPLE_ROW_COUNT = 1 << 17
+CHUNK_ROW_COUNT = 1 << 20
+_TAIL_SHARE = 0.001
+_MEDIAN_RADIUS = 4
+
+
+def select_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> Rows:
+    """Return the rows for which `create_mask`, given a range of rows, is true."""
+
+    def scan_chunk(start: int, stop: int) -> Rows:
+        return (start + np.flatnonzero(create_mask(slice(start, stop)))).astype(np.uint32)
+
+    return concatenate_words(run_in_parallel(scan_chunk, row_count, chunk_size=CHUNK_ROW_COUNT))
+
+
+def sample_rows(rows: range) -> Rows:
+    """Return at most `SAMPLE_ROW_COUNT` of `rows`, the same on every call."""
+    size = min(len(rows), SAMPLE_ROW_COUNT)
+    indices = np.random.default_rng(0).choice(len(rows), size, replace=False, shuffle=False)
+    return (rows.start + np.sort(indices)).astype(np.uint32)
+
+
+def measure_time_range(transfers: Transfers) -> tuple[float, float] | None:
+    """Return the range of the timestamps without outliers and placeholders, or None if empty."""
+    times = transfers.timestamp
+    if times is None or not (is_plausible := find_plausible_times(times)).any():
+        return None
+    tails = [_TAIL_SHARE, 1 - _TAIL_SHARE]
+    start, stop = np.quantile(times[is_plausible], tails, method="nearest")
+    return (float(start), float(stop)) if start < stop else None
+
+
+def locate_period(snapshot: Graph, start_time: float, end_time: float) -> range:
+    """Return at least the rows that a stream with timestamps delivered between two data times.
+
+    The stream's clock is the running maximum of a moving median, so replayed rows with old
+    timestamps belong to the period of their delivery.
+    """
+    stride = snapshot.snapshot_row_count // SAMPLE_ROW_COUNT + 1
+    rows = np.arange(0, snapshot.snapshot_row_count, stride)
+    times = snapshot.read_transfers(rows, ("timestamp",)).timestamp
+    if times is None or not (is_plausible := find_plausible_times(times)).any():
+        return range(0)
+    padded = np.pad(times[is_plausible], _MEDIAN_RADIUS, mode="edge")
+    medians = np.median(sliding_window_view(padded, 2 * _MEDIAN_RADIUS + 1), axis=1)
+    first, last = np.maximum.accumulate(medians).searchsorted([start_time, end_time])
+    bounds = np.concatenate(([-1], rows[is_plausible], [snapshot.snapshot_row_count]))
+    return range(bounds[first] + 1, bounds[last + 1])

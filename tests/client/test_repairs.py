@@ -1,0 +1,81 @@
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.client import repairs
+from fedspectra.client.scored_graphs import ScoredGraphs
+from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+
+
+@pytest.fixture
+def files(tmp_path):
+    return BankFiles(tmp_path / "input")
+
+
+@pytest.fixture
+def graphs(tmp_path, files):
+    """A stream whose second part repeats 200 rows."""
+    graphs = ScoredGraphs(tmp_path / "state")
+    files.ingest_into(graphs)
+    files.append_part(replayed_row_count=200)
+    files.ingest_into(graphs)
+    return graphs
+
+
+def test_each_ingest_publishes_its_rows_already_repaired(files, graphs):
+    files.update_repair(graphs)
+    files.append_part(replayed_row_count=50)
+    expired_count = pl.read_parquet(files.source.transfers / "0.parquet").height
+    (files.source.transfers / "0.parquet").unlink()
+
+    files.ingest_into(graphs)
+
+    assert graphs.current.graph.transfer_count == files.row_count - expired_count - 250
+    assert graphs.current.report.graph_version == graphs.current.graph.version
+    assert graphs.current.report.repaired_scores["unrepaired_share"] < 1
+
+
+def test_repair_covers_the_rows_that_arrive_while_it_is_fitted(files, graphs, monkeypatch):
+    repair_stream = repairs.repair_stream
+
+    def ingest_during_repair(*arguments):
+        files.append_part(replayed_row_count=50)
+        files.ingest_into(graphs)
+        return repair_stream(*arguments)
+
+    monkeypatch.setattr(repairs, "repair_stream", ingest_during_repair)
+    files.update_repair(graphs)
+
+    assert graphs.current.report.snapshot == 3
+    assert graphs.current.graph.transfer_count == files.row_count - 250
+
+
+def test_hidden_rows_stay_hidden_through_a_restart_and_an_append(tmp_path, files, graphs):
+    files.update_repair(graphs)
+    files.append_part()
+
+    files.ingest_into(restarted := ScoredGraphs(tmp_path / "state"))
+
+    assert restarted.current.graph.transfer_count == files.row_count - 200
+
+
+def test_repair_does_not_apply_to_corrected_files(files, graphs):
+    files.update_repair(graphs)
+    path = files.source.transfers / "1.parquet"
+    pl.read_parquet(path, memory_map=False).head(-200).write_parquet(path)
+
+    files.ingest_into(graphs)
+
+    assert graphs.current.graph.overlay is None
+
+
+def test_overlay_and_reports_are_deleted_with_the_flag(tmp_path, files, graphs):
+    repairer = files.update_repair(graphs, replace(DUPLICATE_DIAGNOSIS, kind="drop"))
+    assert pl.read_parquet(repairer.report_path).height == 200
+    assert repairer.missing_rows_path.exists()
+
+    files.update_repair(graphs, diagnosis=None)
+    graphs.compact_store()
+
+    assert graphs.current.graph.overlay is None
+    assert not [*tmp_path.glob("state/*.parquet"), *tmp_path.glob("state/graphs/overlays/*")]

@@ -1,0 +1,53 @@
+import numpy as np
+import polars as pl
+import pytest
+
+from fedspectra.repair.missing_rows import find_missing_rows
+from tests.repair.exports import DAY, create_graph, create_incident
+
+EPOCH = 1_767_571_200  # 2026-01-05
+ONSET = int(EPOCH + 8 * DAY)
+
+
+@pytest.fixture(scope="module")
+def rows():
+    generator, count = np.random.default_rng(0), 90_000
+    own, other = generator.integers(500, size=count), generator.integers(1000, 5000, count)
+    src, dst = np.where(generator.random(count) < 0.5, (own, other), (other, own))
+    columns = {
+        "src": src,
+        "dst": dst,
+        "timestamp": np.sort(generator.integers(EPOCH, ONSET + int(DAY), count)),
+        "src_bank": src // 1000,
+        "dst_bank": dst // 1000,
+        "channel": generator.choice(["instant", "wire"], count),
+    }
+    return pl.DataFrame(columns)
+
+
+@pytest.mark.parametrize("has_trusted_export", [False, True])
+@pytest.mark.parametrize(
+    ("is_dropped", "expected"),
+    [
+        ((pl.col("timestamp") - ONSET) // 3600 == 5, [("period", "2026-01-13T05:00Z")]),
+        (pl.col("dst") < 500, [("direction", "incoming")]),
+        (pl.max_horizontal("src_bank", "dst_bank") == 3, [("counterparty", "3")]),
+        (pl.col("channel") == "wire", [("channel", "wire")]),
+        (pl.min_horizontal("src", "dst") // 8 == 2, [("accounts", "from 16 to before 24")]),
+        (pl.lit(False), []),
+    ],
+    ids=["period", "direction", "counterparty", "channel", "accounts", "nothing"],
+)
+def test_report_names_exactly_what_was_dropped(rows, is_dropped, expected, has_trusted_export):
+    is_affected = pl.lit(has_trusted_export) | (pl.col("timestamp") >= ONSET)
+    snapshot = create_graph(rows.filter(~(is_dropped & is_affected)))
+    trusted = create_graph(rows) if has_trusted_export else None
+
+    report = find_missing_rows(snapshot, create_incident("drop", 0.2, started_at=ONSET), trusted)
+
+    dimension, _, expected_count, observed_count = report.row(0)
+    assert dimension == "total"
+    assert expected_count - observed_count == pytest.approx(len(rows) - snapshot.row_count, abs=400)
+    # A drop in another dimension also lowers every period.
+    ignored = {"total", "period"} - {dimension for dimension, _ in expected}
+    assert [row[:2] for row in report.rows() if row[0] not in ignored] == expected

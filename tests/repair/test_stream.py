@@ -1,0 +1,122 @@
+import numpy as np
+import polars as pl
+import pytest
+
+from fedspectra.graph.ids import compute_node_keys
+from fedspectra.repair import extend_repair, repair_stream
+from tests.repair.exports import (
+    DAY,
+    MODEL,
+    PARAMETERS,
+    corrupt_rows,
+    create_accounts,
+    create_graph,
+    create_incident,
+    export_days,
+    get_changed_rows,
+    read_rows,
+    repair_snapshot,
+)
+
+ONSET = int(40 * DAY)
+
+
+def append_rows(graph, rows):
+    return create_graph(rows, previous=graph, append=True)
+
+
+def repair_since_onset(snapshot, kind, **fields):
+    incident = create_incident(kind, 0.3, started_at=ONSET, **fields)
+    return repair_stream(snapshot, [incident], PARAMETERS, MODEL)
+
+
+@pytest.mark.parametrize("mode", ["replayed_batch", "duplicate_new_id", "duplicate_jittered"])
+def test_copies_are_hidden_in_the_incident_and_in_later_appends(mode):
+    snapshot = append_rows(
+        create_graph(export_days(0, 40)), corrupt_rows(export_days(40, 43), mode)[0]
+    )
+    repair = repair_since_onset(snapshot, "duplicate")
+
+    snapshot = append_rows(snapshot, corrupt_rows(export_days(43, 45), mode)[0])
+    repaired_rows = read_rows(extend_repair(repair, snapshot).graph)
+
+    clean_rows = read_rows(create_graph(export_days(0, 45)))
+    assert set(clean_rows) <= set(repaired_rows)
+    assert len(repaired_rows) - len(clean_rows) <= 0.1 * (snapshot.row_count - len(clean_rows))
+
+
+def test_closed_incident_leaves_later_rows_alone():
+    snapshot = create_graph(export_days(0, 40))
+    for start in (40, 45):
+        rows = corrupt_rows(export_days(start, start + 3), "duplicate_new_id")[0]
+        snapshot = append_rows(snapshot, rows)
+
+    repair = repair_since_onset(snapshot, "duplicate", closed_version=2, ended_at=int(44 * DAY))
+    hidden_rows = get_changed_rows(extend_repair(repair, append_rows(snapshot, rows)), "copy")
+
+    assert max(hidden_rows) < snapshot.new_row_start
+
+
+@pytest.mark.parametrize("kind", ["duplicate", "phantom", "drop"])
+def test_healthy_stream_with_reused_references_and_real_repeats_is_unchanged(kind):
+    def export_rows(start, stop):
+        rows = export_days(start, stop).with_columns(transfer_id=pl.col("amount").hash() // 2)
+        repeats = rows.gather_every(20).with_columns(pl.col("transfer_id") + 1)
+        return pl.concat([rows, repeats]).sort("timestamp")
+
+    snapshot = append_rows(create_graph(export_rows(0, 40)), export_rows(40, 50))
+
+    assert repair_since_onset(snapshot, kind).graph.overlay is None
+
+
+@pytest.mark.parametrize("first_snapshot", [1, 2], ids=["no_clean_history", "clean_history"])
+@pytest.mark.parametrize("column", ["transfer_id", "dst_bank"])
+def test_phantoms_with_a_defect_are_hidden(column, first_snapshot):
+    def export_rows(start, stop):
+        rows = export_days(start, stop).with_columns(pl.col("dst") % 500)
+        routed = rows.with_columns(src_bank=pl.col("src") % 50, dst_bank=pl.col("dst") % 50)
+        return rows if column == "transfer_id" else routed.drop("transfer_id")
+
+    rows, injected = corrupt_rows(export_rows(40, 60), "join_fanout")
+    snapshot = append_rows(create_graph(export_rows(0, 40)), rows)
+
+    repair = repair_since_onset(snapshot, "phantom", first_snapshot=first_snapshot)
+
+    hidden = {row - snapshot.new_row_start for row in get_changed_rows(repair, "phantom")}
+    assert len(hidden & injected) > 0.85 * len(injected)
+    assert len(hidden - injected) < 0.05 * len(hidden)
+
+
+def test_phantoms_without_a_defect_are_reported_by_their_endpoints():
+    def export_rows(start, stop):
+        rows = export_days(start, stop, ("amount", "timestamp"))
+        return rows.with_columns(
+            dst=pl.when(pl.col("dst") % 10 > 0).then(pl.col("dst") % 9).otherwise("dst")
+        )
+
+    rows, injected = corrupt_rows(export_rows(40, 60), "uniform_phantom", 0.5)
+    snapshot = append_rows(create_graph(export_rows(0, 40)), rows)
+
+    changes = repair_since_onset(snapshot, "phantom").changes
+
+    suspects = set(np.concatenate([change.rows for change in changes]) - snapshot.new_row_start)
+    assert len(suspects & injected) > max(0.6 * len(injected), 0.7 * len(suspects))
+
+
+@pytest.mark.usefixtures("accept_every_change")
+def test_added_rows_survive_new_labels_but_not_the_erasure_of_their_account():
+    clean = export_days(0, 40)
+    snapshot = create_graph(
+        clean.filter((pl.col("src") != 7) & (pl.col("dst") != 7) & (pl.col("src") != 8))
+    )
+    repair = repair_snapshot(snapshot, create_graph(clean), "drop", 0.005)
+    accounts = create_accounts().filter(pl.col("account_id") != 7)
+
+    extended = extend_repair(
+        repair, create_graph(clean.clear(), accounts, previous=snapshot, append=True)
+    )
+
+    (erased_key,) = compute_node_keys(pl.Series([7])).tolist()
+    expected = [row for row in read_rows(repair.graph) if erased_key not in row[:2]]
+    assert snapshot.row_count < len(expected) < repair.graph.transfer_count
+    assert read_rows(extended.graph) == expected
