@@ -60,7 +60,7 @@ class Dataset:
             ranks = np.arange(start, stop) * _SHUFFLE_PRIME % self.account_count
             self._write_part("accounts", part, self._create_accounts(ranks, part))
             rows = (start * TRANSFERS_PER_ACCOUNT, stop * TRANSFERS_PER_ACCOUNT)
-            self._write_part("transfers", part, self._create_transfers(*rows))
+            self._write_part("transfers", part, self.create_transfers(*rows))
 
         with ThreadPoolExecutor(thread_count) as pool:
             list(pool.map(write_parts, range(part_count)))
@@ -73,7 +73,7 @@ class Dataset:
         ranks = self.account_count + step * account_count + np.arange(account_count)
         row_count = int(self.transfer_count * share)
         start = self.transfer_count + step * int(self.transfer_count * APPEND_SHARE)
-        transfers = self._create_transfers(start, start + row_count, new_ranks=ranks)
+        transfers = self.create_transfers(start, start + row_count, new_ranks=ranks)
         return [
             self._write_part("accounts", part, self._create_accounts(ranks, part), destination),
             self._write_part("labels", part, self._create_labels(part), destination),
@@ -105,7 +105,7 @@ class Dataset:
         labels = _is_fraud(ranks).astype(np.int8)
         return pl.DataFrame({"account_id": self._create_ids(ranks), "label": labels})
 
-    def _create_transfers(
+    def create_transfers(
         self, start: int, stop: int, new_ranks: np.ndarray | None = None
     ) -> pl.DataFrame:
         generator = np.random.default_rng([self.seed, 3, start])

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
 
 import numpy as np
 import polars as pl
@@ -15,13 +14,13 @@ from benchmarks.bank_scale.processes import CORE_COUNT
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource, list_parts
 from fedspectra.learning import create_initial_parameters, train_update
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
-from fedspectra.protocol.signature import NEW_PREFIX, Diagnosis, FaultKind
+from fedspectra.protocol.signature import FaultKind
 from fedspectra.protocol.tensors import encode_tensors
 
 MODEL = ModelSpec(feature_names=FEATURE_NAMES)
 _FAULT_RATE = 0.3
-_APPEND_COUNT = 10
 _ROUND_COUNT = 30
 
 Corruption = Callable[[pl.DataFrame, np.random.Generator], pl.DataFrame]
@@ -31,23 +30,19 @@ Corruption = Callable[[pl.DataFrame, np.random.Generator], pl.DataFrame]
 class Case:
     """A fault in 30% of the rows, and the trusted snapshot.
 
-    An `export` has the first 75% of the rows in a store of its own. A `prefix` has all rows, and
-    the fault is in ten later appends of 0.1% each.
+    A trusted export has the first 75% of the rows, in arrays of its own.
     """
 
     kind: FaultKind
     rate: float
     corrupt_rows: Corruption
-    history: Literal["none", "export", "prefix"]
+    has_trusted_snapshot: bool
 
     @property
-    def has_trusted_snapshot(self) -> bool:
-        return self.history != "none"
-
-    @property
-    def diagnosis(self) -> Diagnosis:
-        evidence = {f"{NEW_PREFIX}pair_recurrence": 9.0} if self.history == "prefix" else {}
-        return Diagnosis(kind=self.kind, rate=self.rate, first_snapshot=2, evidence=evidence)
+    def incident(self) -> Incident:
+        return Incident(
+            kind=self.kind, rate=self.rate, evidence={}, first_snapshot=2, opened_version=1
+        )
 
 
 def _shuffle_payees(transfers: pl.DataFrame, generator: np.random.Generator) -> pl.DataFrame:
@@ -70,12 +65,10 @@ def _copy_rows(transfers: pl.DataFrame, generator: np.random.Generator) -> pl.Da
 
 
 CASES = {
-    "phantom": Case("phantom", 0.5, _shuffle_payees, "none"),
-    "duplicate": Case("duplicate", 0.43, _copy_rows, "none"),
-    "drop_export": Case("drop", 0.3, _drop_rows, "export"),
-    "phantom_export": Case("phantom", 0.5, _shuffle_payees, "export"),
-    "phantom_appends": Case("phantom", 0.5, _shuffle_payees, "prefix"),
-    "duplicate_appends": Case("duplicate", 0.43, _copy_rows, "prefix"),
+    "phantom": Case("phantom", 0.5, _shuffle_payees, False),
+    "duplicate": Case("duplicate", 0.43, _copy_rows, False),
+    "drop_export": Case("drop", 0.3, _drop_rows, True),
+    "phantom_export": Case("phantom", 0.5, _shuffle_payees, True),
 }
 
 
@@ -93,19 +86,12 @@ def prepare_store(directory: Path, account_count: int, case: Case) -> None:
         corrupted.write_parquet(path, compression_level=1)
 
     trusted = None
-    if case.history == "prefix":
-        trusted = store.ingest(source)
-        for step in range(_APPEND_COUNT):
-            corrupt_part(dataset.write_append(step, files)[-1], step)
-            store.ingest(source)
-            store.compact()
-    else:
-        if case.history == "export":
-            trusted_paths = tuple(paths[: len(paths) * 3 // 4])
-            trusted = store.ingest(BankSource(accounts=source.accounts, transfers=trusted_paths))
-        with ThreadPoolExecutor(CORE_COUNT) as pool:
-            list(pool.map(corrupt_part, paths, range(len(paths))))
-        store.ingest(source)
+    if case.has_trusted_snapshot:
+        trusted_paths = tuple(paths[: len(paths) * 3 // 4])
+        trusted = store.ingest(BankSource(accounts=source.accounts, transfers=trusted_paths))
+    with ThreadPoolExecutor(CORE_COUNT) as pool:
+        list(pool.map(corrupt_part, paths, range(len(paths))))
+    store.ingest(source)
     shutil.rmtree(files)
     graph, parameters = trusted or store.get_latest(), create_initial_parameters(MODEL, seed=0)
     for seed in range(_ROUND_COUNT):

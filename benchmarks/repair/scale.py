@@ -27,6 +27,7 @@ from benchmarks.repair.cases import CASES, MODEL, Case, prepare_store
 from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.store import GraphStore
+from fedspectra.graph.tables import TableOptions
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
     adapt_parameters,
@@ -34,10 +35,11 @@ from fedspectra.learning import (
     train_update,
 )
 from fedspectra.protocol.allocator import share_malloc_arena
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import TrainingSpec
-from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import Tensors, decode_tensors
-from fedspectra.repair import procedure, repair_graph, write_repair_report
+from fedspectra.repair import guard, repair_window
+from fedspectra.repair.report import write_repair_report
 from fedspectra.signature import compute_signature
 
 _ROUND_INTERVAL = 15.0
@@ -108,7 +110,7 @@ def time_rounds(directory: Path, case: Case) -> None:
     run_round(snapshot)
     idle_seconds, started_at = run_round(snapshot), time.monotonic()
     with ThreadPoolExecutor() as pool:
-        repair = pool.submit(time_repair, store, trusted, parameters, case.diagnosis)
+        repair = pool.submit(time_repair, store, trusted, parameters, case.incident)
         inference = pool.submit(_run_child, directory, "predict")
         while wait([repair, inference], _ROUND_INTERVAL).not_done:
             seconds.append(run_round(repair.result() if repair.done() else snapshot))
@@ -129,21 +131,21 @@ def time_repair(
     store: GraphStore,
     trusted: Graph | None,
     parameters: Tensors,
-    diagnosis: Diagnosis = CASES["phantom"].diagnosis,
+    incident: Incident = CASES["phantom"].incident,
 ) -> Graph:
     """Repair, publish, score and report. The guard tests every change, but rejects none."""
     snapshot, directory = store.get_latest(), store.directory.parent
-    required_scores = dict.fromkeys(procedure.REQUIRED_Z_SCORES, -np.inf)
+    required_scores = dict.fromkeys(guard.REQUIRED_Z_SCORES, -np.inf)
     with (
         lock_whole_graph_work(directory),
         use_background_pool(),
-        mock.patch.dict(procedure.REQUIRED_Z_SCORES, required_scores),
+        mock.patch.dict(guard.REQUIRED_Z_SCORES, required_scores),
     ):
         started_at, initial_gb = time.monotonic(), _measure_read_gb()
-        result = repair_graph(snapshot, trusted, diagnosis, parameters, MODEL)
-        repaired = store.publish_graph(result.graph)
+        result = repair_window(snapshot, trusted, incident, parameters, MODEL)
+        repaired = store.publish_graph(result.graph) if result.graph.overlay else snapshot
         compute_signature(repaired)
-        write_repair_report(directory / "report.parquet", snapshot, result)
+        write_repair_report(directory / "report.parquet", result, TableOptions())
     rows = {change.reason: len(change.rows) for change in result.changes}
     figures = {
         "repair_s": round(time.monotonic() - started_at, 1),

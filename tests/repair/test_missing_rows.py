@@ -2,7 +2,8 @@ import numpy as np
 import polars as pl
 import pytest
 
-from fedspectra.repair.missing_rows import find_missing_rows
+from fedspectra.protocol.totals import Disagreement
+from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from tests.repair.exports import DAY, create_graph, create_incident
 
 EPOCH = 1_767_571_200  # 2026-01-05
@@ -51,3 +52,14 @@ def test_report_names_exactly_what_was_dropped(rows, is_dropped, expected, has_t
     # A drop in another dimension also lowers every period.
     ignored = {"total", "period"} - {dimension for dimension, _ in expected}
     assert [row[:2] for row in report.rows() if row[0] not in ignored] == expected
+
+
+def test_only_disagreements_about_missing_rows_are_listed():
+    period = {"direction": "debit", "start_time": EPOCH, "end_time": EPOCH + 3600}
+    disagreements = [
+        Disagreement(counterparty="alpine", kind=kind, **period) for kind in ("missing", "extra")
+    ]
+
+    assert list_disagreements(disagreements)["value"].to_list() == [
+        "debits with alpine from 2026-01-05T00:00Z to 2026-01-05T01:00Z"
+    ]

@@ -21,7 +21,7 @@ from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import ROW_FAULT_KINDS
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, is_append, repair_stream, repair_window
-from fedspectra.repair.missing_rows import find_missing_rows
+from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from fedspectra.repair.report import write_repair_report
 from fedspectra.repair.stream import locate_incidents
 
@@ -145,13 +145,18 @@ def _plan_repair(
         fit_repair = partial(repair_window, snapshot, trusted, latest, *model, previous)
     if not is_affected:
         return None
+
+    def locate_drop() -> pl.DataFrame:
+        own_findings = find_missing_rows(snapshot, latest, trusted)
+        return pl.concat([own_findings, list_disagreements(model_version.disagreements)])
+
     faults = tuple((each.opened_version, each.kind, each.is_open) for each in incidents)
     is_dropping = latest.is_open and latest.kind == "drop"
     return _Plan(
         # Early versions are poor judges, so each doubling of the version number is a new fit too.
         (faults, extent, model_version.version.bit_length()),
         fit_repair,
-        partial(find_missing_rows, snapshot, latest, trusted) if is_dropping else None,
+        locate_drop if is_dropping else None,
     )
 
 

@@ -1,6 +1,7 @@
 """Finds where a bank's rows are missing, by comparing an incident's rows with earlier ones."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ import polars as pl
 from fedspectra.graph.transfers import CHANNELS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.totals import Disagreement
 from fedspectra.repair.rows import locate_period, measure_time_range, sample_rows
 
 SCHEMA = pl.Schema(
@@ -69,6 +71,24 @@ def find_missing_rows(snapshot: Graph, incident: Incident, trusted: Graph | None
         return SCHEMA.to_frame()
     rows = _compare_samples(snapshot, observed, expected, window)
     return pl.DataFrame(list(rows), SCHEMA, orient="row")
+
+
+def list_disagreements(disagreements: Sequence[Disagreement]) -> pl.DataFrame:
+    """Return the periods in which a counterparty has rows that the bank lacks, with `SCHEMA`."""
+
+    def format_time(unix_time: int) -> str:
+        return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%dT%H:%MZ}"
+
+    rows = [
+        {
+            "dimension": "reconciliation",
+            "value": f"{each.direction}s with {each.counterparty} from "
+            f"{format_time(each.start_time)} to {format_time(each.end_time)}",
+        }
+        for each in disagreements
+        if each.kind == "missing"
+    ]
+    return pl.DataFrame(rows, SCHEMA)
 
 
 def _draw_sample(graph: Graph, rows: range, bounds: pl.Series) -> _Sample:
