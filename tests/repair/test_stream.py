@@ -3,6 +3,9 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.ids import compute_node_keys
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.tables import BankSource
+from fedspectra.graph.transfers import Overlay
 from fedspectra.repair import extend_repair, repair_stream
 from tests.repair.exports import (
     DAY,
@@ -43,6 +46,35 @@ def test_copies_are_hidden_in_the_incident_and_in_later_appends(mode):
     clean_rows = read_rows(create_graph(export_days(0, 45)))
     assert set(clean_rows) <= set(repaired_rows)
     assert len(repaired_rows) - len(clean_rows) <= 0.1 * (snapshot.row_count - len(clean_rows))
+
+
+def test_updated_overlay_index_equals_a_new_one_as_the_window_slides(tmp_path, monkeypatch):
+    store, paths = GraphStore(tmp_path / "store"), []
+    create_accounts().write_parquet(tmp_path / "accounts.parquet")
+    for day in range(40, 50):
+        paths.append(tmp_path / f"{day}.parquet")
+        corrupt_rows(export_days(day, day + 1), "replayed_batch", seed=day)[0].write_parquet(
+            paths[-1]
+        )
+
+    def ingest_parts(start, stop):
+        parts = tuple(paths[start:stop])
+        return store.ingest(BankSource(accounts=tmp_path / "accounts.parquet", transfers=parts))
+
+    def list_rows(graph):
+        nodes = np.arange(graph.node_count)
+        return [
+            graph.gather_transfers(nodes, each).transfers.row.tolist()
+            for each in ("outgoing", "incoming")
+        ]
+
+    repair = repair_since_onset(ingest_parts(0, 6), "duplicate")
+    list_rows(repair.graph)
+    for window in ((0, 7), (1, 8), (2, 8), (3, 10)):
+        repair = extend_repair(repair, snapshot := ingest_parts(*window))
+        expected = list_rows(snapshot.with_overlay(Overlay(repair.graph.overlay.removed_rows)))
+        monkeypatch.setattr(repair.graph.overlay, "build_adjacency", None)
+        assert list_rows(repair.graph) == expected
 
 
 def test_closed_incident_leaves_later_rows_alone():

@@ -150,6 +150,23 @@ class Graph:
         """Return this graph's snapshot with `overlay` in place of any current overlay."""
         return Graph(self.storage, AppliedOverlay(self.storage, overlay))
 
+    def reuse_overlay_index(self, earlier: "Graph") -> None:
+        """Index the overlay by updating that of `earlier`, which hides the same shared rows.
+
+        Only the endpoints of expired and of newly hidden rows are read. Where that is not possible,
+        the index is built from all hidden rows on its first use.
+        """
+        own, other, shared_count = self.overlay, earlier.overlay, self.count_shared_rows(earlier)
+        if not (own and other and shared_count) or own.added_count or other.added_count:
+            return
+        expired = earlier.slice_transfers(0, earlier.snapshot_row_count - shared_count, ())
+        first = own.removed_rows.searchsorted(np.uint32(shared_count))
+        hidden = self.read_transfers(own.removed_rows[first:], ())
+        for direction, name in ENDPOINT_COLUMNS.items():
+            if adjacency := earlier._adjacencies.get(direction):
+                nodes = np.concatenate((getattr(expired, name), getattr(hidden, name)))
+                self._adjacencies[direction] = own.update_adjacency(direction, adjacency, nodes)
+
     def iter_transfers(
         self, start: int = 0, columns: Sequence[Column] = ALL_COLUMNS
     ) -> Iterator[Transfers]:

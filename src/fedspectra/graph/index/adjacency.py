@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import is_parallel, run_in_parallel
 from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.index.row_index import RowIndex
-from fedspectra.graph.index.scans import copy_rows, count_kept_rows
+from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_entries
 from fedspectra.graph.index.selection import (
     SegmentTable,
     Words,
@@ -41,11 +41,17 @@ class Adjacency:
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
 
-    def hide_rows(self, is_hidden: Words, nodes: Words | range, node_count: int) -> "Adjacency":
+    def hide_rows(
+        self,
+        is_hidden: Words,
+        nodes: Words | range,
+        node_count: int,
+        earlier: "Adjacency | None" = None,
+    ) -> "Adjacency":
         """Return these segments without the rows that have a bit in `is_hidden`.
 
-        The ascending `nodes` must include those of every such row. Their index is read once, in
-        order, and only the bits are read at random.
+        The index of the ascending `nodes` is read once, in order, and only the bits are read at
+        random. Every other node has no hidden row, or hides the same positions as in `earlier`.
         """
         offsets = np.zeros(node_count + 1, np.uint32)
 
@@ -57,8 +63,15 @@ class Adjacency:
             return kept_counts
 
         kept_counts = run_in_parallel(scan_nodes, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
-        np.cumsum(offsets, out=offsets)
-        return Adjacency(self.segments, RowIndex(None, offsets, concatenate_words(kept_counts)))
+        entries = concatenate_words(kept_counts)
+        if earlier and (removal := earlier._removal):
+            changed_nodes = np.asarray(nodes, np.uint32)
+            entries = replace_entries(
+                removal.offsets, removal.rows, changed_nodes, entries, offsets
+            )
+        else:
+            np.cumsum(offsets, out=offsets)
+        return Adjacency(self.segments, RowIndex(None, offsets, entries))
 
     def append_segment(self, segment: Segment) -> "Adjacency":
         """Return these rows followed by those of `segment`, none of which is hidden."""

@@ -68,3 +68,25 @@ def count_kept_rows(
         base = max(base, kept_counts[index])
         kept_counts[index] = kept_totals[index] - base
     return hidden_counts, kept_counts[:-1]
+
+
+@compile_kernel
+def replace_entries(
+    old_offsets: Words, old_entries: Words, nodes: Words, new_entries: Words, offsets: Words
+) -> Words:
+    """Return the entries of a dense index in which the ascending `nodes` get `new_entries`.
+
+    `offsets[1 + node]` has the entry count of each of `nodes`, and becomes the result's offsets.
+    """
+    entries = np.empty(len(old_entries) + len(new_entries), np.uint32)
+    end = new_start = index = 0
+    for node in range(len(offsets) - 1):
+        if index < len(nodes) and nodes[index] == node:
+            for _ in range(offsets[node + 1]):
+                entries[end], end, new_start = new_entries[new_start], end + 1, new_start + 1
+            index += 1
+        elif node + 1 < len(old_offsets):
+            for position in range(old_offsets[node], old_offsets[node + 1]):
+                entries[end], end = old_entries[position], end + 1
+        offsets[node + 1] = end
+    return entries[:end]
