@@ -47,6 +47,8 @@ class Feed:
     incidents: tuple[TrueIncident, ...] = ()
     event: str | None = None
     """A benign event that the benchmark has added."""
+    account_counts: tuple[int, ...] | None = None
+    """How many of `account_ids` the accounts table has after each step, if not all."""
 
     def list_part_stops(self) -> list[int]:
         """Return the number of rows that have been delivered after each step, from step 0."""

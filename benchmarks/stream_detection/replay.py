@@ -42,11 +42,15 @@ def report_feed(feed: Feed) -> BankRun:
     """
     graph = build_graph(feed.account_ids.to_frame("account_id"), feed.transfers.drop("step"))
     stops = feed.list_part_stops()
+    # One graph has all steps' rows and accounts, which is far cheaper than an append per step.
+    account_counts = feed.account_counts or [graph.account_count] * len(stops)
+    graph.account_count = account_counts[0]
     first_time = float(probe_times(graph, 0, stops[0]).min())
     monitor, intervals = StreamMonitor.fit(graph, stops[0], ())
     state, incidents, contributions = DetectorState(), (), [_create_contribution(feed, 0)]
     cursor = None
     for step in range(1, len(stops)):
+        graph.snapshot, graph.account_count = step + 1, account_counts[step]
         intervals += monitor.add_rows(graph, stops[step - 1], stops[step], incidents)
         window_start = first_time + step * SLOT_SECONDS
         report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(window_start))

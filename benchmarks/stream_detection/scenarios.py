@@ -65,7 +65,8 @@ def generate_feeds(seed: int, bank_count: int, step_count: int, **settings) -> I
         event = next(
             (each.event for each in bank.snapshots if each.event not in (None, "payday")), None
         )
-        yield Feed(bank.bank_id, account_ids, rows, step_count, history.due_at, event=event)
+        counts = tuple(len(each.accounts) for each in bank.snapshots)
+        yield Feed(bank.bank_id, account_ids, rows, step_count, history.due_at, (), event, counts)
 
 
 def apply_scenario(feed: Feed, bank_index: int, seed: int) -> Feed:
@@ -76,6 +77,9 @@ def apply_scenario(feed: Feed, bank_index: int, seed: int) -> Feed:
     last = min(first + (rng.choice(DURATIONS) or feed.step_count) - 1, feed.step_count)
     if name is None:
         return feed
+    if name == "accounts_triple":
+        counts = [count // 3 for count in feed.account_counts[:first]]
+        feed = replace(feed, account_counts=(*counts, *feed.account_counts[first:]))
     if name in BENIGN_EVENTS:
         rows = _add_benign_event(feed, name, first, rng)
         return replace(feed, transfers=rows.sort("step", maintain_order=True), event=name)

@@ -25,7 +25,7 @@ class RoundContext:
     version: int
     threshold_factor: float = 1.0
     common_modes: Mapping[str, float] = field(default_factory=dict)
-    """By statistic: the deviation that the banks have in common."""
+    """By statistic: the share of any bank's deviation that a common event explains."""
 
     def get_threshold(self, name: str) -> float:
         """Return the total of statistic `name` that opens an incident."""
@@ -76,9 +76,13 @@ def add_interval(
                 continue
             score = Score(0.0)
         elif statistic.has_common_mode:
-            bank.latest_deviations[name] = score.deviation
-            if score.deviation > 0 and (common_mode := context.common_modes.get(name)):
-                score = replace(score, deviation=max(score.deviation - common_mode, 0.0))
+            recent = bank.recent_deviations.get(name, 0.0)
+            bank.recent_deviations[name] = round((recent + score.deviation) / 2, 3)
+            share = context.common_modes.get(name)
+            if share and not (accumulator and accumulator.is_alarmed):
+                score = replace(
+                    score, deviation=(1 - share) * min(score.deviation, statistic.max_deviation)
+                )
         threshold = context.get_threshold(name)
         accumulator = add_score(accumulator, statistic, threshold, score, interval)
         if accumulator and accumulator.recovery < statistic.closing_slots:
@@ -110,7 +114,7 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
             trust=max(min(1.5 - level / statistic.half_trust_level, 1.0), min_trust),
             is_alarmed=accumulator.is_alarmed,
             is_recovering=accumulator.recovery > 0,
-            rate=round(max(accumulator.rate_sum / accumulator.rate_weight, 0.0), 3),
+            rate=round(accumulator.rate, 3),
             evidence={name: round(accumulator.deviation_sum / accumulator.slot_count, 1)},
             first_snapshot=accumulator.first_snapshot,
             started_at=accumulator.started_at,

@@ -23,6 +23,8 @@ class Accumulator(Message, frozen=True, kw_only=True, omit_defaults=True):
     rate_sum: float = 0.0
     rate_weight: float = 0.0
     """`rate_sum / rate_weight` is the mean rate, with each slot weighted by its precision."""
+    rate: float = 0.0
+    """That mean when `recovery` was last 0, so that healthy slots do not dilute it."""
     is_alarmed: bool = False
     recovery: float = 0.0
     """While `is_alarmed`: the evidence that the fault has ended, in clearly healthy slots."""
@@ -54,13 +56,16 @@ def add_score(
     max_total = threshold if statistic.is_supporting else MAX_LEVEL * threshold
     rate_weight = interval.weight / (score.standard_error or 1.0)
     rate = score.rate or min(score.deviation * score.standard_error, 1.0)
+    rate_sum = accumulator.rate_sum + rate_weight * rate
+    rate_weight += accumulator.rate_weight
     return replace(
         accumulator,
         total=min(accumulator.total + increment, max_total),
         slot_count=accumulator.slot_count + interval.weight,
         deviation_sum=accumulator.deviation_sum + interval.weight * deviation,
-        rate_sum=accumulator.rate_sum + rate_weight * rate,
-        rate_weight=accumulator.rate_weight + rate_weight,
+        rate_sum=rate_sum,
+        rate_weight=rate_weight,
+        rate=accumulator.rate if recovery else max(rate_sum / rate_weight, 0.0),
         recovery=recovery,
         recovered_at=accumulator.recovered_at if accumulator.recovery else interval.start_time,
     )
@@ -72,9 +77,6 @@ def _compute_recovery_gain(accumulator: Accumulator, score: Score) -> float:
     A slot with too few rows to show the fault has a large standard error, and so a gain near 0.
     """
     expected = MAX_FAULT_DEVIATION
-    if score.standard_error:
-        rate = accumulator.rate_sum / accumulator.rate_weight
-        if rate <= 0:
-            return 1.0
-        expected = min(rate / score.standard_error, expected)
+    if score.standard_error and accumulator.rate:
+        expected = min(accumulator.rate / score.standard_error, expected)
     return max(min(expected * (expected / 2 - score.deviation) / 2, 1.0), -3.0)

@@ -1,5 +1,6 @@
 """One round of the detector: a decision about each contribution, and the next state."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -27,7 +28,7 @@ from fedspectra.protocol.signature import Diagnosis
 
 INCIDENT_SUSPICION = 4.0
 """The suspicion at which an incident opens."""
-MIN_COMMON_MODE_BANK_COUNT = 5
+MIN_COMMON_MODE_BANK_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -135,14 +136,18 @@ class Detector:
 
 
 def _compute_common_modes(state: DetectorState) -> dict[str, float]:
-    """Return the positive medians of the latest deviations of the banks without an incident."""
+    """Return `RoundContext.common_modes`, from the median of the banks without an incident.
+
+    An event moves unlike banks by unlike amounts, so it discounts deviations; subtracting the
+    median would leave most of a large bank's.
+    """
     deviations: dict[str, list[float]] = defaultdict(list)
     for bank in state.banks.values():
         if not get_open_incident(bank.incidents):
-            for name, deviation in bank.latest_deviations.items():
+            for name, deviation in bank.recent_deviations.items():
                 deviations[name].append(deviation)
     return {
-        name: max(median_low(values), 0.0)
+        name: min(max(median_low(values) - 0.5 / math.sqrt(len(values)) - 0.1, 0.0) / 0.4, 1.0)
         for name, values in deviations.items()
         if len(values) >= MIN_COMMON_MODE_BANK_COUNT
     }

@@ -21,8 +21,8 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     """End of the latest counted interval."""
     accumulators: dict[str, Accumulator] = {}
     """By statistic; only those with a positive total."""
-    latest_deviations: dict[str, float] = {}
-    """Of the statistics that have a common mode."""
+    recent_deviations: dict[str, float] = {}
+    """Moving averages, of the statistics that have a common mode."""
     clock: FeedClock | None = None
     incidents: tuple[Incident, ...] = ()
     update_norm: float = 0.0
@@ -32,7 +32,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         bank = copy.copy(self)
         bank.cursors = dict(self.cursors)
         bank.accumulators = dict(self.accumulators)
-        bank.latest_deviations = dict(self.latest_deviations)
+        bank.recent_deviations = dict(self.recent_deviations)
         return bank
 
 

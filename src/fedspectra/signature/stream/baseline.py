@@ -22,6 +22,7 @@ _SEGMENT_COUNT = 6
 _BLOCK_SLOT_COUNT = 6
 _SCALE_STEP = 1.1
 _STRATUM_MEMORY = 0.85
+_MAX_STRATUM_DIFFERENCE = 0.7
 _MAX_DEVIATION = 10.0
 
 
@@ -45,13 +46,14 @@ class Baseline(msgspec.Struct, frozen=True):
     """NaN if the history is too short."""
     tolerances: Floats
     scales: Floats
+    """By statistic alone."""
 
     @classmethod
     def fit(cls, summaries: Summaries, ceilings: Mapping[str, float]) -> Self:
         """Fit the baseline to healthy `summaries`. A rate is at most its one of `ceilings`."""
         moments = summaries["moments"].astype(np.float64)
         shape = moments.shape[1:3]
-        baseline = cls(np.full(shape, np.nan), np.zeros(shape), np.ones(shape))
+        baseline = cls(np.full(shape, np.nan), np.zeros(shape), np.ones(shape[0]))
         if len(summaries) >= MIN_HISTORY_SLOT_COUNT:
             for cell in np.ndindex(shape):
                 baseline.rates[cell], baseline.tolerances[cell] = _fit_rate(moments[:, *cell])
@@ -61,7 +63,7 @@ class Baseline(msgspec.Struct, frozen=True):
         for index, statistic in enumerate(STREAM_STATISTICS):
             ceiling = ceilings.get(statistic.name)
             if ceiling is not None and not baseline.rates[index, 0] <= ceiling:
-                baseline.rates[index] = ceiling
+                baseline.rates[index, 0] = ceiling
                 baseline.tolerances[index] = math.hypot(ceiling, statistic.min_error)
             else:
                 baseline.scales[index] = _fit_scale(deviations[:, index], statistic)
@@ -70,7 +72,7 @@ class Baseline(msgspec.Struct, frozen=True):
     def standardize(self, summaries: Summaries, stratum_means: Floats) -> Deviations:
         """Return the deviations of consecutive `summaries`.
 
-        Each comes from the stratum that has recently deviated less, because a fault moves both.
+        A fault moves both strata, so one that has recently deviated more than the other is left out.
         `stratum_means`, `[statistic, stratum]`, has those recent deviations and is advanced.
         """
         row_counts = np.maximum(summaries["row_count"], 1).astype(np.float64)
@@ -130,24 +132,27 @@ def _standardize(
 ) -> Floats:
     results = np.full((3, len(moments), len(rates)), np.nan)
     for slot in range(len(moments)):
-        for index in range(len(rates)):
-            lowest_mean = np.inf
+        for index, means in enumerate(stratum_means):
             for stratum in range(2):
                 total, exposure, variance = moments[slot, index, stratum]
-                rate, scale = rates[index, stratum], scales[index, stratum]
-                deviation = residual = error = np.nan
+                rate, spread = rates[index, stratum], tolerances[index, stratum] * exposure
                 if exposure > 0 and not math.isnan(rate):
-                    residual, factor = total - rate * exposure, coarsening[slot]
-                    variance += max(rate, 0.0) * exposure
-                    spread = (tolerances[index, stratum] * exposure) ** 2
-                    deviation = residual / (scale * math.sqrt(1 + variance + spread))
-                    error = scale * math.sqrt(1 + factor * variance + factor**2 * spread) / factor
-                    bounded = min(max(deviation, -_MAX_DEVIATION), _MAX_DEVIATION)
-                    stratum_means[index, stratum] *= _STRATUM_MEMORY
-                    stratum_means[index, stratum] += (1 - _STRATUM_MEMORY) * bounded
-                if stratum_means[index, stratum] < lowest_mean:
-                    lowest_mean = stratum_means[index, stratum]
-                    results[0, slot, index] = deviation
-                    results[1, slot, index] = residual / exposure
-                    results[2, slot, index] = error / exposure
+                    error = math.sqrt(1 + variance + max(rate, 0.0) * exposure + spread**2)
+                    deviation = min(max((total - rate * exposure) / error, -1.5), _MAX_DEVIATION)
+                    means[stratum] += (1 - _STRATUM_MEMORY) * (deviation - means[stratum])
+            residual = exposure = variance = spread = 0.0
+            for stratum in range(2):
+                sums, rate = moments[slot, index, stratum], rates[index, stratum]
+                is_alone = math.isnan(rates[index, 1 - stratum])
+                is_used = is_alone or means[stratum] < means[1 - stratum] + _MAX_STRATUM_DIFFERENCE
+                if is_used and not math.isnan(rate):
+                    residual, exposure = residual + sums[0] - rate * sums[1], exposure + sums[1]
+                    variance += sums[2] + max(rate, 0.0) * sums[1]
+                    spread += tolerances[index, stratum] * sums[1]
+            if exposure > 0:
+                factor, scale = coarsening[slot], scales[index]
+                coarse_error = math.sqrt(1 + factor * variance + (factor * spread) ** 2) / factor
+                results[0, slot, index] = residual / (scale * math.sqrt(1 + variance + spread**2))
+                results[1, slot, index] = residual / exposure
+                results[2, slot, index] = scale * coarse_error / exposure
     return results

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
-from fedspectra.signature.stream.slots import Floats
+from fedspectra.signature.stream.slots import Floats, Mask
 
 HORIZON = 3
 """A key that has not occurred for this many decay distances has a count of 0."""
@@ -29,15 +29,20 @@ class DecayingCounter:
         self._counts = np.zeros(size, np.float32)
         self.decay_distance = float(decay_distance)
 
-    def add_keys(self, keys: NDArray[np.uint64], positions: Floats) -> tuple[Floats, Floats]:
+    def add_keys(
+        self, keys: NDArray[np.uint64], positions: Floats, is_counted: Mask | None = None
+    ) -> tuple[Floats, Floats]:
         """Count the well-mixed `keys` in order, each at its position: a time or a row number.
+
+        A key for which `is_counted` is False is only looked up.
 
         Returns:
             Per key, the distance to its previous position (infinity if there is none), and its
             count just before it was added.
         """
         table = (self._tags, self._positions, self._counts)
-        return _add_keys(*table, self.decay_distance, keys, positions)
+        is_counted = np.ones(len(keys), np.bool_) if is_counted is None else is_counted
+        return _add_keys(*table, self.decay_distance, keys, positions, is_counted)
 
 
 @compile_kernel
@@ -48,6 +53,7 @@ def _add_keys(
     decay_distance: float,
     keys: NDArray[np.uint64],
     positions: Floats,
+    is_counted: Mask,
 ) -> tuple[Floats, Floats]:
     distances, counts = np.empty(len(keys)), np.empty(len(keys))
     for index, key in enumerate(keys):
@@ -66,7 +72,8 @@ def _add_keys(
                 break
             if last_positions[candidate] < last_positions[entry]:
                 entry = candidate
-        tags[entry], last_positions[entry], last_counts[entry] = tag, positions[index], count + 1
+        tags[entry], last_positions[entry] = tag, positions[index]
+        last_counts[entry] = count + is_counted[index]
         distances[index], counts[index] = distance, count
     return distances, counts
 

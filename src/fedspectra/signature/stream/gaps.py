@@ -49,18 +49,27 @@ def measure_id_gaps(sample: Sample, slots: Slots, sequence: IdSequence) -> Momen
     is_valid = gaps <= sequence.max_gap
     counts = np.bincount(slot_indices, is_valid, slots.count).astype(np.float64)
     total = np.bincount(slot_indices, gaps * is_valid, slots.count) / sequence.mean - counts
-    return Moments(total, counts, counts * sequence.variance / sequence.mean**2)
+    # A row that commits late fills a gap of an earlier slot.
+    total[0] -= np.count_nonzero(sample.has_sampled_id[slots.order] & ~_is_on_time(slots))
+    return Moments(
+        np.maximum(total, -counts), counts, counts * sequence.variance / sequence.mean**2
+    )
 
 
 def _list_id_gaps(sample: Sample, slots: Slots) -> tuple[Floats, NDArray[np.intp]]:
     """Return the differences of consecutive distinct ids within a slot and block, and the slots."""
     if sample.transfers.transfer_key is None:
         return np.empty(0), np.empty(0, np.intp)
-    is_used = sample.has_sampled_id[slots.order] & slots.is_current
+    is_used = sample.has_sampled_id[slots.order] & _is_on_time(slots)
     ids = sample.transfers.transfer_key[slots.order[is_used]].view(np.int64)
     keys = np.sort(slots.indices[is_used] << 44 | ids & (1 << 44) - 1)
     is_adjacent = (keys[1:] > keys[:-1]) & (keys[1:] ^ keys[:-1] < 1 << ID_BLOCK_BITS)
     return (keys[1:] - keys[:-1])[is_adjacent].astype(np.float64), keys[1:][is_adjacent] >> 44
+
+
+def _is_on_time(slots: Slots) -> Mask:
+    is_on_time: Mask = slots.is_current & ~(slots.is_timed & (slots.times < slots.edges[0]))
+    return is_on_time
 
 
 def measure_time_gaps(rows: Rows, earlier: Floats) -> tuple[Moments, Floats]:

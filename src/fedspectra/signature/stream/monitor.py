@@ -32,7 +32,7 @@ PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 """Slots after which the profile is fitted again; sooner if that doubles the history."""
 _WARM_UP_SLOT_COUNT = 24
 _PARTIAL_SLOT_WEIGHT = 0.25
-_MAX_ACCOUNT_GROWTH = 1.02
+_MAX_ACCOUNT_GROWTH = 1.03
 _NOVELTY_INDICES = [
     STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs", "dense_block")
 ]
@@ -59,7 +59,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
     """The incidents that the baseline was fitted without."""
     stratum_means: Floats
     account_count: int
-    """0 after a merger, whose accounts are unknown to the profile."""
+    """When the profile was fitted."""
 
 
 class StreamMonitor:
@@ -144,9 +144,8 @@ class StreamMonitor:
         sample, rows = delivery
         moments = state.profile.measure_rows(sample, rows, bool(get_open_incident(incidents)))
         summaries = create_summaries(rows, moments)
-        is_merged = graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count
-        state.account_count = 0 if is_merged else graph.account_count
-        if is_merged:
+        # The accounts that a merger brings have no history, so all their pairs look invented.
+        if graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count:
             summaries["moments"][:, _NOVELTY_INDICES] = 0
         state.clock = rows.slots.clock
         state.recent.append(summaries)

@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
 from fedspectra.graph.ids import compute_node_keys, mix_codes
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Mask
+from fedspectra.signature.stream.slots import Floats, Mask
 
 GROUP_NAMES = ("silent_accounts", "silent_counterparties", "silent_banks", "silent_channels")
 """Own accounts and external ones, as sender or receiver; counterparty banks by direction; and the
-combinations of direction and channel, each cut into `_CHANNEL_PART_COUNT` parts."""
-_CHANNEL_PART_COUNT = 16
+combinations of direction and channel."""
+BANK_GROUP, CHANNEL_GROUP = 2, 3
 _MAX_SLICE_COUNT = 4096
 _MIN_ROW_COUNT = 30
 _MIN_ROWS_PER_SLOT = 0.02
@@ -32,9 +32,11 @@ class Panel(msgspec.Struct, frozen=True):
     """With `table_keys`, a hash table from key to slice index; -1 is an empty entry."""
     groups: NDArray[np.uint8]
     """Per slice: its index in `GROUP_NAMES`."""
+    shares: Floats
+    """Per slice: its share of the routine rows. A last element, 0, serves the index -1."""
     is_one_way: Mask
-    """Per slice: whether it is an account that rarely has the opposite role. A last element,
-    False, serves the index -1."""
+    """Likewise: whether it is an account that rarely has the opposite role."""
+    rows_per_slot: float
 
     @classmethod
     def fit(cls, history: Rows, is_healthy: Mask) -> Self:
@@ -43,7 +45,7 @@ class Panel(msgspec.Struct, frozen=True):
         min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)
         all_keys, candidates = list_slice_keys(history), []
         for column in range(all_keys.shape[1]):
-            row_groups = np.full(len(used_rows), 5 - column)
+            row_groups = np.full(len(used_rows), CHANNEL_GROUP if column == 2 else BANK_GROUP)
             if column < 2:
                 row_groups = 1 - history.is_own[used_rows, column]
             for group in range(len(GROUP_NAMES)):
@@ -56,7 +58,9 @@ class Panel(msgspec.Struct, frozen=True):
         opposites = _find_slices(*table, ~keys)
         reverse_counts = np.bincount(opposites + 1, counts, len(selected) + 1)[1:]
         is_one_way = reverse_counts < _MAX_REVERSE_SHARE * counts[selected]
-        return cls(*table, groups[selected], np.append(is_one_way, False))
+        shares = np.append(counts[selected] / max(len(used_rows), 1), 0)
+        rows_per_slot = len(history.times) / history.slots.count
+        return cls(*table, groups[selected], shares, np.append(is_one_way, False), rows_per_slot)
 
     def find_slices(self, keys: NDArray[np.uint64]) -> NDArray[np.int16]:
         """Return the slice index of each of `keys`, or -1, in the shape of `keys`."""
@@ -69,9 +73,7 @@ def list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
     The key of an account in one role is the complement of its key in the other.
     """
     senders, receivers = rows.endpoint_keys.T
-    transfers, directions = rows.transfers, rows.is_own[:, 0] + 2 * rows.is_own[:, 1]
-    parts = ((senders + receivers) >> np.uint64(40)).view(np.int64) % _CHANNEL_PART_COUNT
-    channels = 4 * parts + directions
+    transfers, channels = rows.transfers, rows.is_own[:, 0] + 2 * rows.is_own[:, 1]
     if transfers.channel is not None:
         channels = channels * 256 + transfers.channel
     columns = [senders, ~receivers, mix_codes(channels.view(np.uint64) + np.uint64(1 << 63))]

@@ -58,7 +58,7 @@ class Profile(msgspec.Struct, kw_only=True):
             calendar=calendar,
             median_row_count=median_row_count,
             panel=panel,
-            silence=Silence.fit(presence, exposure * is_healthy_slot),
+            silence=Silence.fit(panel, presence, exposure * is_healthy_slot),
             volume_state=create_volume_state(),
             last_seconds=np.empty(0),
         )

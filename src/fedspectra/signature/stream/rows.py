@@ -14,8 +14,10 @@ from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
 from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats, Mask, Slots
 
+ROLE_MASKS = np.array([0, 2**64 - 1], np.uint64)
+"""An account's key as a receiver is the complement of its key as a sender."""
+PARTNER_SLOT_COUNT = 12
 _BURST_SLOT_COUNT = 3
-_PARTNER_SLOT_COUNT = 12
 _BURST_MULTIPLE = 3.0
 _MAX_ORDINARY_SHARE = 0.01
 
@@ -46,7 +48,7 @@ class Rows:
     activities: Floats
     """`[n, 2]`: the endpoint's rows in about the last third of the lookback."""
     partner_counts: Floats
-    """`[n, 2]`: its distinct partners in about the last hour; 0 if the pair is one of them."""
+    """`[n, 2]`: its distinct partners in this role in about the last hour."""
     is_routine: Mask
     """Whether the row is current, and neither endpoint is far busier than usual. A payroll, a
     sale or a billing run is such a burst."""
@@ -73,7 +75,7 @@ class RowIndex:
 
     def __init__(self, lookback: int, rows_per_slot: float, graph: Graph) -> None:
         self._lookback, self._row_count = lookback, 0
-        self._partner_distance = _PARTNER_SLOT_COUNT * rows_per_slot
+        self._partner_distance = PARTNER_SLOT_COUNT * rows_per_slot
         self._pairs = DecayingCounter(lookback, lookback)
         self._copies = DecayingCounter(lookback, DAY_SECONDS)
         self._ids = DecayingCounter(lookback * graph.has_column("transfer_key"), DAY_SECONDS)
@@ -103,10 +105,10 @@ class RowIndex:
             has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
 
         pair_distances, _ = self._pairs.add_keys(hash_rows(transfers, ()), numbers)
-        is_partner = pair_distances > self._partner_distance
-        partner_counts = np.zeros(nodes.shape)
-        partner_counts[is_partner] = _count_endpoints(
-            self._partners, endpoint_keys[is_partner], numbers[is_partner]
+        # A pair counts once per period, so a block whose pairs recur stays visible.
+        is_partner = pair_distances > numbers % self._partner_distance
+        _, partner_counts = self._partners.add_keys(
+            (endpoint_keys ^ ROLE_MASKS).ravel(), numbers.repeat(2), is_partner.repeat(2)
         )
         activities = _count_endpoints(self._activities, endpoint_keys, numbers)
         activities /= -np.expm1(-numbers / self._activities.decay_distance)[:, None]
@@ -130,7 +132,7 @@ class RowIndex:
             has_lookback=numbers > self._lookback,
             is_new_pair=pair_distances > self._lookback,
             activities=activities,
-            partner_counts=partner_counts,
+            partner_counts=partner_counts.reshape(-1, 2),
             is_routine=is_routine,
             is_ordinary=is_routine & _holds_for_both(recent_shares <= _MAX_ORDINARY_SHARE),
         )

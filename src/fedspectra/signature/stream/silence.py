@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
-from fedspectra.signature.stream.panel import GROUP_NAMES, Panel
+from fedspectra.signature.stream.panel import BANK_GROUP, CHANNEL_GROUP, GROUP_NAMES, Panel
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import Floats, Mask
 
@@ -19,6 +19,8 @@ _PRIOR_ODDS = 0.03
 _IGNORED_SLICE_COUNT = 2.0
 """One account or counterparty, which is two slices, can pause for reasons of its own."""
 _GROUP_COUNT = len(GROUP_NAMES)
+_MAX_ACCOUNT_AGE, _MAX_FEED_AGE = SLOTS_PER_DAY, 7 * SLOTS_PER_DAY
+"""Silent slots after which an account, and a bank or channel, count as closed."""
 
 
 class Silence(msgspec.Struct, frozen=True):
@@ -29,10 +31,10 @@ class Silence(msgspec.Struct, frozen=True):
     expected_counts: Floats
     """Rows that were expected during the run."""
     ages: NDArray[np.int32]
-    """Length of the run outside incidents. After a day the account counts as closed."""
+    """Length of the run outside incidents."""
 
     @classmethod
-    def fit(cls, presence: Mask, exposure: Floats) -> Self:
+    def fit(cls, panel: Panel, presence: Mask, exposure: Floats) -> Self:
         """Fit the rates to a history's `[slot, slice]` `presence` and per-slot `exposure`.
 
         The rate of a slice whose rows come in bursts is lowered until its longest run is likely.
@@ -46,9 +48,10 @@ class Silence(msgspec.Struct, frozen=True):
             levels = np.quantile(exposure, (np.arange(50) + 0.5) / 50)
             shares = -np.expm1(-grid[:, None] * levels).mean(axis=1)
             rates = np.interp(counts / (len(exposure) + 3), shares, grid)
+            rates = np.where(panel.groups == CHANNEL_GROUP, panel.shares[:-1], rates)
             longest_runs = rates * _find_longest_runs(presence, exposure)
             rates /= np.maximum(longest_runs / (np.log(counts + 2) + 1), 1)
-        return cls(rates, np.zeros(slice_count), np.full(slice_count, SLOTS_PER_DAY, np.int32))
+        return cls(rates, np.zeros(slice_count), np.full(slice_count, _MAX_FEED_AGE, np.int32))
 
     def measure_slots(
         self, panel: Panel, presence: Mask, exposure: Floats, is_incident_open: bool
@@ -94,7 +97,13 @@ def _track_runs(
     for slot in range(len(exposure)):
         for index, group in enumerate(groups):
             is_present, expected_count = presence[slot, index], rates[index] * exposure[slot]
-            if ages[index] < SLOTS_PER_DAY:
+            is_open = ages[index] < (_MAX_ACCOUNT_AGE if group < BANK_GROUP else _MAX_FEED_AGE)
+            if is_open and group == CHANNEL_GROUP:
+                # Channels are few and large, so they count by their rows.
+                odds = _PRIOR_ODDS * math.exp(min(expected_counts[index] + expected_count, 30))
+                sums[group, 0, slot] += odds / (1 + odds) * expected_count * (not is_present)
+                sums[group, 1, slot] += expected_count
+            elif is_open:
                 probability = 1 - math.exp(-expected_count)
                 weight = _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
                 sums[group, 0, slot] += weight * (probability - is_present)
@@ -105,7 +114,7 @@ def _track_runs(
             else:
                 expected_counts[index] += expected_count
                 ages[index] += not is_incident_open
-        for group in range(_GROUP_COUNT):
+        for group in range(CHANNEL_GROUP):
             total = sums[group, 0, slot]
             sums[group, 0, slot] = min(total, max(total - _IGNORED_SLICE_COUNT, total / 4))
     return sums

@@ -18,7 +18,7 @@ SUMMARY_DTYPE = np.dtype(
         ("start", np.float64),
         ("end", np.float64),
         ("row_count", np.float32),
-        # By statistic, stratum and field of `Moments`. Without strata, both are equal.
+        # By statistic, stratum and field of `Moments`. Without strata, the second is empty.
         ("moments", np.float32, (len(STREAM_STATISTICS), 2, len(Moments._fields))),
     ]
 )
@@ -37,7 +37,7 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
     for key, values in moments.items():
         name, _, stratum = key.partition("/")
         for field, value in enumerate(values):
-            target[STATISTIC_INDICES[name], field, int(stratum) if stratum else ...] = value
+            target[STATISTIC_INDICES[name], field, int(stratum or 0)] = value
     return summaries
 
 
