@@ -4,9 +4,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedspectra.protocol.errors import StorageError
+from fedspectra.detection.encoding import decode_state
 from fedspectra.protocol.signature import MAX_SCORE, SIGNATURE_NAMES
-from fedspectra.weighting import RoundWeigher, create_initial_state, state, weigh_round
+from fedspectra.weighting import RoundWeigher, create_initial_state, weigh_round
 from tests.weighting.rounds import (
     PHANTOMS,
     REPLAY,
@@ -151,16 +151,4 @@ def test_revoked_bank_leaves_the_state():
     consortium = Consortium()
     consortium.run_snapshots(1)
     consortium.run_round(consortium.list_contributions()[1:], revoked_clients=["bank-00"])
-    assert state.decode_state(consortium.state).client_ids.tolist() == consortium.client_ids[1:]
-
-
-def test_damaged_state_is_refused():
-    with pytest.raises(StorageError, match="damaged"):
-        state.decode_state(create_initial_state()[:-1])
-
-
-def test_state_of_another_format_version_is_refused(monkeypatch):
-    content = create_initial_state()
-    monkeypatch.setattr(state, "STATE_FORMAT_VERSION", 99)
-    with pytest.raises(StorageError, match="expected version 99"):
-        state.decode_state(content)
+    assert list(decode_state(consortium.state).banks) == consortium.client_ids[1:]

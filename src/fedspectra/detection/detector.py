@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import median_low
 
 from msgspec.structs import replace
@@ -38,7 +38,7 @@ class Decision:
     suspicion: float
     trust: float
     diagnosis: Diagnosis | None = None
-    bank: BankState | None = None
+    bank: BankState = field(default_factory=BankState)
     """The bank's record after the contribution."""
 
 
@@ -50,7 +50,9 @@ class Detector:
 
     def __init__(self, parent: DetectorState, policy: WeightingPolicy, version: int) -> None:
         self.parent, self._policy = parent, policy
-        self._context = RoundContext(version, 1.0, _compute_common_modes(parent))
+        # The backtests' peaks have a tail like the inverse fourth power.
+        threshold_factor = 1 / math.sqrt(math.sqrt(policy.false_incident_rate))
+        self._context = RoundContext(version, threshold_factor, _compute_common_modes(parent))
 
     def decide_contributions(
         self, contributions: Sequence[Contribution], accepted_baselines: Collection[ClientId] = ()

@@ -1,4 +1,4 @@
-"""The detector's memory of each bank, and its stored format."""
+"""The detector's memory of each bank."""
 
 import copy
 from typing import Self
@@ -10,6 +10,8 @@ from fedspectra.detection.clocks import FeedClock
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import Cursor
 from fedspectra.protocol.incident import Incident
+
+STATE_FORMAT_VERSION = 3
 
 
 class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -39,7 +41,9 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
 class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """All that a version's decisions depend on, apart from its contributions."""
 
-    format_version: int = 3
+    format_version: int = STATE_FORMAT_VERSION
     time: int = 0
     """The consortium's clock: the seconds by which the median feed has advanced."""
     banks: dict[ClientId, BankState] = {}
+    windows: bytes = b""
+    """The state of the tests of full windows."""

@@ -2,7 +2,7 @@
 
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_STATISTICS
 from fedspectra.detection.statistic import Statistic
-from fedspectra.detection.stream_statistics import CLOCK_STATISTICS, STREAM_STATISTICS
+from fedspectra.detection.stream_statistics import CLOCK_SOURCE, CLOCK_STATISTICS, STREAM_STATISTICS
 
 STATISTICS: dict[str, Statistic] = {
     statistic.name: statistic
@@ -12,4 +12,5 @@ STATISTICS: dict[str, Statistic] = {
         *RECONCILIATION_STATISTICS,
     )
 }
-SOURCES = frozenset(statistic.source for statistic in STATISTICS.values())
+SOURCES = {statistic.source for statistic in STATISTICS.values()} - {CLOCK_SOURCE}
+"""The sources whose evidence a contribution can carry."""

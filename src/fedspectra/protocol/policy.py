@@ -53,6 +53,8 @@ class WeightingPolicy(Message, frozen=True, kw_only=True):
     """The clip bound over the median update norm."""
     max_size_share: Annotated[float, Meta(gt=0, le=1)] = 0.2
     """The cap on one bank's share of the enrolled banks' sizes, before trust and staleness."""
+    false_incident_rate: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
+    """The tolerated false incidents per 400 bank-days. A higher rate finds faults sooner."""
 
 
 class Policy(Message, frozen=True, kw_only=True):

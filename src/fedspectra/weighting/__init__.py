@@ -1,10 +1,6 @@
-"""Pure functions from signatures to suspicion, diagnosis, trust and weights.
+"""Pure functions from a round's contributions to its weights, and their verification."""
 
-The detector uses only sorting and correctly rounded operations (+, -, *, /, sqrt) in a fixed
-order, so its results are bit-identical on every CPU and for every subset of contributors.
-"""
-
-from fedspectra.weighting.state import create_initial_state
+from fedspectra.detection.encoding import create_initial_state
 from fedspectra.weighting.weights import (
     RoundWeigher,
     RoundWeights,

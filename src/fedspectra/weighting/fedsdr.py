@@ -3,8 +3,8 @@
 import math
 from collections.abc import Sequence
 
+from fedspectra.detection.detector import Decision
 from fedspectra.protocol.manifest import Contribution
-from fedspectra.weighting.detector import Decision
 
 
 def decide_by_degree_laplacian(contributions: Sequence[Contribution]) -> list[Decision]:

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
-import numpy as np
 
+from fedspectra.detection.encoding import create_initial_state
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError, VerificationError
 from fedspectra.protocol.manifest import (
@@ -15,16 +15,12 @@ from fedspectra.protocol.manifest import (
     Contribution,
     Manifest,
 )
-from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import decode_message, format_update_id
 from fedspectra.weighting.earlier_rules import EarlierRulesChecker
-from fedspectra.weighting.state import create_initial_state
 from fedspectra.weighting.weights import weigh_round
 
 RELATIVE_TOLERANCE = 1e-9
 """Allowed difference of a recomputed number, since `exp` may round differently on another CPU."""
-_STATE_TOLERANCE = 1e-6
-"""The same for the detector state, which is stored as float32."""
 
 
 def decode_manifest(version: int, content: bytes) -> Manifest:
@@ -168,7 +164,7 @@ def _check_weights(
                     f"{published.client_id} has {name} {value}, "
                     f"but the published scores give {expected_fields[name]}"
                 )
-    if state != recomputed.state and not _are_states_close(state, recomputed.state):
+    if state != recomputed.state:
         yield "the detector state differs from the one that the published scores give"
 
 
@@ -178,12 +174,3 @@ def _is_close(first: Any, second: Any) -> bool:
     if isinstance(first, dict) and isinstance(second, dict) and first.keys() == second.keys():
         return all(_is_close(first[key], second[key]) for key in first)
     return bool(first == second)
-
-
-def _are_states_close(first: bytes, second: bytes) -> bool:
-    arrays, others = decode_tensors(first), decode_tensors(second)
-    return arrays.keys() == others.keys() and all(
-        array.shape == others[name].shape
-        and np.allclose(array, others[name], rtol=_STATE_TOLERANCE, atol=0, equal_nan=True)
-        for name, array in arrays.items()
-    )

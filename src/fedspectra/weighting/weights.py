@@ -7,21 +7,18 @@ from functools import cached_property, partial
 
 import msgspec
 
+from fedspectra.detection.detector import Decision, Detector
+from fedspectra.detection.encoding import decode_state, encode_state
+from fedspectra.detection.state import BankState
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
-from fedspectra.weighting.detector import (
-    Decision,
-    PreparedRound,
-    advance_state,
-    decide_contributions,
-)
+from fedspectra.weighting import state as window_state
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
-from fedspectra.weighting.history import create_first_state
 from fedspectra.weighting.limits import compute_clip_bound, compute_size_cap
 from fedspectra.weighting.reference import Reference
-from fedspectra.weighting.state import DetectorState, decode_state, encode_state
+from fedspectra.weighting.window_bridge import WindowDetector
 
 
 @dataclass(frozen=True)
@@ -55,20 +52,18 @@ class RoundWeigher:
         self._settings = policy.weighting
         self._version = parent_version + 1
         self._decisions: dict[ClientId, tuple[Contribution, Decision]] = {}
-        self._records: list[DetectorState] = []
-        self._prepared: PreparedRound | None = None
+        self._detector: Detector | None = None
         if self._settings.aggregation == "fidelity":
             parent = decode_state(parent_state)
-            if client_ids := sorted({*parent.client_ids}.difference(revoked_clients)):
-                self._prepared = PreparedRound(parent.select_banks(client_ids), self._settings)
+            for client_id in revoked_clients:
+                parent.banks.pop(client_id, None)
+            self._detector = WindowDetector(parent, self._settings, self._version)
 
     def score_contributions(self, contributions: Sequence[Contribution]) -> None:
         """Run the detector on some of the round's contributions, at most one per client."""
-        if self._prepared and contributions:
-            decisions, banks = decide_contributions(
-                contributions, self._prepared, self._version, accepted_baselines=()
-            )
-            self._records.append(banks)
+        # Without a bank in the parent, the contributors are compared with each other.
+        if self._detector and self._detector.parent.banks and contributions:
+            decisions = self._detector.decide_contributions(contributions)
             for contribution, decision in zip(contributions, decisions, strict=True):
                 self._decisions[contribution.client_id] = contribution, decision
 
@@ -86,24 +81,20 @@ class RoundWeigher:
         sizes: list[float] = [each.account_count for each in contributions]
         discounts = clip_factors = [1.0] * count
         compute_state: Callable[[], bytes] = partial(bytes, self._parent_state)
-        if self._settings.aggregation == "fedavg":
-            decisions = [Decision(0.0, 1.0)] * count
-        elif self._settings.aggregation == "fedsdr":
+        if self._settings.aggregation == "fedsdr":
             decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
+        elif (detector := self._detector) is None:
+            decisions = [Decision(0.0, 1.0)] * count
         else:
-            prepared = self._prepared or PreparedRound(
-                create_first_state(contributions, self._version), self._settings
-            )
-            decisions, records = self._complete_decisions(
-                contributions, prepared, accepted_baselines
-            )
-            client_ids = [each.client_id for each in contributions]
-            compute_state = partial(
-                _compute_state, prepared, client_ids, records, accepted_baselines
-            )
+            decisions = self._complete_decisions(contributions, detector, accepted_baselines)
+            banks = {
+                each.client_id: decision.bank
+                for each, decision in zip(contributions, decisions, strict=True)
+            }
+            compute_state = partial(_compute_state, detector, banks, accepted_baselines)
             cap = compute_size_cap([*sizes, *absent_account_counts], self._settings.max_size_share)
             sizes = [min(size, cap) for size in sizes]
-            norms = prepared.parent.update_norm.tolist()
+            norms = [bank.update_norm for bank in (detector.parent.banks or banks).values()]
             bound = compute_clip_bound(norms, self._settings.clip_multiple)
             clip_factors = [
                 bound / each.update_norm if each.update_norm > bound else 1.0
@@ -125,6 +116,8 @@ class RoundWeigher:
                 staleness_discount=discounts[index],
                 clip_factor=clip_factors[index],
                 weight=products[index] / total,
+                cursors=decision.bank.cursors,
+                incidents=decision.bank.incidents,
             )
             for index, decision in enumerate(decisions)
         )
@@ -133,10 +126,10 @@ class RoundWeigher:
     def _complete_decisions(
         self,
         contributions: Sequence[Contribution],
-        prepared: PreparedRound,
+        detector: Detector,
         accepted_baselines: Collection[ClientId],
-    ) -> tuple[list[Decision], list[DetectorState]]:
-        """Return the decisions and batches of records, scoring only what the cache lacks."""
+    ) -> list[Decision]:
+        """Return the decisions on `contributions`, computing only those that the cache lacks."""
         decisions = {
             each.client_id: cached[1]
             for each in contributions
@@ -144,14 +137,10 @@ class RoundWeigher:
             and cached[0] == each
             and each.client_id not in accepted_baselines
         }
-        records = list(self._records)
         if unscored := [each for each in contributions if each.client_id not in decisions]:
-            new_decisions, banks = decide_contributions(
-                unscored, prepared, self._version, accepted_baselines
-            )
-            decisions.update(zip(banks.client_ids, new_decisions, strict=True))
-            records.append(banks)
-        return [decisions[each.client_id] for each in contributions], records
+            new_decisions = detector.decide_contributions(unscored, accepted_baselines)
+            decisions.update(zip((each.client_id for each in unscored), new_decisions, strict=True))
+        return [decisions[each.client_id] for each in contributions]
 
 
 def weigh_round(
@@ -173,7 +162,9 @@ def weigh_round(
 
 def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
     """Return the statistics that each known bank's history predicts; empty without history."""
-    decoded = decode_state(state)
+    decoded = window_state.decode_state(
+        decode_state(state).windows or window_state.create_initial_state()
+    )
     expected = (decoded.baseline + Reference(decoded).shift).T.tolist()
     return {
         client_id: {
@@ -186,13 +177,6 @@ def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
 
 
 def _compute_state(
-    prepared: PreparedRound,
-    client_ids: Sequence[ClientId],
-    records: Sequence[DetectorState],
-    accepted_baselines: Collection[ClientId],
+    detector: Detector, banks: dict[ClientId, BankState], accepted_baselines: Collection[ClientId]
 ) -> bytes:
-    """Return the next state. A bank's last record in `records` is the one that counts."""
-    banks = DetectorState.create(client_ids)
-    for batch in records:
-        banks.assign_banks(batch)
-    return encode_state(advance_state(prepared, banks, accepted_baselines))
+    return encode_state(detector.advance_state(banks, accepted_baselines))

@@ -17,6 +17,7 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
 from fedspectra.protocol.policy import encode_bank_policy
+from fedspectra.protocol.released_entry import convert_to_released_entry
 from fedspectra.protocol.wire import (
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
@@ -71,6 +72,8 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     if entry is None and request.path_parameters["version"] == "next" and "round" in request.query:
         counting_version = chain.find_version_of_round(_get_number(request, "round"))
         entry = await chain.read_entry(counting_version, client_id)
+    if entry and not request.release:
+        entry = entry._replace(content=convert_to_released_entry(entry.content))
     replica.driver.clock.observe_state(replica.state)
     # The fields of `VersionNotice`, with the entry as the bytes that the manifest has.
     notice = {

@@ -114,6 +114,8 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
         repaired_scores=metadata.report.repaired_scores,
         update_norm=stored.norm,
         validation=metadata.validation,
+        evidence=metadata.report.evidence,
+        feed=metadata.report.feed,
     )
 
 

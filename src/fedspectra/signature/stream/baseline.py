@@ -72,7 +72,7 @@ class Baseline(msgspec.Struct, frozen=True):
     def standardize(self, summaries: Summaries, stratum_means: Floats) -> Deviations:
         """Return the deviations of consecutive `summaries`.
 
-        A fault moves both strata, so one that has recently deviated more than the other is left out.
+        A fault moves both strata, so one that has recently deviated much more is left out.
         `stratum_means`, `[statistic, stratum]`, has those recent deviations and is advanced.
         """
         row_counts = np.maximum(summaries["row_count"], 1).astype(np.float64)

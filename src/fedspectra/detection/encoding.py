@@ -1,0 +1,60 @@
+"""The stored form of the detector state, and the conversion of the one that 0.1 stored."""
+
+import msgspec
+import safetensors.numpy
+
+from fedspectra.detection.state import STATE_FORMAT_VERSION, BankState, DetectorState
+from fedspectra.detection.statistics import STATISTICS
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.errors import StorageError
+
+_RELEASED_FORMAT_VERSION = 2
+_JSON_PREFIX = b'{"format_version":'
+
+
+class _Header(msgspec.Struct):
+    format_version: int
+    client_ids: list[ClientId] = []
+
+
+def create_initial_state() -> bytes:
+    """Return the detector state of version 0, which knows no bank."""
+    return encode_state(DetectorState())
+
+
+def encode_state(state: DetectorState) -> bytes:
+    """Return `state` as JSON."""
+    return msgspec.json.encode(state, order="deterministic")
+
+
+def decode_state(content: bytes) -> DetectorState:
+    """Return the state that `encode_state`, or release 0.1, stored in `content`."""
+    try:
+        if not content.startswith(_JSON_PREFIX):
+            return _convert_released_state(content)
+        _check_format(msgspec.json.decode(content, type=_Header), STATE_FORMAT_VERSION)
+        state = msgspec.json.decode(content, type=DetectorState)
+    except (safetensors.SafetensorError, msgspec.DecodeError, KeyError) as error:
+        raise StorageError(f"the detector state is damaged: {error}") from error
+    for bank in state.banks.values():
+        for retired_name in bank.accumulators.keys() - STATISTICS.keys():
+            del bank.accumulators[retired_name]
+    return state
+
+
+def _convert_released_state(content: bytes) -> DetectorState:
+    """Convert a safetensors file whose arrays have one column per bank of its JSON `header`."""
+    tensors = safetensors.numpy.load(content)
+    header = msgspec.json.decode(tensors["header"].tobytes(), type=_Header)
+    _check_format(header, _RELEASED_FORMAT_VERSION)
+    norms = zip(header.client_ids, tensors["update_norm"].tolist(), strict=True)
+    banks = {client_id: BankState(update_norm=norm) for client_id, norm in norms}
+    return DetectorState(banks=banks, windows=content)
+
+
+def _check_format(header: _Header, expected: int) -> None:
+    if header.format_version != expected:
+        raise StorageError(
+            f"the detector state has format version {header.format_version}; expected version "
+            f"{expected}. Use the fedspectra version that wrote it."
+        )
