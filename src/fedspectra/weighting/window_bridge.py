@@ -46,9 +46,9 @@ class WindowDetector(Detector):
                 details = (found.rate, found.evidence, found.first_snapshot)
                 findings.append(Finding(found.kind, level, 1.0, True, False, *details))
             decision = self._decide_contribution(contribution, bank, findings)
-            decisions.append(
-                decision if contribution.feed else dataclasses.replace(decision, **vars(result))
-            )
+            if not contribution.feed and not bank.accumulators:
+                decision = dataclasses.replace(decision, **vars(result))
+            decisions.append(decision)
         return decisions
 
     def advance_state(
