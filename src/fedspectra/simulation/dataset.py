@@ -22,6 +22,7 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.injection import Fault
 
 GROUND_TRUTH_FORMAT_VERSION = "1"
+NON_MEMBER_CODE = "non-member"
 _SETTING_RANGES = {
     "bank_count": (1, 1000),
     "min_account_count": (50, 10_000_000),
@@ -101,7 +102,7 @@ def format_bank_id(bank_index: int) -> str:
 
 def list_bank_codes(bank_count: int) -> pl.Series:
     """Return the code of each member by bank index, followed by one non-member's."""
-    return pl.Series([*map(format_bank_id, range(bank_count)), "non-member"])
+    return pl.Series([*map(format_bank_id, range(bank_count)), NON_MEMBER_CODE])
 
 
 def count_banks(share: float, bank_count: int) -> int:

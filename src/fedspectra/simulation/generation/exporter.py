@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 import polars as pl
 
-from fedspectra.simulation.dataset import Bank, format_bank_id, list_bank_codes
+from fedspectra.simulation.dataset import NON_MEMBER_CODE, Bank, format_bank_id, list_bank_codes
 from fedspectra.simulation.export import IngestJob, hide_withheld_labels
 from fedspectra.simulation.generation.population import Population
 from fedspectra.simulation.generation.profiles import BankProfile
@@ -45,6 +45,7 @@ class Exporter:
         rows = record_payments(rows, bank_index, population, settings, *rng.spawn(1))
         times = rows["time"].to_numpy()
         endpoints = np.stack([rows["src"].to_numpy(), rows["dst"].to_numpy()])
+        merger_indices = population.merger_indices[endpoints]
         first_snapshot_indices = np.where(
             population.bank_indices[endpoints] == bank_index,
             population.first_snapshot_indices[endpoints],
@@ -61,7 +62,8 @@ class Exporter:
             if job.is_append(index):
                 start = settings.end_times[index - 1]
             window = slice(*np.searchsorted(times, [start, end]))
-            clean = transfers[window].filter(first_snapshot_indices[window] <= index)
+            clean = _hide_future_members(transfers[window], merger_indices[:, window] > index)
+            clean = clean.filter(first_snapshot_indices[window] <= index)
             snapshot = job.export_snapshot(index, accounts, clean)
             event = self._get_event(profile, index)
             snapshots.append(replace(snapshot, labels=new_labels, event=event, due_at=EPOCH + end))
@@ -145,3 +147,12 @@ class Exporter:
         if is_growing or (profile.event and index == profile.event_snapshot_index):
             return profile.event
         return "payday" if index == self.payday_index else None
+
+
+def _hide_future_members(transfers: pl.DataFrame, is_unmerged: np.ndarray) -> pl.DataFrame:
+    """Give a non-member's code to endpoints where `is_unmerged`, of shape (2, rows), is true."""
+    return transfers.with_columns(
+        pl.when(pl.Series(mask)).then(pl.lit(NON_MEMBER_CODE)).otherwise(name).alias(name)
+        for name, mask in zip(("src_bank", "dst_bank"), is_unmerged, strict=True)
+        if name in transfers.columns and mask.any()
+    )

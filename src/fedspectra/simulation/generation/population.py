@@ -30,6 +30,8 @@ class Population:
     bank_indices: NDArray[np.int16]
     first_snapshot_indices: Indices
     """The first snapshot whose accounts table has the account."""
+    merger_indices: NDArray[np.int16]
+    """The snapshot in which the account's bank is acquired by a member; 0 at a member."""
     opening_times: Values
     activity: Values
     is_merchant: NDArray[np.bool_]
@@ -87,6 +89,7 @@ def create_population(
         table=_create_table(traits, settings, rng),
         bank_indices=traits["bank_indices"],
         first_snapshot_indices=traits["first_snapshot_indices"],
+        merger_indices=traits["merger_indices"],
         opening_times=traits["opening_times"],
         activity=traits["activity"],
         is_merchant=traits["is_merchant"],
@@ -132,9 +135,12 @@ def _draw_membership(
         WINDOW_SECONDS, settings.duration, business.new_account_count
     )
     first_indices = np.searchsorted(settings.end_times, opening_times)
-    if business is profile.acquired_business:
-        first_indices = np.maximum(first_indices, profile.event_snapshot_index)
-    return {"opening_times": opening_times, "first_snapshot_indices": first_indices}
+    merger_index = profile.event_snapshot_index if business is profile.acquired_business else 0
+    return {
+        "opening_times": opening_times,
+        "first_snapshot_indices": np.maximum(first_indices, merger_index),
+        "merger_indices": np.full(count, merger_index, np.int16),
+    }
 
 
 def _create_table(
