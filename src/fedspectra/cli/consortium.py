@@ -1,4 +1,4 @@
-"""`init`: create a consortium."""
+"""`init` and `set-policy`: create a consortium, and change its policy."""
 
 import math
 import re
@@ -9,6 +9,12 @@ from typing import Annotated
 import msgspec
 import typer
 
+from fedspectra.cli.operator import (
+    DEFAULT_TIMEOUT,
+    OperatorKitArgument,
+    TimeoutOption,
+    call_operator,
+)
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.policy import Policy
@@ -50,6 +56,17 @@ def init_consortium(
             f"(ports {address.port} and {address.peer_port})."
         )
     print("Start every replica with `fedspectra coordinator KIT_DIRECTORY`.")
+
+
+def set_policy(
+    kit_directory: OperatorKitArgument,
+    policy_path: Annotated[Path, typer.Argument(help="The whole policy, as for `init`.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Change the round, weighting and training settings of a running consortium."""
+    policy = read_policy(policy_path)
+    version = call_operator(kit_directory, timeout, lambda operator: operator.set_policy(policy))
+    print(f"Version {version} has this policy. `fedspectra audit` lists the changed settings.")
 
 
 def parse_address(text: str, index: int) -> ReplicaAddress:

@@ -1,18 +1,14 @@
-"""The versions that no round produces: the initial one, a restore and a rollback."""
+"""The first version of an empty etcd cluster: the initial one, or a restore."""
 
-from collections.abc import Callable, Mapping
-
-import msgspec
+from collections.abc import Mapping
 
 from fedspectra.coordinator.config import Genesis
-from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.pipeline.publication import (
     Publication,
     VersionContent,
     create_publication,
 )
 from fedspectra.coordinator.rounds.records import Head, Seal
-from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.base import ClientId
@@ -42,48 +38,8 @@ async def initialize_cluster(
     await metadata.initialize(guard, head, genesis.enrollments)
 
 
-async def roll_back_model(
-    source_version: int,
-    create_audit_entry: Callable[[int], Put],
-    metadata: MetadataStore,
-    store: ReplicatedStore,
-    chain: VersionChain,
-) -> int:
-    """Publish the model of `source_version` as a new version, and return its number.
-
-    The open round keeps its accepted updates, which then count as one version staler.
-    """
-    await metadata.write_barrier()
-    await chain.wait_for_version(metadata.view.state.version)
-    model = await store.read_blob((await chain.read_header(source_version)).model_digest)
-    while True:
-        await metadata.changed.wait_until(lambda: metadata.view.state.head.seal is None)
-        basis = metadata.view
-        parent = basis.state.head
-        if parent.header.origin == "rollback" and model == chain.latest.model:
-            return parent.header.version  # This request is a retry.
-        content = VersionContent(
-            version=parent.header.version + 1,
-            round=parent.header.round,
-            origin="rollback",
-            policy=chain.latest.policy,
-            model=model,
-            detector_state=await store.read_blob(parent.header.detector_state_digest),
-            seal=_create_empty_seal(basis.state.enrollments),
-        )
-        publication = create_publication(content, parent)
-        await store.store_blobs(publication.blobs)
-        head = msgspec.structs.replace(
-            parent, header=publication.header, header_digest=publication.header_digest
-        )
-        await metadata.commit_version(basis, head, [create_audit_entry(content.version)])
-        await chain.wait_for_version(metadata.view.state.version)
-        if chain.find_header_digest(content.version) == publication.header_digest:
-            return content.version
-
-
 async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Publication:
-    seal = _create_empty_seal(genesis.enrollments)
+    seal = create_empty_seal(genesis.enrollments)
     if (digest := genesis.restored_header_digest) is None:
         TensorLayout.from_model(genesis.model)
         content = VersionContent(
@@ -112,7 +68,8 @@ async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Pub
     return create_publication(content, Head(header=parent, header_digest=digest))
 
 
-def _create_empty_seal(enrollments: Mapping[ClientId, Enrollment]) -> Seal:
+def create_empty_seal(enrollments: Mapping[ClientId, Enrollment]) -> Seal:
+    """Return the seal of a version without contributors."""
     account_counts = {
         client_id: enrollment.account_count
         for client_id, enrollment in enrollments.items()

@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable
 from fedspectra.coordinator import genesis
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.member import EtcdMember
-from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
@@ -102,14 +101,6 @@ class Replica:
         """Return once the chain has every version that was committed before the call."""
         await self.metadata.write_barrier()
         await self.chain.wait_for_version(self.state.version)
-
-    async def roll_back_model(
-        self, source_version: int, create_audit_entry: Callable[[int], Put]
-    ) -> int:
-        """Publish the model of `source_version` as a new version, and return its number."""
-        return await genesis.roll_back_model(
-            source_version, create_audit_entry, self.metadata, self.store, self.chain
-        )
 
     async def read_blob(self, digest: Digest) -> bytes:
         return await self.store.read_blob(digest)

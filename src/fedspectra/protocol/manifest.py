@@ -15,7 +15,8 @@ WEIGHTING_RULES = 2
 """Raise this whenever the same scores would give other decisions, weights or detector state."""
 
 VersionOrigin = Literal["initial", "training", "rollback", "restore"]
-"""Only a `training` version has contributors. Only a `restore` version skips numbers."""
+"""Only a `training` version has contributors. Only a `restore` version skips numbers. A change of
+the policy is a `rollback` to the parent's model, because release 0.1 knows no other origin."""
 
 
 class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):

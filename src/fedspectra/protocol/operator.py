@@ -8,11 +8,14 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.policy import Policy
 
 BACKUP_FILE = "backup.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
 
-AuditAction = Literal["enroll", "revoke", "accept-baseline", "renew", "rollback", "restore"]
+AuditAction = Literal[
+    "enroll", "revoke", "accept-baseline", "renew", "rollback", "restore", "set-policy"
+]
 OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 """Chosen by the caller, so that a repeated request is recorded once."""
 
@@ -40,6 +43,13 @@ class RollbackRequest(Message, frozen=True, kw_only=True):
 
     operation_id: OperationId
     source_version: Annotated[int, msgspec.Meta(ge=0)]
+
+
+class PolicyChange(Message, frozen=True, kw_only=True):
+    """Publishes the latest model with `policy` as a new version."""
+
+    operation_id: OperationId
+    policy: Policy
 
 
 class RenewalReport(Message, frozen=True, kw_only=True):

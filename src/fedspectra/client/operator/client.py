@@ -15,9 +15,11 @@ from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
 from fedspectra.protocol.operator import (
     AuditRecord,
     EnrollmentChange,
+    PolicyChange,
     RenewalReport,
     RollbackRequest,
 )
+from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.status import ClusterStatus
 from fedspectra.protocol.wire import SIGNATURE_HEADER, SignedHeader, VersionHeader, decode_reply
 from fedspectra.transport import Transport
@@ -151,6 +153,11 @@ class OperatorClient:
         """Publish the model of `source_version` as a new version, and return its number."""
         request = RollbackRequest(operation_id=secrets.token_hex(16), source_version=source_version)
         return await self._request_json("POST", "/v1/rollbacks", int, request)
+
+    async def set_policy(self, policy: Policy) -> int:
+        """Publish a version with `policy`, unless the latest has it; return that version."""
+        change = PolicyChange(operation_id=secrets.token_hex(16), policy=policy)
+        return await self._request_json("PUT", "/v1/policy", int, change)
 
     async def report_renewal(self, certificate: bytes) -> None:
         """Record the renewed PEM `certificate` in the audit log."""

@@ -2,10 +2,17 @@
 
 import logging
 import time
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from cryptography import x509
 
 from fedspectra.coordinator import audit
+from fedspectra.coordinator.amendments import (
+    check_policy_change,
+    list_policy_changes,
+    publish_amendment,
+)
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.enrollment import (
     check_change_order,
@@ -21,6 +28,7 @@ from fedspectra.protocol.operator import (
     AuditAction,
     AuditRecord,
     EnrollmentChange,
+    PolicyChange,
     RenewalReport,
     RollbackRequest,
 )
@@ -65,17 +73,42 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
 async def post_rollback(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     rollback = decode_message(await request.read_body(), RollbackRequest)
-    if record := await audit.find_audit_record(replica.member.gateway, rollback.operation_id):
+    await replica.synchronize()
+    model = await replica.chain.read_model(rollback.source_version)
+    detail = f"the model of version {rollback.source_version}"
+    publish = partial(publish_amendment, replica, model=model)
+    return await _publish_once(context, request, rollback.operation_id, "rollback", detail, publish)
+
+
+@ROUTES.add_route("PUT", "/v1/policy", "operator")
+async def put_policy(context: ApiContext, request: Request) -> Response:
+    replica = context.replica
+    change = decode_message(await request.read_body(), PolicyChange)
+    await replica.synchronize()
+    check_policy_change(replica.chain.latest.policy, change.policy)
+    detail = ", ".join(list_policy_changes(replica.chain.latest.policy, change.policy))
+    publish = partial(publish_amendment, replica, policy=change.policy)
+    return await _publish_once(context, request, change.operation_id, "set-policy", detail, publish)
+
+
+async def _publish_once(
+    context: ApiContext,
+    request: Request,
+    operation_id: str,
+    action: AuditAction,
+    detail: str,
+    publish: Callable[[Callable[[int], Put]], Awaitable[int]],
+) -> Response:
+    """Reply with the version that `publish` commits, or that an earlier attempt committed."""
+    if record := await audit.find_audit_record(context.replica.member.gateway, operation_id):
         return create_json_response(int(record.subject.removeprefix("version ")))
 
     def create_record(version: int) -> AuditRecord:
-        detail = f"the model of version {rollback.source_version}"
-        return _create_record(request, "rollback", f"version {version}", detail)
+        return _create_record(request, action, f"version {version}", detail)
 
-    def create_entry(version: int) -> Put:
-        return audit.create_audit_entry(rollback.operation_id, [create_record(version)])
-
-    version = await replica.roll_back_model(rollback.source_version, create_entry)
+    version = await publish(
+        lambda number: audit.create_audit_entry(operation_id, [create_record(number)])
+    )
     _log_record(create_record(version))
     return create_json_response(version)
 

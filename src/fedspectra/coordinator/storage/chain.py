@@ -92,7 +92,12 @@ class VersionChain:
             self._read_outline(head.header),
         )
         entries: dict[ClientId, Entry] = {}
-        for _, header in headers[-policy.rounds.staleness_limit - 1 : -1]:
+        limit = policy.rounds.staleness_limit
+        if self.versions and limit > self.latest.policy.rounds.staleness_limit:
+            # Otherwise an update that counted before `entries` begins could count again.
+            for version in self.versions[max(len(self.versions) + len(headers) - limit - 1, 0) :]:
+                entries |= (await self._read_outline(await self.read_header(version)))[1]
+        for _, header in headers[-limit - 1 : -1]:
             entries |= (await self._read_outline(header))[1]
         punctual_clients = frozenset(
             client_id
@@ -100,7 +105,7 @@ class VersionChain:
             if entry.version - 1 - entry.update.base_version <= PUNCTUAL_STALENESS
         )
         # Nothing below awaits, so other tasks see the chain advance in one step.
-        if len(headers) > policy.rounds.staleness_limit + 1:
+        if len(headers) > limit + 1:
             self.entries.clear()  # A version that was not read may have superseded any of them.
         self.entries |= entries | latest_entries
         for digest, header in headers:
@@ -166,7 +171,9 @@ class VersionChain:
         index = bisect.bisect_right(self.versions, base_version)
         if index == 0:
             return None
-        last_round = self._rounds[index - 1] + self.latest.policy.rounds.staleness_limit + 1
+        policies = await self.read_policy(self.versions[index - 1]), self.latest.policy
+        limit = max(policy.rounds.staleness_limit for policy in policies)
+        last_round = self._rounds[index - 1] + limit + 1
         for version in self.versions[index : bisect.bisect_right(self._rounds, last_round)]:
             entry = await self.read_entry(version, client_id)
             if entry and entry.update.base_version >= base_version:
