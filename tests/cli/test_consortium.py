@@ -1,6 +1,7 @@
 import pytest
 
-from fedspectra.cli.consortium import parse_address, read_policy
+from fedspectra.cli.addresses import parse_listen_address, parse_replicas
+from fedspectra.cli.consortium import read_policy
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import ReplicaAddress
 
@@ -14,13 +15,30 @@ from fedspectra.protocol.kit import ReplicaAddress
     ],
 )
 def test_name_and_port_of_an_address_are_optional(text, expected):
-    assert parse_address(text, 0) == expected
+    assert parse_replicas([text], []) == [expected]
 
 
 @pytest.mark.parametrize("text", ["https://a:1", "a:port", "0.0.0.0:8443", "a,b", ""])
 def test_malformed_address_is_refused(text):
     with pytest.raises(ConfigurationError, match="is not an address"):
-        parse_address(text, 0)
+        parse_replicas([text], [])
+
+
+def test_peer_address_replaces_the_public_one_for_replicas_only():
+    [address] = parse_replicas(["east=east.example.org:443"], ["east=192.0.2.1"])
+    assert (address.url, address.peer_url) == (
+        "https://east.example.org:443",
+        "https://192.0.2.1:8444",
+    )
+    assert address.peer_endpoint == ("192.0.2.1", 8443)
+    with pytest.raises(ConfigurationError, match="names no replica"):
+        parse_replicas(["east=east.example.org"], ["west=192.0.2.1"])
+
+
+@pytest.mark.parametrize("text", ["8443", "example.org:8443", "127.0.0.1:0", "127.0.0.1"])
+def test_listen_address_needs_an_ip_address_and_a_port(text):
+    with pytest.raises(ConfigurationError, match=r"--listen .* is not an IP address and a port"):
+        parse_listen_address("--listen", text)
 
 
 @pytest.mark.parametrize(

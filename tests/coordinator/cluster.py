@@ -45,7 +45,9 @@ def encode_update(client_id, base_version, update=None):
 
 
 class Cluster:
-    def __init__(self, directory, banks, replica_count, round_options):
+    def __init__(
+        self, directory, banks, replica_count, round_options, parameters=INITIAL_PARAMETERS
+    ):
         self.directory = directory
         self.addresses = allocate_local_addresses(replica_count)
         self.replicas = {}
@@ -58,7 +60,7 @@ class Cluster:
             rounds=rounds,
             weighting=WeightingPolicy(max_size_share=1.0),
         )
-        create_consortium(directory, policy, INITIAL_PARAMETERS, self.addresses, banks)
+        create_consortium(directory, policy, parameters, self.addresses, banks)
 
     def get_kit_directory(self, name):
         return self.directory / name if name == "operator" else self.directory / "banks" / name
@@ -66,10 +68,13 @@ class Cluster:
     def get_data_directory(self, index):
         return self.directory / "data" / str(index)
 
+    def load_config(self, index):
+        kit_directory = self.directory / "replicas" / self.addresses[index].name
+        return load_replica_config(kit_directory, self.get_data_directory(index))
+
     async def start_replicas(self, *indices):
         for index in indices:
-            kit_directory = self.directory / "replicas" / self.addresses[index].name
-            replica = Replica(load_replica_config(kit_directory, self.get_data_directory(index)))
+            replica = Replica(self.load_config(index))
             self.replicas[index], self.tasks[index] = (
                 replica,
                 asyncio.create_task(serve_https(replica)),

@@ -38,6 +38,9 @@ async def send_recorded_request(
         pool, method, path, body, headers, inactivity_timeout=inactivity_timeout
     )
     end = time.monotonic()
+    if path.startswith(f"{UPDATES_PATH}/") and response.status == 200:
+        # An admission request was answered with the receipt of the update that it names.
+        path, request = UPDATES_PATH, path.partition("?")[0].rpartition("/")[2]
     model_length = int(response.headers.get(MODEL_LENGTH_HEADER.lower(), 0))
     history.write_event(
         Exchange(

@@ -1,7 +1,6 @@
 """`init` and `set-policy`: create a consortium, and change its policy."""
 
 import math
-import re
 import tomllib
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from fedspectra.cli.addresses import DEFAULT_PORT, parse_replicas
 from fedspectra.cli.operator import (
     DEFAULT_TIMEOUT,
     OperatorKitArgument,
@@ -16,14 +16,7 @@ from fedspectra.cli.operator import (
     call_operator,
 )
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.policy import Policy
-
-DEFAULT_PORT = 8443
-_ADDRESS_PATTERN = re.compile(
-    r"(?:(?P<name>[^=]+)=)?(?:\[(?P<ipv6>[0-9A-Fa-f:]+)\]|(?P<host>[A-Za-z0-9.-]+))"
-    r"(?::(?P<port>[0-9]{1,5}))?"
-)
 
 
 def init_consortium(
@@ -39,10 +32,19 @@ def init_consortium(
             "etcd uses the next port.",
         ),
     ],
+    peer: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NAME=HOST:PORT",
+            help="The address at which the other replicas reach the replica NAME, such as behind "
+            "its load balancer; etcd uses the next port.",
+            show_default="that of --replica",
+        ),
+    ] = None,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the initial model.")] = 0,
 ) -> None:
     """Create a consortium: its authority, its initial model and a start-up kit per replica."""
-    addresses = [parse_address(text, index) for index, text in enumerate(replica)]
+    addresses = parse_replicas(replica, peer or ())
     policy = read_policy(policy_path)
 
     from fedspectra.coordinator.consortium import create_consortium
@@ -51,9 +53,10 @@ def init_consortium(
     create_consortium(directory, policy, create_initial_parameters(policy.model, seed), addresses)
     print(f"{directory / 'operator'}: the operator's kit. It holds the authority's key.")
     for address in addresses:
+        host, port = address.peer_endpoint
         print(
-            f"{directory / 'replicas' / address.name}: copy to {address.host} "
-            f"(ports {address.port} and {address.peer_port})."
+            f"{directory / 'replicas' / address.name}: copy to {host} "
+            f"(ports {port} and {address.peer_port})."
         )
     print("Start every replica with `fedspectra coordinator KIT_DIRECTORY`.")
 
@@ -67,19 +70,6 @@ def set_policy(
     policy = read_policy(policy_path)
     version = call_operator(kit_directory, timeout, lambda operator: operator.set_policy(policy))
     print(f"Version {version} has this policy. `fedspectra audit` lists the changed settings.")
-
-
-def parse_address(text: str, index: int) -> ReplicaAddress:
-    """Return the address in the `--replica` option number `index`, counted from 0."""
-    match = _ADDRESS_PATTERN.fullmatch(text)
-    if match is None or (match["ipv6"] or match["host"]) in ("0.0.0.0", "::"):
-        raise ConfigurationError(
-            f"--replica {text!r} is not an address that banks can connect to. "
-            "Write it as east=east.example.org:8443."
-        )
-    port = int(match["port"] or DEFAULT_PORT)
-    name = match["name"] or f"replica-{index + 1}"
-    return ReplicaAddress(name, (match["ipv6"] or match["host"]).lower(), port, port + 1)
 
 
 def read_policy(path: Path) -> Policy:

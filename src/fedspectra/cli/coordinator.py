@@ -1,10 +1,12 @@
 """The commands that run on a replica's machine."""
 
+import dataclasses
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from fedspectra.cli.addresses import parse_listen_address
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
 
 MAX_VERSION_FLOOR = 10**15
@@ -22,6 +24,22 @@ def run_coordinator(
     kit_directory: ReplicaKitArgument,
     data_directory: DataDirectoryOption = None,
     etcd_binary: EtcdBinaryOption = None,
+    listen: Annotated[
+        str | None,
+        typer.Option(
+            metavar="IP:PORT",
+            help="The local address of the HTTPS server.",
+            show_default="every interface, and the port that the other replicas use",
+        ),
+    ] = None,
+    etcd_listen: Annotated[
+        str | None,
+        typer.Option(
+            metavar="IP:PORT",
+            help="The local address of etcd's peer port.",
+            show_default="the interface to the other replicas, and the port in the kit",
+        ),
+    ] = None,
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Run one coordinator replica and its etcd member."""
@@ -29,7 +47,12 @@ def run_coordinator(
     from fedspectra.coordinator.server import serve_replica
 
     configure_logging(log_format)
-    serve_replica(load_replica_config(kit_directory, data_directory, etcd_binary))
+    config = dataclasses.replace(
+        load_replica_config(kit_directory, data_directory, etcd_binary),
+        listen_address=parse_listen_address("--listen", listen),
+        etcd_listen_address=parse_listen_address("--etcd-listen", etcd_listen),
+    )
+    serve_replica(config)
 
 
 def restore_cluster(

@@ -23,6 +23,7 @@ from fedspectra.cli import (
     reconciliation,
     simulation,
     status,
+    upload,
 )
 from fedspectra.protocol.errors import FedspectraError
 
@@ -39,6 +40,7 @@ app.command("client")(bank.start_client)
 app.command("predict")(bank.predict_accounts)
 app.command("erase")(erasure.erase_accounts)
 app.command("disagreements")(reconciliation.print_disagreements)
+app.command("show-upload")(upload.show_upload)
 app.command("generate")(datasets.generate_dataset)
 app.command("partition")(datasets.partition_graph)
 app.command("evaluate")(evaluation.evaluate_simulation)

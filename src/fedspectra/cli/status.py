@@ -56,7 +56,12 @@ def format_status(status: "ClusterStatus") -> str:
     for replica in status.replicas:
         role = "ready, aggregates" if replica.is_aggregator else "ready"
         health = role if replica.is_healthy else "NOT READY (down, catching up, or disk full)"
+        if replica.slow_cause:
+            health = f"SLOW ({replica.slow_cause}): the other replicas serve its banks"
         rows.append(("Replica", f"{replica.name} {replica.url} {health}"))
+    if status.duplicate_clients:
+        names = _format_banks(status.duplicate_clients)
+        rows.insert(0, ("WARNING", f"more than one client uses the kit of {names}"))
     if not status.has_majority:
         warning = f"{status.replica} cannot reach a majority: nothing commits, and this may be old"
         rows.insert(0, ("WARNING", warning))

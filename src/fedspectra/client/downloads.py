@@ -15,6 +15,8 @@ from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.totals import Disagreement, Members
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.protocol.wire import (
+    ADMISSION_HEADER,
+    DUPLICATE_HEADER,
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
     RejectedError,
@@ -23,7 +25,7 @@ from fedspectra.protocol.wire import (
     VersionNotice,
     decode_reply,
 )
-from fedspectra.transport import Response, Transport
+from fedspectra.transport import Response, Transport, Upload
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,9 @@ class Download:
     model_version: ModelVersion
     round_starts_at: float
     """On the clock of `time.monotonic`."""
+    needs_admission: bool
+    """Whether the replica paces the uploads of that round."""
+    has_duplicate_client: bool
 
 
 class VersionClient:
@@ -56,21 +61,30 @@ class VersionClient:
 
     def __init__(self, transport: Transport, kit_directory: Path) -> None:
         self.known: KnownVersion | None = None
+        self.headers: dict[str, str] = {}
+        """Added to every request."""
         self._transport = transport
         self._verifier = HeaderVerifier(kit_directory)
         self._policies: dict[Digest, Policy] = {}
         self._members: tuple[Digest | None, Members] = None, {}
 
     async def request(
-        self, method: str, path: str, body: bytes = b"", timeout: float | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes = b"",
+        timeout: float | None = None,
+        upload: Upload | None = None,
     ) -> Response:
         """Send a request that only a replica on the known version's chain answers."""
         if (known := self.known) is None:
-            return await self._transport.request(method, path, body, timeout)
-        headers = {KNOWN_VERSION_HEADER: f"{known.header.version} {known.header_digest}"}
+            return await self._transport.request(method, path, body, timeout, self.headers, upload)
+        headers = self.headers | {
+            KNOWN_VERSION_HEADER: f"{known.header.version} {known.header_digest}"
+        }
         while True:
             try:
-                return await self._transport.request(method, path, body, timeout, headers)
+                return await self._transport.request(method, path, body, timeout, headers, upload)
             except RejectedError as error:
                 if error.code != "unknown_version":
                     raise
@@ -133,7 +147,13 @@ class VersionClient:
             if is_reconciled_and_flagged
             else (),
         )
-        return Download(known, model_version, time.monotonic() + notice.start_delay)
+        return Download(
+            known,
+            model_version,
+            time.monotonic() + notice.start_delay,
+            needs_admission=ADMISSION_HEADER in response.headers,
+            has_duplicate_client=DUPLICATE_HEADER in response.headers,
+        )
 
     async def fetch_disagreements(self, timeout: float | None) -> tuple[Disagreement, ...]:
         """Return where this bank's counts differ from its counterparties', if it is flagged."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -9,16 +10,17 @@ from typing import NoReturn, Self
 
 from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
-from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import (
+    INSTANCE_HEADER,
     Receipt,
     RejectedError,
     decode_reply,
     encode_update,
 )
-from fedspectra.transport import Transport
+from fedspectra.transport import Transport, Upload
 
 logger = logging.getLogger(__name__)
 
@@ -72,8 +74,15 @@ class Participant:
         certificate, raises `RejectedError`.
         """
         async with self:
+            self._versions.headers[INSTANCE_HEADER] = secrets.token_hex(8)
             download = await self._resume()
             while True:
+                if download.has_duplicate_client:
+                    logger.warning(
+                        "%s: more than one client has used this kit recently, and a round counts "
+                        "only the first update. Stop all clients but one.",
+                        self.client_id,
+                    )
                 if observe_version:
                     observe_version(download.model_version)
                 if (start_delay := download.round_starts_at - time.monotonic()) > 0:
@@ -84,14 +93,14 @@ class Participant:
                 except StorageError as error:
                     # After a restart the bank would train again, and only one update would count.
                     logger.warning("%s: %s; sending it unsaved", self.client_id, error)
-                download = await self._deliver_update(record.body)
+                download = await self._deliver_update(record, download.needs_admission)
 
     async def _resume(self) -> Download:
         """Deliver the saved update, if there is one, and return the version to train on."""
         if record := await asyncio.to_thread(self._outbox.load):
             self._versions.known = KnownVersion.from_signed_header(record.signed_header)
             try:
-                await self._deliver_update(record.body)
+                await self._deliver_update(record, needs_admission=True)
             except RejectedError as error:
                 if error.code not in ("invalid", "too_large"):
                     raise
@@ -105,11 +114,15 @@ class Participant:
         body = encode_update(self.client_id, base.model_version.version, update)
         return OutboxRecord(signed_header=base.known.signed_header, body=body)
 
-    async def _deliver_update(self, body: bytes) -> Download:
-        """Send `body` until it is counted or refused, and return the next version to train on."""
+    async def _deliver_update(self, record: OutboxRecord, needs_admission: bool) -> Download:
+        """Send `record` until it is counted or refused, and return the next version to train on."""
+        digest = compute_digest(record.body)
+        base_version = KnownVersion.from_signed_header(record.signed_header).header.version
+        admission_path = f"/v1/updates/{base_version}/{digest}?bytes={len(record.body)}"
+        upload = Upload(digest, admission_path, needs_admission)
         while True:
             try:
-                receipt = await self._send_update(body)
+                receipt = await self._send_update(record.body, upload)
             except RejectedError as error:
                 if error.code not in ("stale", "conflict", "pending"):
                     raise
@@ -122,6 +135,6 @@ class Participant:
             else:
                 return await self._versions.download_after_round(receipt.round)
 
-    async def _send_update(self, body: bytes) -> Receipt:
-        response = await self._versions.request("POST", "/v1/updates", body)
+    async def _send_update(self, body: bytes, upload: Upload) -> Receipt:
+        response = await self._versions.request("POST", "/v1/updates", body, upload=upload)
         return decode_reply(response.body, Receipt)

@@ -14,6 +14,7 @@ from fedspectra.protocol.evidence import STREAM_SOURCE
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
+from fedspectra.protocol.tensors import round_delta
 from fedspectra.protocol.update import ModelVersion, Update
 
 
@@ -40,7 +41,9 @@ def create_update(
         )
     report = create_report(pinned, model_version.entry)
     totals = create_totals(pinned, model_version, client_id)
-    return Update(pinned.graph.version, result.delta, report, result.validation, totals)
+    return Update(
+        pinned.graph.version, round_delta(result.delta), report, result.validation, totals
+    )
 
 
 def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport:

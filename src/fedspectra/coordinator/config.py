@@ -1,11 +1,16 @@
 """What a replica reads from its start-up kit."""
 
-import ipaddress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.coordinator.listening import (
+    Endpoint,
+    find_peer_interface,
+    get_public_interface,
+    is_loopback,
+)
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, read_kit_file
@@ -37,6 +42,8 @@ class ReplicaConfig:
     etcd_binary: Path
     name: str
     replicas: tuple[ReplicaAddress, ...]
+    listen_address: Endpoint | None = None
+    etcd_listen_address: Endpoint | None = None
 
     @property
     def address(self) -> ReplicaAddress:
@@ -50,26 +57,24 @@ class ReplicaConfig:
     def majority(self) -> int:
         return len(self.replicas) // 2 + 1
 
-    @property
-    def listen_host(self) -> str:
-        """The IP address to bind: loopback for a loopback host, otherwise every interface."""
-        host = self.address.host
-        if is_loopback(host):
-            return "127.0.0.1" if host == "localhost" else host
-        return "::" if ":" in host else "0.0.0.0"
+    def get_listen_address(self) -> Endpoint:
+        """Return the address that the HTTPS server binds, for banks and peers alike."""
+        host, port = self.address.peer_endpoint
+        return self.listen_address or Endpoint(get_public_interface(host), port)
+
+    def find_etcd_listen_address(self) -> Endpoint:
+        """Return the address that etcd binds: by default, only the interface to the peers."""
+        return self.etcd_listen_address or Endpoint(
+            find_peer_interface(
+                self.address.peer_endpoint[0], (peer.peer_endpoint[0] for peer in self.peers)
+            ),
+            self.address.peer_port,
+        )
 
     def create_peer_pools(self) -> dict[str, ConnectionPool]:
         """Return a connection pool for each other replica, by name. Peers use no proxy."""
         context = create_client_context(self.kit_directory)
-        return {peer.name: ConnectionPool(peer.host, peer.port, context) for peer in self.peers}
-
-
-def is_loopback(host: str) -> bool:
-    """Return whether `host` is `localhost` or a loopback IP address."""
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+        return {peer.name: ConnectionPool(*peer.peer_endpoint, context) for peer in self.peers}
 
 
 def load_replica_config(

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.config import GENESIS_FILE, Genesis, is_loopback
+from fedspectra.coordinator.config import GENESIS_FILE, Genesis
+from fedspectra.coordinator.listening import is_loopback
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate
 from fedspectra.pki.keys import compute_key_digest, create_private_key, encode_private_key
@@ -46,6 +47,9 @@ def create_consortium(
     """
     replicas = tuple(replica_addresses)
     _validate_replicas(replicas)
+    public_addresses = tuple(
+        msgspec.structs.replace(each, peer_host=None, peer_api_port=None) for each in replicas
+    )
     for client_id in banks:
         validate_name(client_id)
     for name in ("operator", "replicas", "banks"):
@@ -60,10 +64,10 @@ def create_consortium(
     signing_key, verification_key = create_signing_keys()
 
     def write_kit(
-        path: Path, kit: Kit, extra_files: Mapping[str, bytes], host: str | None = None
+        path: Path, kit: Kit, extra_files: Mapping[str, bytes], hosts: Sequence[str] = ()
     ) -> Digest:
         key = create_private_key()
-        certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name, host)
+        certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name, hosts)
         files = {
             KIT_FILE: encode_kit(kit),
             layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
@@ -82,12 +86,12 @@ def create_consortium(
 
     write_kit(
         directory / "operator",
-        Kit(role="operator", name="operator", replicas=replicas),
+        Kit(role="operator", name="operator", replicas=public_addresses),
         {layout.AUTHORITY_KEY: encode_private_key(authority.key)},
     )
     enrollments = {}
     for client_id, account_count in banks.items():
-        kit = Kit(role="bank", name=client_id, replicas=replicas)
+        kit = Kit(role="bank", name=client_id, replicas=public_addresses)
         key_digest = write_kit(directory / "banks" / client_id, kit, {})
         enrollments[client_id] = Enrollment(account_count, key_digest)
     genesis = Genesis(policy=policy, model=model, enrollments=enrollments)
@@ -96,7 +100,7 @@ def create_consortium(
             directory / "replicas" / replica.name,
             Kit(role="replica", name=replica.name, replicas=replicas),
             {layout.SIGNING_KEY: signing_key, GENESIS_FILE: msgspec.json.encode(genesis)},
-            replica.host,
+            (replica.host, replica.peer_endpoint[0]),
         )
 
 
@@ -124,9 +128,10 @@ def _validate_replicas(replicas: tuple[ReplicaAddress, ...]) -> None:
         raise ConfigurationError(
             f"{len(replicas)} replicas were given. Use 3 or 5, or 1 without fault tolerance."
         )
-    if len({is_loopback(replica.host) for replica in replicas}) > 1:
+    hosts = sorted({host for each in replicas for host in (each.host, each.peer_endpoint[0])})
+    if len(set(map(is_loopback, hosts))) > 1:
         raise ConfigurationError(
-            f"the hosts {[replica.host for replica in replicas]} mix loopback and other addresses. "
+            f"the hosts {hosts} mix loopback and other addresses. "
             "Give each replica a host that the other machines can reach."
         )
     names: set[str] = set()
@@ -136,10 +141,11 @@ def _validate_replicas(replicas: tuple[ReplicaAddress, ...]) -> None:
         if replica.name in names:
             raise ConfigurationError(f"two replicas are named {replica.name!r}. Rename one.")
         names.add(replica.name)
-        for port in (replica.port, replica.peer_port):
-            if not 0 < port < 65_536 or (replica.host, port) in endpoints:
+        api_endpoints = {(replica.host, replica.port), replica.peer_endpoint}
+        for host, port in (*api_endpoints, (replica.peer_endpoint[0], replica.peer_port)):
+            if not 0 < port < 65_536 or (host, port) in endpoints:
                 raise ConfigurationError(
-                    f"replica {replica.name!r}: port {port} of {replica.host} is used twice or "
+                    f"replica {replica.name!r}: port {port} of {host} is used twice or "
                     "is outside 1-65535. Each replica needs two ports of its own."
                 )
-            endpoints.add((replica.host, port))
+            endpoints.add((host, port))

@@ -6,12 +6,16 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.protocol.base import Message
 
 _HEARTBEAT_INTERVAL = 0.25
 _MISSED_HEARTBEAT_LIMIT = 5
 """Counted in heartbeats, not seconds, so that a stall of this process accuses no other."""
+_OVERLOAD_HEARTBEAT_LIMIT = 60
+"""The same while the peers answer but cannot commit either: their banks have nowhere to move."""
+_PROMPT_COMMIT_LATENCY = 0.6
 
 
 class Heartbeat(Message, frozen=True):
@@ -30,7 +34,9 @@ class HealthMonitor:
         replica_names: Sequence[str],
         metadata: MetadataStore,
         create_heartbeat: Callable[[], Heartbeat],
+        load: LoadMonitor,
     ) -> None:
+        self.load = load
         self.has_majority = False
         self.heartbeats: dict[str, Heartbeat] = {}
         self._name = name
@@ -39,14 +45,28 @@ class HealthMonitor:
         self._create_heartbeat = create_heartbeat
         self._revisions: dict[str, int] = {}
         self._missed_counts: dict[str, int] = {}
+        self._confirmed_heartbeat_sent_at = -float("inf")
 
     def is_healthy(self, name: str) -> bool:
-        """Return whether the replica has recently said that it is ready."""
-        missed_count = self._missed_counts.get(name, _MISSED_HEARTBEAT_LIMIT)
-        return missed_count < _MISSED_HEARTBEAT_LIMIT and self.heartbeats[name].can_aggregate
+        """Return whether the replica has recently said that it is ready, and is not slow."""
+        is_alive = self._missed_counts.get(name, _MISSED_HEARTBEAT_LIMIT) < _MISSED_HEARTBEAT_LIMIT
+        return is_alive and self.heartbeats[name].can_aggregate and not self.get_slow_cause(name)
+
+    def get_slow_cause(self, name: str) -> str | None:
+        """Return why the replica is much slower than the others, or None if it is not."""
+        if name == self._name:
+            return self.load.slowness.cause
+        return report.slow_cause if (report := self.load.links[name].report) else None
 
     def is_degraded(self) -> bool:
-        return not all(map(self.is_healthy, self._replica_names))
+        """Return whether a replica's copies may be out of reach. Those of a slow one are not."""
+        return not all(
+            self.is_healthy(each) or self.get_slow_cause(each) for each in self._replica_names
+        )
+
+    def is_committing(self) -> bool:
+        """Return whether this replica's heartbeats are confirmed promptly."""
+        return time.monotonic() - self._confirmed_heartbeat_sent_at < _PROMPT_COMMIT_LATENCY
 
     def rank_replicas(self) -> list[str]:
         """Return the replicas in the order in which they take on the aggregation."""
@@ -60,13 +80,14 @@ class HealthMonitor:
         """
         index, aggregator = self._replica_names.index(self._name), self.rank_replicas()[0]
         peers = [*self._replica_names[index + 1 :], *self._replica_names[:index]]
-        return sorted(peers, key=lambda name: name != aggregator)
+        return sorted(peers, key=lambda name: (not self.is_healthy(name), name != aggregator))
 
     async def run(self) -> None:
         """Send heartbeats and track the majority, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_heartbeats())
             tasks.create_task(self._track_majority())
+            tasks.create_task(self.load.run(self.rank_peers))
 
     async def _exchange_heartbeats(self) -> None:
         while True:
@@ -78,14 +99,26 @@ class HealthMonitor:
                 self._missed_counts[name] = 0 if is_new else self._missed_counts[name] + 1
                 self._revisions[name] = item.mod_revision
                 self.heartbeats[name] = msgspec.json.decode(item.value, type=Heartbeat)
-            self.has_majority = True
+            self.has_majority, self._confirmed_heartbeat_sent_at = True, started_at
             await asyncio.sleep(max(started_at + _HEARTBEAT_INTERVAL - time.monotonic(), 0.05))
 
     async def _track_majority(self) -> None:
-        success_count, missed_count = 0, 0
+        success_count = missed_count = excluded_count = 0
         while True:
             await asyncio.sleep(_HEARTBEAT_INTERVAL)
-            missed_count = 0 if self._metadata.success_count > success_count else missed_count + 1
-            success_count = self._metadata.success_count
-            if missed_count >= _MISSED_HEARTBEAT_LIMIT:
+            if self._metadata.success_count > success_count:
+                success_count, missed_count, excluded_count = self._metadata.success_count, 0, 0
+                continue
+            missed_count += 1
+            excluded_count = excluded_count + 1 if self._is_excluded() else 0
+            if (
+                excluded_count >= _MISSED_HEARTBEAT_LIMIT
+                or missed_count >= _OVERLOAD_HEARTBEAT_LIMIT
+            ):
                 self.has_majority = False
+
+    def _is_excluded(self) -> bool:
+        """Return whether the other replicas commit, or may commit, without this one."""
+        links = [link for link in self.load.links.values() if not link.is_silent()]
+        is_isolated = len(links) < len(self._replica_names) // 2
+        return is_isolated or any(link.report and link.report.is_committing for link in links)

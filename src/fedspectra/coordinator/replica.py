@@ -7,8 +7,12 @@ from collections.abc import Awaitable, Callable
 
 from fedspectra.coordinator import genesis
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.duplicates import DuplicateDetector
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
+from fedspectra.coordinator.load.leadership import transfer_leadership_while_slow
+from fedspectra.coordinator.load.links import LoadReport
+from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
 from fedspectra.coordinator.restore import load_genesis
@@ -17,10 +21,11 @@ from fedspectra.coordinator.status import describe_round
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.repair import Repairer
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.upgrade import complete_upgrade
-from fedspectra.protocol.base import Digest
+from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
 from fedspectra.protocol.wire import VersionHeader
@@ -42,14 +47,18 @@ class Replica:
         self.member = EtcdMember(config)
         self.metadata = MetadataStore(self.member.gateway)
         names = [address.name for address in config.replicas]
-        self.health = HealthMonitor(config.name, names, self.metadata, self._create_heartbeat)
-        pools = config.create_peer_pools()
         disk = DiskStore(config.data_directory)
-        self.store = ReplicatedStore(disk, pools, self.health)
+        # Probes have connections of their own, so that none waits for a handshake.
+        self.load = LoadMonitor(config.create_peer_pools(), disk.timer.estimate_delay)
+        self.health = HealthMonitor(
+            config.name, names, self.metadata, self._create_heartbeat, self.load
+        )
+        self.duplicates = DuplicateDetector()
+        self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
         self.acceptor = Acceptor(self.metadata, self.store, self.chain)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
-        self._repairer = Repairer(self.store, self.metadata, self.chain, self.health.is_degraded)
+        self._repairer = Repairer(self.store, self.metadata, self.chain, self.health)
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
     @property
@@ -79,6 +88,7 @@ class Replica:
                 tasks.create_task(self.metadata.run())
                 await self.metadata.start_incarnation()
                 tasks.create_task(self.health.run())
+                tasks.create_task(transfer_leadership_while_slow(self.member, self.health))
                 while not self.metadata.is_initialized:
                     await _retry_until_done("initializing the cluster", self._initialize_cluster)
                 tasks.create_task(self._follow_head())
@@ -90,7 +100,7 @@ class Replica:
                 tasks.create_task(self._repairer.run())
                 raise VerificationError(await self._halt_reasons.get())
         finally:
-            await self.store.close()
+            await self.store.peers.close()
 
     def halt(self, reason: str) -> None:
         """Stop the replica, whose state has been proved wrong."""
@@ -120,6 +130,7 @@ class Replica:
                 is_healthy=health.has_majority and health.is_healthy(address.name),
                 is_aggregator=health.has_majority and address.name == aggregator,
                 version=heartbeat.version if heartbeat else None,
+                slow_cause=health.get_slow_cause(address.name),
             )
             for address in self.config.replicas
             for heartbeat in [health.heartbeats.get(address.name)]
@@ -143,12 +154,30 @@ class Replica:
             round=describe_round(state, policy, decision, self.driver.clock.get_elapsed()),
             replicas=replicas,
             clients=clients,
+            duplicate_clients=tuple(sorted(self.find_duplicate_clients())),
+        )
+
+    def find_duplicate_clients(self) -> set[ClientId]:
+        """Return the banks whose kit more than one client uses, at any replica."""
+        reported = (report.duplicate_clients for report in self.load.list_reports())
+        return set(self.duplicates.list_clients()).union(*reported)
+
+    def create_load_report(self) -> LoadReport:
+        """Return the reply to a peer's probe."""
+        return LoadReport(
+            loop_lag=self.load.get_loop_lag(),
+            peak_delays=self.load.slowness.get_peak_delays(),
+            download_wait=self.load.downloads.get_recent_wait(),
+            slow_cause=self.load.slowness.cause,
+            is_committing=self.health.is_committing(),
+            is_aggregating=self.driver.is_aggregating,
+            duplicate_clients=self.duplicates.list_clients(),
         )
 
     def _create_heartbeat(self) -> Heartbeat:
         has_space = time.monotonic() - self.store.disk.failed_at > _DISK_FAILURE_PERIOD
         version = self.chain.versions[-1] if self.chain.versions else None
-        return Heartbeat(self.is_caught_up and has_space, version)
+        return Heartbeat(self.is_caught_up and has_space and not self.load.slowness.cause, version)
 
     async def _initialize_cluster(self) -> None:
         if not self.metadata.is_initialized:

@@ -119,7 +119,7 @@ async def _check_replicas_are_stopped(config: ReplicaConfig) -> None:
     for replica in config.replicas:
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT):
-                _, writer = await asyncio.open_connection(replica.host, replica.port)
+                _, writer = await asyncio.open_connection(*replica.peer_endpoint)
         except OSError:
             continue
         writer.transport.abort()

@@ -75,7 +75,7 @@ def _collect_garbage_periodically() -> None:
 
 
 def _open_listener(config: ReplicaConfig) -> socket.socket:
-    host, port = config.listen_host, config.address.port
+    host, port = config.get_listen_address()
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
         return socket.create_server((host, port), family=family)

@@ -2,6 +2,7 @@
 
 import ipaddress
 import secrets
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -73,16 +74,20 @@ class Authority:
         )
 
     def issue_certificate(
-        self, public_key: CertificatePublicKeyTypes, role: Role, name: str, host: str | None = None
+        self,
+        public_key: CertificatePublicKeyTypes,
+        role: Role,
+        name: str,
+        hosts: Sequence[str] = (),
     ) -> x509.Certificate:
-        """Return a client certificate, which is also a server certificate for `host` if given."""
+        """Return a client certificate, which is also a server certificate for any `hosts`."""
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         builder = _create_builder(
             create_subject(role, name), self.certificate.subject, public_key, CERTIFICATE_LIFETIME
         )
-        if host is not None:
+        if hosts:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
-            names = x509.SubjectAlternativeName([_create_general_name(host)])
+            names = x509.SubjectAlternativeName(map(_create_general_name, dict.fromkeys(hosts)))
             builder = builder.add_extension(names, critical=False)
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         return (
@@ -99,11 +104,11 @@ class Authority:
         except (ValueError, InvalidSignature):
             raise ValueError("the certificate belongs to another consortium") from None
         identity = get_identity(certificate)
-        host = None
+        hosts = []
         if identity.role == "replica":
             names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
-            host = str(names.value[0].value)
-        return self.issue_certificate(certificate.public_key(), identity.role, identity.name, host)
+            hosts = [str(name.value) for name in names.value]
+        return self.issue_certificate(certificate.public_key(), identity.role, identity.name, hosts)
 
 
 def read_certificate(path: Path) -> x509.Certificate:

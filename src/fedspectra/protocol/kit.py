@@ -17,15 +17,23 @@ NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 Record = TypeVar("Record")
 
 
-class ReplicaAddress(Message, frozen=True):
-    """Where one replica listens."""
+class ReplicaAddress(Message, frozen=True, omit_defaults=True):
+    """Where other machines reach one replica."""
 
     name: str
     host: str
     port: int
-    """HTTPS port, for banks, the operator and the other replicas."""
+    """With `host`, the public HTTPS address, for banks and the operator."""
     peer_port: int
     """etcd peer port, for the other replicas only."""
+    peer_host: str | None = None
+    peer_api_port: int | None = None
+    """These replace `host` and `port` for the other replicas, such as on a private network."""
+
+    @property
+    def peer_endpoint(self) -> tuple[str, int]:
+        """The host and HTTPS port that the other replicas use."""
+        return self.peer_host or self.host, self.peer_api_port or self.port
 
     @property
     def url(self) -> str:
@@ -33,7 +41,7 @@ class ReplicaAddress(Message, frozen=True):
 
     @property
     def peer_url(self) -> str:
-        return format_url(self.host, self.peer_port)
+        return format_url(self.peer_endpoint[0], self.peer_port)
 
 
 class Kit(Message, frozen=True, kw_only=True):

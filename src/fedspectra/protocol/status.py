@@ -28,7 +28,7 @@ class RoundStatus(Message, frozen=True, kw_only=True):
     """Enrolled banks without an update in this round, largest first."""
 
 
-class ReplicaStatus(Message, frozen=True, kw_only=True):
+class ReplicaStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """One replica as the answering replica sees it."""
 
     name: str
@@ -37,6 +37,8 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     is_aggregator: bool
     version: int | None
     """The version in its latest heartbeat."""
+    slow_cause: str | None = None
+    """`network`, `bandwidth`, `disk` or `CPU`, if the other replicas have taken over its work."""
 
 
 class ClientStatus(Message, frozen=True, kw_only=True):
@@ -50,7 +52,7 @@ class ClientStatus(Message, frozen=True, kw_only=True):
     trust: float | None
 
 
-class ClusterStatus(Message, frozen=True, kw_only=True):
+class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The cluster as one replica sees it."""
 
     replica: str
@@ -60,3 +62,5 @@ class ClusterStatus(Message, frozen=True, kw_only=True):
     round: RoundStatus
     replicas: tuple[ReplicaStatus, ...]
     clients: tuple[ClientStatus, ...]
+    duplicate_clients: tuple[ClientId, ...] = ()
+    """Banks whose kit more than one client has recently used."""

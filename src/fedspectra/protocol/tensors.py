@@ -1,7 +1,8 @@
-"""Tensor encoding. Models and updates are float32 safetensors files."""
+"""Tensor encoding. Models are float32 safetensors files, and updates float32 or float16."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 import safetensors.numpy
@@ -14,6 +15,7 @@ Tensors = dict[str, NDArray[np.float32]]
 
 _LENGTH_BYTES = 8
 """A safetensors file starts with the length of its JSON header."""
+_MAX_ROUNDING_ERROR = 1e-3
 
 
 def encode_tensors(tensors: Tensors) -> bytes:
@@ -21,6 +23,31 @@ def encode_tensors(tensors: Tensors) -> bytes:
     return safetensors.numpy.save(
         {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
     )
+
+
+def round_delta(delta: Tensors) -> Tensors:
+    """Return `delta` rounded to float16's precision, which halves its encoding.
+
+    A delta outside float16's range, which would lose over 0.1% of its norm, is returned as it is.
+    """
+    if not all(np.isfinite(tensor).all() for tensor in delta.values()):
+        return delta
+    rounded = {name: half.astype(np.float32) for name, half in _convert_to_half(delta).items()}
+    error = sum(np.square(rounded[name] - delta[name], dtype=float).sum() for name in delta)
+    total = sum(np.square(tensor, dtype=float).sum() for tensor in delta.values())
+    return rounded if error <= _MAX_ROUNDING_ERROR**2 * total else delta
+
+
+def encode_delta(delta: Tensors) -> bytes:
+    """Return `delta` as a safetensors file, in float16 if that changes no value."""
+    halves: dict[str, NDArray[np.float16]] = {}
+    for name, tensor in delta.items():
+        if tensor.dtype != np.float32 or _has_excess_precision(tensor):
+            return encode_tensors(delta)
+        halves |= _convert_to_half({name: tensor})
+        if not np.array_equal(halves[name], tensor):
+            return encode_tensors(delta)
+    return safetensors.numpy.save(halves)
 
 
 def decode_tensors(content: bytes) -> Tensors:
@@ -52,6 +79,7 @@ class TensorLayout:
     header: bytes
     shapes: dict[str, tuple[int, ...]]
     value_count: int
+    value_type: type[np.floating] = np.float32
 
     @classmethod
     def from_model(cls, model: bytes) -> "TensorLayout":
@@ -71,15 +99,36 @@ class TensorLayout:
     @property
     def byte_count(self) -> int:
         """Length of a file with this layout."""
-        return len(self.header) + 4 * self.value_count
+        return len(self.header) + np.dtype(self.value_type).itemsize * self.value_count
+
+    def select_precision(self, update: bytes) -> "TensorLayout":
+        """Return this layout in float16 if `update` starts with that header, or else itself."""
+        return self._half if update.startswith(self._half.header) else self
 
     def get_values(self, content: bytes | memoryview) -> NDArray[np.float32]:
-        """Return a view of the values of the file at the start of `content`."""
-        return np.frombuffer(content, np.float32, self.value_count, len(self.header))
+        """Return the values of the file at the start of `content`."""
+        values = np.frombuffer(content, self.value_type, self.value_count, len(self.header))
+        return values.astype(np.float32, copy=False)
 
     def encode_values(self, values: NDArray[np.float64]) -> bytes:
         """Return the file that holds `values`, rounded to float32."""
         return self.header + values.astype(np.float32).tobytes()
+
+    @cached_property
+    def _half(self) -> "TensorLayout":
+        zeros = {name: np.zeros(shape, np.float16) for name, shape in self.shapes.items()}
+        content = safetensors.numpy.save(zeros)
+        return replace(self, header=content[: _get_data_start(content)], value_type=np.float16)
+
+
+def _convert_to_half(tensors: Tensors) -> dict[str, NDArray[np.float16]]:
+    with np.errstate(over="ignore"):
+        return {name: np.asarray(each, np.float16, order="C") for name, each in tensors.items()}
+
+
+def _has_excess_precision(tensor: NDArray[np.float32]) -> bool:
+    """Return whether a value uses the 13 mantissa bits that float16 lacks. A cast is slower."""
+    return bool(np.bitwise_or.reduce(tensor.view(np.uint32), axis=None) & 0x1FFF)
 
 
 def _get_data_start(content: bytes) -> int:

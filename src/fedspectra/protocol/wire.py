@@ -11,7 +11,7 @@ from fedspectra.protocol.limits import MAX_METADATA_BYTES
 from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
-from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.tensors import encode_delta
 from fedspectra.protocol.totals import ControlTotals
 from fedspectra.protocol.unknown_fields import remove_unknown_fields
 from fedspectra.protocol.update import Update
@@ -23,6 +23,9 @@ PROTOCOL_VERSION = 2
 RELEASE = importlib.metadata.version("fedspectra")
 USER_AGENT = f"fedspectra/{RELEASE}"
 
+ADMISSION_HEADER = "Fedspectra-Admission"
+DUPLICATE_HEADER = "Fedspectra-Duplicate-Client"
+INSTANCE_HEADER = "Fedspectra-Instance"
 KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"
 MODEL_LENGTH_HEADER = "Fedspectra-Model-Length"
 SIGNATURE_HEADER = "Fedspectra-Signature"
@@ -145,7 +148,7 @@ def encode_update(client_id: ClientId, base_version: int, update: Update) -> byt
         validation=update.validation,
     )
     totals = _TOTALS_SEPARATOR + msgspec.msgpack.encode(update.totals) if update.totals else b""
-    return encode_tensors(update.delta) + msgspec.json.encode(metadata) + totals
+    return encode_delta(update.delta) + msgspec.json.encode(metadata) + totals
 
 
 def decode_update_suffix(content: bytes) -> tuple[UpdateMetadata, ControlTotals | None]:

@@ -1,6 +1,6 @@
 """The HTTPS client of banks, operators and replicas, on aiohttp."""
 
-from fedspectra.transport.failover import Transport
+from fedspectra.transport.failover import Transport, Upload
 from fedspectra.transport.pool import ConnectionPool, Response
 
-__all__ = ["ConnectionPool", "Response", "Transport"]
+__all__ = ["ConnectionPool", "Response", "Transport", "Upload"]

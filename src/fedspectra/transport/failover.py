@@ -4,11 +4,13 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
@@ -20,7 +22,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_INACTIVITY_TIMEOUT = 10.0
 _MIN_BACKOFF = 0.1
-_MAX_BACKOFF = 1.0
+_MAX_BACKOFF = 3.0
 _PROBE_INTERVAL = 5.0
 _WARNING_INTERVAL = 30.0
 
@@ -35,6 +37,18 @@ def order_replicas(replicas: Sequence[ReplicaAddress], name: str) -> list[Replic
     [first] = generator.choices(replicas, [0.5] + [1] * (len(replicas) - 1))
     others = [replica for replica in replicas if replica != first]
     return [first, *generator.sample(others, len(others))]
+
+
+class Upload(NamedTuple):
+    """Marks a request whose body is an update, which is logged and is not sent again needlessly.
+
+    A GET of `admission_path` precedes each retry, and also the first attempt if `needs_admission`.
+    The replica answers 204 when the body may follow, or else with the reply to the request.
+    """
+
+    digest: Digest
+    admission_path: str
+    needs_admission: bool
 
 
 class Transport:
@@ -82,6 +96,7 @@ class Transport:
         body: bytes = b"",
         timeout: float | None = None,
         headers: Mapping[str, str] | None = None,
+        upload: Upload | None = None,
     ) -> Response:
         """Return the first successful reply.
 
@@ -89,9 +104,25 @@ class Transport:
         answers within `timeout` seconds. With no `timeout`, retry until cancelled.
         """
         failures: dict[str, str] = {}
+
+        async def attempt_request(pool: ConnectionPool, inactivity_timeout: float) -> Response:
+            send_request = partial(pool.send_request, inactivity_timeout=inactivity_timeout)
+            if upload:
+                if upload.needs_admission or failures:
+                    response = await send_request("GET", upload.admission_path, [], headers)
+                    if response.status not in (204, 404):  # Release 0.1.0 has no admission.
+                        return response
+                logger.info(
+                    "%s: uploading %d bytes with SHA-256 %s to %s",
+                    *(self.kit.name, len(body), upload.digest, pool.url + path),
+                )
+            return await send_request(method, path, [body], headers)
+
         try:
             async with asyncio.timeout(timeout):
-                response = await self._request_until_answered(method, path, body, headers, failures)
+                response = await self._request_until_answered(
+                    f"{method} {path}", attempt_request, failures
+                )
         except TimeoutError:
             raise UnavailableError(
                 f"no replica answered {method} {path} within {timeout:g} s"
@@ -104,10 +135,8 @@ class Transport:
 
     async def _request_until_answered(
         self,
-        method: str,
-        path: str,
-        body: bytes,
-        headers: Mapping[str, str] | None,
+        description: str,
+        attempt_request: Callable[[ConnectionPool, float], Awaitable[Response]],
         failures: dict[str, str],
     ) -> Response:
         inactivity_timeout, backoff = INACTIVITY_TIMEOUT, _MIN_BACKOFF
@@ -117,27 +146,25 @@ class Transport:
             pool_index = self._pool_index
             pool = self._pools[pool_index]
             try:
-                response = await pool.send_request(
-                    method, path, [body], headers, inactivity_timeout=inactivity_timeout
-                )
+                response = await attempt_request(pool, inactivity_timeout)
             except OSError as error:
                 cause = str(error)
                 timeout_count += isinstance(error, TimeoutError)
             else:
                 self.last_contact_at = time.time()
                 if response.status == 429:
-                    await asyncio.sleep(random.uniform(0.5, 1) * _MAX_BACKOFF)
+                    await asyncio.sleep(random.uniform(0.5, 1))
                     continue
                 if response.status < 500:
                     return response
                 cause = _describe_failure(response)
             failures[f"{pool.host}:{pool.port}"] = cause
-            logger.debug("%s %s failed at %s:%d: %s", method, path, pool.host, pool.port, cause)
+            logger.debug("%s failed at %s: %s", description, pool.url, cause)
             self._select_next_replica(pool_index)
             failure_count += 1
             if failure_count % len(self._pools) == 0:
                 if time.monotonic() - warned_at > _WARNING_INTERVAL:
-                    logger.warning("no replica answers %s %s: %s", method, path, failures)
+                    logger.warning("no replica answers %s: %s", description, failures)
                     warned_at = time.monotonic()
                 await asyncio.sleep(random.uniform(0, backoff))
                 backoff = min(2 * backoff, _MAX_BACKOFF)

@@ -24,7 +24,7 @@ def create_invalid_bodies():
         "tensor 'bias' has non-finite values": encode_delta(bias=np.float32([1, np.nan, 1])),
         "tensor 'weight' has non-finite": encode_delta(weight=np.full((4, 5), np.inf, np.float32)),
         "the update's norm is 1.73205e.30": encode_delta(bias=np.full(3, 1e30, np.float32)),
-        r"'weight' is float32\[5, 4\]": encode_delta(weight=np.ones((5, 4), np.float32)),
+        r"'weight' is float32\[5, 4\]": encode_delta(weight=np.full((5, 4), 0.1, np.float32)),
         r"'bias' is float64\[3\]": encode_delta(bias=np.ones(3)),
         "lacks the model's tensor 'bias'": encode_delta(bias=None),
         "has tensor 'edges'": encode_delta(edges=np.ones(2, np.float32)),

@@ -101,7 +101,7 @@ class MemberCluster:
         config, member = self.configs[index], self.members[index]
         context = create_server_context(config.kit_directory)
         with (
-            socket.create_server((config.listen_host, config.address.port)) as listener,
+            socket.create_server(config.get_listen_address()) as listener,
             unwrap_exception_group(),
         ):
             async with asyncio.TaskGroup() as tasks:

@@ -61,7 +61,6 @@ async def test_failure_of_the_weighing_process_names_its_cause(tmp_path):
         parent_version=0,
         policy=Policy(model=ModelSpec(feature_names=("x",))),
         revoked_clients=(),
-        metadata_offset=0,
     )
     async with WeighingProcess(tmp_path, tmp_path) as process:
         with pytest.raises(UnavailableError, match="the detector state is damaged"):

@@ -15,7 +15,9 @@ MAX_SCORE_COUNT = 128
 UPDATE_FIELDS = {"client_id", "base_version", "graph_version", "report", "validation"}
 REPORT_FIELDS = {"graph_version", "snapshot", "snapshot_id", "scores", "repaired_scores"}
 REQUEST_WITHOUT_DATA = re.compile(
-    r"/(readyz|healthz|v1/status|v1/versions/(\d+|latest|next)/[a-z]+(\?round=\d+)?)"
+    r"/(readyz|healthz|v1/(status|members|disagreements)"
+    r"|v1/versions/(\d+|latest|next)/[a-z]+(\?round=\d+)?"
+    r"|v1/updates/\d+/[0-9a-f]{64}\?bytes=\d+)"
 )
 
 

@@ -15,6 +15,7 @@ from fedspectra.coordinator.api import (
 from fedspectra.coordinator.api.context import ApiContext, Handler, Route
 from fedspectra.coordinator.api.limits import RequestAllowance
 from fedspectra.coordinator.api.progress import ProgressReporter
+from fedspectra.coordinator.api.steering import BankSteering
 from fedspectra.coordinator.dashboard import routes as dashboard
 from fedspectra.coordinator.http.messages import Request, Response, create_error_response
 from fedspectra.coordinator.replica import Replica
@@ -22,7 +23,7 @@ from fedspectra.coordinator.upgrade import check_upgraded
 from fedspectra.pki.identity import Identity
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
-from fedspectra.protocol.wire import RejectedError
+from fedspectra.protocol.wire import INSTANCE_HEADER, RejectedError
 
 _ROUTES: list[Route] = [
     route
@@ -48,7 +49,8 @@ class Application:
     """Authorizes, limits and routes each request, and turns errors into replies."""
 
     def __init__(self, replica: Replica) -> None:
-        self.progress = ProgressReporter(lambda: replica.is_ready)
+        self.progress = ProgressReporter()
+        self._steering = BankSteering(replica.config.name, replica.load.slowness)
         self._replica = replica
         self._context = ApiContext(replica)
         self._allowances: defaultdict[str, RequestAllowance] = defaultdict(RequestAllowance)
@@ -90,17 +92,26 @@ class Application:
         replica, handler = self._replica, _find_handler(request)
         needs_state = not request.path.startswith(_PATHS_BEFORE_CATCH_UP)
         needs_majority = not request.path.startswith(_PATHS_WITHOUT_MAJORITY)
-        if needs_state and not (replica.is_ready if needs_majority else replica.is_caught_up):
-            raise UnavailableError(replica.describe_unreadiness())
+        is_bank = request.identity.role == "bank"
+
+        def check_availability() -> None:
+            if needs_state and not (replica.is_ready if needs_majority else replica.is_caught_up):
+                raise UnavailableError(replica.describe_unreadiness())
+            if needs_majority and is_bank:
+                self._steering.check_bank(request.identity.name)
+
+        check_availability()
+        if is_bank and (instance_id := request.headers.get(INSTANCE_HEADER)):
+            replica.duplicates.observe_request(request.identity.name, instance_id)
         is_change = needs_state and request.method not in ("GET", "HEAD")
-        if is_change and (request.release or request.identity.role != "bank"):
+        if is_change and (request.release or not is_bank):
             check_upgraded(replica.state)
         response = (
             self._handle_enrolled(request, handler)
-            if needs_state and request.identity.role == "bank"
+            if needs_state and is_bank
             else handler(self._context, request)
         )
-        return await self.progress.await_response(request, response, needs_majority)
+        return await self.progress.await_response(request, response, check_availability)
 
     async def _handle_enrolled(self, request: Request, handler: Handler) -> Response:
         if not self._is_enrolled(request.identity):

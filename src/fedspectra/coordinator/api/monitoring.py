@@ -17,6 +17,8 @@ async def get_readiness(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     if not replica.is_ready:
         raise UnavailableError(replica.describe_unreadiness())
+    if request.identity.role == "bank" and (cause := replica.load.slowness.cause):
+        raise UnavailableError(f"{replica.config.name} is slow ({cause})")
     return Response([b"ok\n"], "text/plain")
 
 

@@ -1,9 +1,11 @@
 """The replicas' access to each other's disks and etcd supervisors."""
 
 import asyncio
+from collections.abc import Callable
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
-from fedspectra.coordinator.http.messages import Request, Response
+from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.load.links import PROBE_PATH
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
@@ -15,20 +17,21 @@ _SEGMENT_PATH = f"/peer/segments/(?P<name>{SEGMENT_PATTERN})"
 _MAX_FILE_BYTES = 2 * MAX_MODEL_BYTES
 
 
+@ROUTES.add_route("GET", PROBE_PATH, "replica")
+async def get_load_report(context: ApiContext, request: Request) -> Response:
+    if not context.replica.is_caught_up:
+        return Response(status=204)
+    return create_json_response(context.replica.create_load_report())
+
+
 @ROUTES.add_route("PUT", _BLOB_PATH, "replica")
 async def put_blob(context: ApiContext, request: Request) -> Response:
-    disk = context.replica.store.disk
-    await asyncio.to_thread(
-        disk.write_blob, request.path_parameters["name"], await request.read_parts(_MAX_FILE_BYTES)
-    )
-    return Response(status=204)
+    return await _receive_file(context, request, context.replica.store.disk.write_blob)
 
 
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
-    disk, name = context.replica.store.disk, request.path_parameters["name"]
-    await asyncio.to_thread(disk.write_segment, name, await request.read_parts(_MAX_FILE_BYTES))
-    return Response(status=204)
+    return await _receive_file(context, request, context.replica.store.disk.write_segment)
 
 
 @ROUTES.add_route("GET", _BLOB_PATH, "replica")
@@ -57,6 +60,15 @@ async def get_segment(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("POST", "/etcd/[a-z-]+", "replica")
 async def post_etcd_method(context: ApiContext, request: Request) -> Response:
     return await context.replica.member.handle_peer_request(request)
+
+
+async def _receive_file(
+    context: ApiContext, request: Request, write_file: Callable[[str, list[bytes]], None]
+) -> Response:
+    with context.replica.store.peers.expect_file(request.path, request.identity.name):
+        parts = await request.read_parts(_MAX_FILE_BYTES)
+        await asyncio.to_thread(write_file, request.path_parameters["name"], parts)
+    return Response(status=204)
 
 
 def _create_file_response(request: Request, content: bytes | None) -> Response:

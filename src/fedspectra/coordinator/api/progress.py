@@ -12,8 +12,9 @@ from fedspectra.protocol.limits import PROGRESS_INTERVAL
 
 @dataclass(slots=True)
 class _Progress:
-    timeout: asyncio.Timeout | None
-    """None if the request needs no majority."""
+    deadline: asyncio.Timeout
+    check_availability: Callable[[], None]
+    failure: str | None = None
     skips_tick: bool = True
     """A request is reported at every second tick, so a quick one is never reported."""
 
@@ -21,35 +22,43 @@ class _Progress:
 class ProgressReporter:
     """One timer for all requests in progress."""
 
-    def __init__(self, is_ready: Callable[[], bool]) -> None:
-        self._is_ready = is_ready
+    def __init__(self) -> None:
         self._pending: dict[Request, _Progress] = {}
 
     async def await_response(
-        self, request: Request, response: Awaitable[Response], needs_majority: bool
+        self,
+        request: Request,
+        response: Awaitable[Response],
+        check_availability: Callable[[], None],
     ) -> Response:
-        """Report progress to the sender of `request` until `response` is complete."""
+        """Report progress to the sender of `request` until `response` is complete.
+
+        If `check_availability` raises `UnavailableError` meanwhile, so does this call.
+        """
+        progress = self._pending[request] = _Progress(asyncio.timeout(None), check_availability)
         try:
-            async with asyncio.timeout(None) as timeout:
-                self._pending[request] = _Progress(timeout if needs_majority else None)
+            async with progress.deadline:
                 return await response
         except TimeoutError:
-            raise UnavailableError("the replica lost contact with a majority") from None
+            raise UnavailableError(progress.failure or "the request timed out") from None
         finally:
             del self._pending[request]
 
     async def run(self) -> None:
-        """Send interim replies, and end the requests that cannot finish, until cancelled."""
+        """Send interim replies, and end the requests that must move, until cancelled."""
         while True:
             await asyncio.sleep(PROGRESS_INTERVAL / 2)
-            self._report_progress()
+            for request, progress in self._pending.items():
+                if progress.failure is None:
+                    _report_progress(request, progress)
 
-    def _report_progress(self) -> None:
-        is_ready = self._is_ready()
-        for request, progress in self._pending.items():
-            if progress.timeout and not is_ready:
-                if not progress.timeout.expired():
-                    progress.timeout.reschedule(0)
-            elif not progress.skips_tick and request.headers.get("prefer") == "processing":
-                request.send_interim_reply(HTTPStatus.PROCESSING)
-            progress.skips_tick = not progress.skips_tick
+
+def _report_progress(request: Request, progress: _Progress) -> None:
+    try:
+        progress.check_availability()
+    except UnavailableError as error:
+        progress.failure = str(error)
+        progress.deadline.reschedule(0)
+    if not progress.skips_tick and request.headers.get("Prefer") == "processing":
+        request.send_interim_reply(HTTPStatus.PROCESSING)
+    progress.skips_tick = not progress.skips_tick

@@ -3,9 +3,11 @@
 import asyncio
 
 from fedspectra.coordinator.api.context import UPLOAD_BUDGET_BYTES, ApiContext, RouteTable
-from fedspectra.coordinator.api.versions import check_known_version
+from fedspectra.coordinator.api.versions import check_known_version, get_number
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.pipeline import validation
+from fedspectra.coordinator.rounds.admission import UpdateKey
+from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_MODEL_BYTES, MAX_TOTALS_BYTES
 
 ROUTES = RouteTable()
@@ -17,15 +19,27 @@ _INLINE_VALIDATION_BYTES = 128 << 10
 """Below this size, handing the work to a thread costs more than doing it."""
 
 
+@ROUTES.add_route(
+    "GET", f"/v1/updates/(?P<base_version>[0-9]{{1,18}})/(?P<digest>{DIGEST_PATTERN})", "bank"
+)
+async def get_admission(context: ApiContext, request: Request) -> Response:
+    """Return the update's receipt if it has one, or else 204 once the link has room for it."""
+    replica, parameters = context.replica, request.path_parameters
+    key = UpdateKey(request.identity.name, int(parameters["base_version"]), parameters["digest"])
+    await check_known_version(replica, request)
+    if not await replica.acceptor.find_receipt(key):
+        await replica.load.uploads.admit_transfer(_get_announced_length(context, request))
+    receipt = await replica.acceptor.find_receipt(key)
+    return create_json_response(receipt) if receipt else Response(status=204)
+
+
 @ROUTES.add_route("POST", "/v1/updates", "bank")
 async def post_update(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.identity.name
     layout, length = replica.chain.latest.layout, request.content_length
-    # A body somewhat larger than a valid one is still read, to name the wrong tensor.
-    max_bytes = (
-        min(2 * layout.byte_count, MAX_MODEL_BYTES) + 2 * MAX_METADATA_BYTES + MAX_TOTALS_BYTES
-    )
+    max_bytes = _get_max_length(context)
     request.check_length(max_bytes)
+    replica.load.uploads.record_transfer(length)
     await check_known_version(replica, request)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
@@ -35,3 +49,13 @@ async def post_update(context: ApiContext, request: Request) -> Response:
         else:
             update = await asyncio.to_thread(validation.validate_update, body, layout, client_id)
         return create_json_response(await replica.acceptor.accept_update(update))
+
+
+def _get_announced_length(context: ApiContext, request: Request) -> int:
+    return min(max(get_number(request, "bytes"), 0), _get_max_length(context))
+
+
+def _get_max_length(context: ApiContext) -> int:
+    # A body somewhat larger than a valid one is still read, to name the wrong tensor.
+    tensor_bytes = min(2 * context.replica.chain.latest.layout.byte_count, MAX_MODEL_BYTES)
+    return tensor_bytes + 2 * MAX_METADATA_BYTES + MAX_TOTALS_BYTES

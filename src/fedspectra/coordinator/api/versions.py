@@ -19,6 +19,8 @@ from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
 from fedspectra.protocol.policy import encode_bank_policy
 from fedspectra.protocol.released_entry import convert_to_released_entry
 from fedspectra.protocol.wire import (
+    ADMISSION_HEADER,
+    DUPLICATE_HEADER,
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
     SIGNATURE_HEADER,
@@ -60,7 +62,11 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.identity.name
     if (version := await _resolve_version(replica, request)) is None:
         return Response(status=204)
-    chain = replica.chain
+    chain, load = replica.chain, replica.load
+    await load.downloads.admit_transfer(len(chain.latest.model))
+    load.downloads.record_transfer(len(chain.latest.model))
+    if not request.path_parameters["version"].isdecimal():
+        version = chain.versions[-1]
     is_latest = version == chain.versions[-1]
     header_content, model = (
         await chain.read_header_content(version),
@@ -70,7 +76,7 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         chain.entries.get(client_id) if is_latest else await chain.read_entry(version, client_id)
     )
     if entry is None and request.path_parameters["version"] == "next" and "round" in request.query:
-        counting_version = chain.find_version_of_round(_get_number(request, "round"))
+        counting_version = chain.find_version_of_round(get_number(request, "round"))
         entry = await chain.read_entry(counting_version, client_id)
     if entry and not request.release:
         entry = entry._replace(content=convert_to_released_entry(entry.content))
@@ -83,9 +89,12 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     }
     if request.release:
         notice["members_digest"] = context.encode_members()[1]
-    return Response(
-        [model, msgspec.json.encode(notice)], headers={MODEL_LENGTH_HEADER: str(len(model))}
-    )
+    headers = {MODEL_LENGTH_HEADER: str(len(model))}
+    if load.needs_admission():
+        headers[ADMISSION_HEADER] = "required"
+    if client_id in replica.find_duplicate_clients():
+        headers[DUPLICATE_HEADER] = "true"
+    return Response([model, msgspec.json.encode(notice)], headers=headers)
 
 
 @ROUTES.add_route("GET", f"/v1/blobs/(?P<digest>{DIGEST_PATTERN})", *ALL_ROLES)
@@ -146,7 +155,7 @@ async def _resolve_version(replica: Replica, request: Request) -> int | None:
     chain, name = replica.chain, request.path_parameters["version"]
     await check_known_version(replica, request)
     if name == "next":
-        after, round_number = _get_number(request, "after"), _get_number(request, "round")
+        after, round_number = get_number(request, "after"), get_number(request, "round")
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(LONG_POLL_TIMEOUT):
                 await chain.advanced.wait_until(
@@ -159,7 +168,8 @@ async def _resolve_version(replica: Replica, request: Request) -> int | None:
     return chain.versions[-1] if name == "latest" else int(name)
 
 
-def _get_number(request: Request, name: str) -> int:
+def get_number(request: Request, name: str) -> int:
+    """Return the integer query parameter `name`, or -1 if it is absent."""
     if not _NUMBER_PATTERN.fullmatch(value := request.query.get(name, "-1")):
         raise ProtocolError(f"query parameter {name} is {value!r}; use a non-negative integer")
     return int(value)

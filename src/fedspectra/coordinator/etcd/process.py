@@ -142,7 +142,7 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         "data-dir": storage.data_directory,
         "listen-client-urls": f"unix://{SOCKET_NAME}",
         "advertise-client-urls": f"unix://{SOCKET_NAME}",
-        "listen-peer-urls": format_url(config.listen_host, config.address.peer_port),
+        "listen-peer-urls": format_url(*config.find_etcd_listen_address()),
         "initial-advertise-peer-urls": config.address.peer_url,
         "peer-cert-file": config.kit_directory / layout.CERTIFICATE,
         "peer-key-file": config.kit_directory / layout.PRIVATE_KEY,

@@ -63,6 +63,11 @@ class Acceptor:
             self._queued.set()
             await attempted
 
+    async def find_receipt(self, key: UpdateKey) -> Receipt | None:
+        """Return the receipt of the bank's latest accepted update, if that update is `key`."""
+        decision = self._decide_admission(await self._get_consistent_view(), key)
+        return decision if isinstance(decision, Receipt) else None
+
     async def run(self) -> None:
         """Record batches, until cancelled."""
         async with asyncio.TaskGroup() as tasks:

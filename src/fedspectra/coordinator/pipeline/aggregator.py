@@ -103,7 +103,6 @@ class Aggregator:
                 parent_version=parent.header.version,
                 policy=parent.policy,
                 revoked_clients=revoked_clients,
-                metadata_offset=parent.layout.byte_count,
             )
             await self.process.start_round(start)
             await self._load_pair_state(state.head.totals_records)
@@ -150,7 +149,7 @@ class Aggregator:
                 raise DamagedSegmentError(
                     f"segment {batch.segment} lacks an intact update of {client_id}"
                 )
-            return parent.layout.get_values(body)
+            return parent.layout.select_precision(body).get_values(body)
 
         segments = (batch.segment for batch in state.batches)
         reader = SegmentReader(self._store.disk.segment_directory, segments)

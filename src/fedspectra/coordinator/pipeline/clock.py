@@ -1,18 +1,21 @@
 """When this replica saw the events of the current round. No other replica's clock matters."""
 
+import itertools
 import time
 
 from fedspectra.coordinator.rounds.sealing import Arrivals
 from fedspectra.coordinator.rounds.state import RoundState
+from fedspectra.coordinator.storage.chain import VersionChain
 
 
 class RoundClock:
     """Times are in seconds from the round's start."""
 
-    def __init__(self) -> None:
+    def __init__(self, chain: VersionChain) -> None:
         self.arrivals = Arrivals(0.0, 0.0)
         self.sealed_at: float | None = None
         self._round: int | None = None
+        self._chain = chain
         self._starts_at = 0.0
         self._update_count = 0
 
@@ -32,9 +35,13 @@ class RoundClock:
             self.arrivals, self.sealed_at, self._update_count = Arrivals(0.0, 0.0), None, 0
         elapsed = max(self.get_elapsed(), 0.0)
         if len(state.updates) > self._update_count:
-            self.arrivals = Arrivals(
-                self.arrivals.first if self._update_count else elapsed, elapsed
-            )
+            # The round does not wait for stragglers, so their updates must not prolong it.
+            punctual_clients = self._chain.latest.punctual_clients if self._chain.versions else None
+            new_clients = itertools.islice(state.updates, self._update_count, None)
+            if not self._update_count:
+                self.arrivals = Arrivals(elapsed, elapsed)
+            elif punctual_clients is None or not punctual_clients.isdisjoint(new_clients):
+                self.arrivals = Arrivals(self.arrivals.first, elapsed)
             self._update_count = len(state.updates)
         if state.head.seal and self.sealed_at is None:
             self.sealed_at = self.get_elapsed()

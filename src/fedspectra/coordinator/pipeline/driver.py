@@ -32,6 +32,9 @@ logger = logging.getLogger(__name__)
 _TAKEOVER_DELAY = 1.0
 _TAKEOVER_BYTES_PER_SECOND = 500 << 20
 """A takeover waits longer for a round with more data, because the aggregation does."""
+_BUSY_TAKEOVER_DELAY = 30.0
+"""Applies while another replica says that it aggregates. A takeover would fetch every segment over
+the links, or write them to the disks, that already delay it."""
 _POLL_INTERVAL = 0.1
 """A change of the replicas' health is noticed within this time."""
 _RETRY_DELAY = 0.2
@@ -48,7 +51,8 @@ class RoundDriver:
         chain: VersionChain,
         health: HealthMonitor,
     ) -> None:
-        self.clock = RoundClock()
+        self.clock = RoundClock(chain)
+        self.is_aggregating = False
         self._name = name
         self._metadata = metadata
         self._store = store
@@ -87,17 +91,25 @@ class RoundDriver:
         if rank := self._health.rank_replicas().index(self._name):
             byte_count = len(state.updates) * len(self._chain.latest.model)
             delay = _TAKEOVER_DELAY + byte_count / _TAKEOVER_BYTES_PER_SECOND
+            if any(map(self._is_aggregating, self._health.rank_replicas()[:rank])):
+                delay += _BUSY_TAKEOVER_DELAY
             due = max(due, self.clock.arrivals.latest) + rank * delay
         if (remaining := due - self.clock.get_elapsed()) > 0:
             await self._metadata.changed.wait(min(remaining, _POLL_INTERVAL))
-        elif state.head.seal is None:
-            await self._metadata.seal_round(basis, create_sealed_head(state))
-            if (basis := self._metadata.view).state.round == state.round and (
-                seal := basis.state.head.seal
-            ):
+            return
+        self.is_aggregating = True
+        try:
+            if state.head.seal is None:
+                await self._metadata.seal_round(basis, create_sealed_head(state))
+                basis = self._metadata.view
+            if basis.state.round == state.round and (seal := basis.state.head.seal):
                 await self._commit_round(basis, seal)
-        else:
-            await self._commit_round(basis, state.head.seal)
+        finally:
+            self.is_aggregating = False
+
+    def _is_aggregating(self, peer: str) -> bool:
+        report = self._health.load.links[peer].report
+        return report is not None and report.is_aggregating
 
     async def _commit_round(self, basis: StateView, seal: Seal) -> None:
         state, parent, started_at = basis.state, self._chain.latest, time.monotonic()

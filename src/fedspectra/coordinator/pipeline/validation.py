@@ -16,6 +16,7 @@ from fedspectra.protocol.tensors import TensorLayout, decode_tensors, get_encode
 from fedspectra.protocol.totals import validate_totals
 from fedspectra.protocol.wire import RejectedError, UpdateMetadata, decode_update_suffix
 
+_VALUE_TYPES = (np.float32, np.float16)
 _MAX_ID_LENGTH = 128
 _MAX_SNAPSHOT = 1 << 31
 
@@ -32,6 +33,7 @@ class ValidatedUpdate:
 
 def validate_update(body: bytes, layout: TensorLayout, client_id: ClientId) -> ValidatedUpdate:
     """Return the update that `client_id` sent as `body`, or raise `ProtocolError`."""
+    layout = layout.select_precision(body)
     if not body.startswith(layout.header) or len(body) < layout.byte_count:
         raise ProtocolError(_describe_layout_mismatch(body, layout))
     metadata, totals = decode_update_suffix(body[layout.byte_count :])
@@ -92,7 +94,7 @@ def _describe_layout_mismatch(body: bytes, layout: TensorLayout) -> str:
             return f"the update has tensor {name!r}, which the model lacks"
         if name not in tensors:
             return f"the update lacks the model's tensor {name!r}"
-        if tensors[name].shape != layout.shapes[name] or tensors[name].dtype != np.float32:
+        if tensors[name].shape != layout.shapes[name] or tensors[name].dtype not in _VALUE_TYPES:
             return (
                 f"tensor {name!r} is {tensors[name].dtype}{list(tensors[name].shape)}, "
                 f"but the model's is float32{list(layout.shapes[name])}"

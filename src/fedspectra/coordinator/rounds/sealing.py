@@ -20,7 +20,7 @@ _OVERDUE_REJECTION_COUNT = 2
 
 
 class Arrivals(NamedTuple):
-    """When the round's first and latest updates arrived, in seconds from the round's start."""
+    """Seconds from the round's start to its first update, and to a punctual client's latest."""
 
     first: float
     latest: float

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import xxhash
 
+from fedspectra.coordinator.load.disk_timer import DiskTimer
 from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
@@ -77,6 +78,7 @@ class DiskStore:
     def __init__(self, data_directory: Path) -> None:
         self.failed_at = -float("inf")
         """When a write last failed, on the clock of `time.monotonic`."""
+        self.timer = DiskTimer()
         self._blob_directory = data_directory / "blobs"
         self.segment_directory = data_directory / "segments"
         self.totals_directory = data_directory / "totals"
@@ -111,7 +113,7 @@ class DiskStore:
 
     def read_blob(self, digest: Digest) -> bytes | None:
         """Return the blob, or None if it is missing or damaged."""
-        content = _read_file(self._blob_directory / digest)
+        content = read_file(self._blob_directory / digest)
         if content is not None and compute_digest(content) != digest:
             logger.warning("%s does not match its digest", self._blob_directory / digest)
             return None
@@ -128,7 +130,7 @@ class DiskStore:
 
     def read_segment(self, name: str) -> bytes | None:
         """Return the segment unverified, or None if it is missing."""
-        return _read_file(self.segment_directory / name)
+        return read_file(self.segment_directory / name)
 
     def delete_segments(self, last_round: int) -> None:
         """Delete the segments of the rounds up to `last_round`."""
@@ -141,11 +143,12 @@ class DiskStore:
     def _write_file(self, path: Path, parts: Sequence[Buffer]) -> None:
         staged_path = self._staging_directory / uuid.uuid4().hex
         try:
-            with staged_path.open("xb", buffering=0) as file:
-                _write_parts(file.fileno(), parts)
-                os.fsync(file.fileno())
-            staged_path.replace(path)
-            sync_directory(path.parent)
+            with self.timer.measure_write(sum(map(len, parts))):
+                with staged_path.open("xb", buffering=0) as file:
+                    _write_parts(file.fileno(), parts)
+                    os.fsync(file.fileno())
+                staged_path.replace(path)
+                sync_directory(path.parent)
         except OSError as error:
             self.failed_at = time.monotonic()
             staged_path.unlink(missing_ok=True)
@@ -159,11 +162,14 @@ def _delete_numbered_files(directory: Path, last_number: int) -> None:
             path.unlink(missing_ok=True)
 
 
-def _read_file(path: Path) -> bytes | None:
+def read_file(path: Path) -> bytes | None:
+    """Return the content, or None if `path` does not exist. Raise `StorageError` otherwise."""
     try:
         return path.read_bytes()
-    except OSError:
+    except FileNotFoundError:
         return None
+    except OSError as error:
+        raise StorageError(f"{path}: cannot read: {error}") from error
 
 
 def _write_parts(descriptor: int, parts: Sequence[Buffer]) -> None:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
@@ -29,6 +30,7 @@ _MIN_READ_COST_BYTES = 16 << 10
 _SCRUB_BYTES = 2 << 20
 _SCRUB_VERSION_COUNT = 4
 _SEGMENT_COPY_DELAY = 10.0
+"""Seconds without a new segment, so that extra copies do not compete with the uploads."""
 _SEGMENT_CHECK_INTERVAL = 60.0
 
 
@@ -40,17 +42,18 @@ class Repairer:
         store: ReplicatedStore,
         metadata: MetadataStore,
         chain: VersionChain,
-        is_degraded: Callable[[], bool],
+        health: HealthMonitor,
     ) -> None:
         self._store = store
         self._metadata = metadata
         self._chain = chain
-        self._is_degraded = is_degraded
+        self._health = health
         self._repaired_version_count = 0
         self._verified_bytes = 0
         self._scrub_index = 0
         self._round = 0
-        self._round_seen_at = 0.0
+        self._batch_count = 0
+        self._changed_at = 0.0
         self._segment_verified_at: dict[str, float] = {}
 
     async def catch_up(self) -> None:
@@ -88,9 +91,10 @@ class Repairer:
     async def _repair_round_segments(self) -> None:
         state, now = self._metadata.view.state, time.monotonic()
         if state.round != self._round:
-            self._round, self._round_seen_at, self._segment_verified_at = state.round, now, {}
-            return
-        if self._is_degraded() or now - self._round_seen_at > _SEGMENT_COPY_DELAY:
+            self._round, self._changed_at, self._segment_verified_at = state.round, now, {}
+        if len(state.batches) != self._batch_count:
+            self._batch_count, self._changed_at = len(state.batches), now
+        if self._health.is_degraded() or now - self._changed_at > _SEGMENT_COPY_DELAY:
             oldest = now - _SEGMENT_CHECK_INTERVAL
             batches = [
                 batch
@@ -100,9 +104,15 @@ class Repairer:
             await _repair_all(self._repair_segment, batches)
 
     async def _repair_segment(self, batch: Batch) -> None:
-        if batch in self._metadata.view.state.batches:
-            await self._store.repair_segment(batch)
-            self._segment_verified_at[batch.segment] = time.monotonic()
+        try:
+            if batch in self._metadata.view.state.batches:
+                await self._store.repair_segment(batch)
+                self._segment_verified_at[batch.segment] = time.monotonic()
+        except BlobNotFoundError:
+            # This view may be of a round that has committed, and whose segments have expired.
+            await self._metadata.write_barrier()
+            if batch in self._metadata.view.state.batches:
+                raise
 
     async def _repair_new_versions(self) -> None:
         versions = self._chain.versions[self._repaired_version_count :][::-1]
@@ -142,8 +152,8 @@ class Repairer:
     async def _repair_version(self, version: int) -> None:
         header = await self._chain.read_header(version)
         for digest in filter(None, (self._chain.find_header_digest(version), *header.blob_digests)):
-            size = await self._store.repair_blob(digest)
-            self._verified_bytes += size
+            content = await self._store.read_blob(digest, must_store=True)
+            self._verified_bytes += len(content)
 
 
 async def _repair_all(repair: Callable[[Item], Awaitable[None]], items: Iterable[Item]) -> None:

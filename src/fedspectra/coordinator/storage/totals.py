@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from fedspectra.coordinator.rounds.records import TotalsHead
+from fedspectra.coordinator.storage.disk import read_file
 from fedspectra.detection.reconciliation.records import is_intact_file
 from fedspectra.protocol.base import Message
 
@@ -16,8 +17,5 @@ class TotalsFiles(Message, frozen=True):
 
 def read_totals_file(directory: Path, name: str) -> bytes | None:
     """Return the file `name` in `directory`, or None if it is missing or damaged."""
-    try:
-        content = (directory / name).read_bytes()
-    except OSError:
-        return None
-    return content if is_intact_file(name, content) else None
+    content = read_file(directory / name)
+    return content if content is not None and is_intact_file(name, content) else None

@@ -20,6 +20,7 @@ from fedspectra.coordinator.weighing.reconciliation import ReconciliationCache
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import UpdateMetadata, decode_update_suffix, format_update_id
 from fedspectra.weighting import RoundWeigher, RoundWeights
 
@@ -49,7 +50,7 @@ class _Round:
         with contextlib.closing(reader):
             for update in updates:
                 if body := reader.read_update(update.segment, update.stored):
-                    metadata, totals = decode_update_suffix(body[self.start.metadata_offset :])
+                    metadata, totals = decode_update_suffix(body[get_encoded_length(body) :])
                     if totals:
                         totals_by_bank[metadata.client_id] = totals
                     contributions.append(_create_contribution(update, metadata))

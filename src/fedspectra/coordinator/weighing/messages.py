@@ -21,7 +21,6 @@ class StartRound(Message, frozen=True, kw_only=True, tag=True):
     parent_version: int
     policy: Policy
     revoked_clients: tuple[ClientId, ...]
-    metadata_offset: int
     """Where the JSON of an update starts."""
 
 

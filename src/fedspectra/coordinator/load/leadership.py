@@ -1,0 +1,33 @@
+"""Moving etcd's leadership off a slow replica, because every write passes through the leader."""
+
+import asyncio
+import contextlib
+import logging
+from typing import NoReturn
+
+from fedspectra.coordinator.etcd.gateway import EtcdError
+from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.health import HealthMonitor
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL = 0.1
+_RETRY_DELAY = 1.0
+"""etcd drops writes during a transfer, so attempts must not follow each other directly."""
+
+
+async def transfer_leadership_while_slow(member: EtcdMember, health: HealthMonitor) -> NoReturn:
+    """Whenever `member` leads while its replica is slow, make a healthy peer the leader."""
+    while True:
+        await asyncio.sleep(_POLL_INTERVAL)
+        if not (member.is_leader and health.load.slowness.cause):
+            continue
+        successor = next(filter(health.is_healthy, health.rank_peers()), None)
+        # The change of the leader aborts this request too.
+        with contextlib.suppress(EtcdError):
+            for each in (await member.gateway.call("cluster/member/list", {}))["members"]:
+                if successor and each.get("name") == successor:
+                    request = {"targetID": each["ID"]}
+                    logger.info("transferring etcd's leadership to %s", successor)
+                    await member.gateway.call("maintenance/transfer-leadership", request)
+        await asyncio.sleep(_RETRY_DELAY)

@@ -1,0 +1,102 @@
+"""Sampling this replica's links, disk and CPU, for its pacers and its `SlownessTracker`."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+
+from fedspectra.coordinator.load.links import LoadReport, PeerLink
+from fedspectra.coordinator.load.pacing import Pacer
+from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
+from fedspectra.transport import ConnectionPool
+
+logger = logging.getLogger(__name__)
+
+_LAG_SAMPLE_COUNT = 6
+_IDLE_PERIOD = 1.0
+_UNPACED_RATE = 50e6
+"""Bytes per second at which a round's uploads pass within etcd's election timeout."""
+
+
+class LoadMonitor:
+    """Probes the peers through `pools`, which it owns. `get_disk_delay` returns seconds."""
+
+    def __init__(
+        self, pools: Mapping[str, ConnectionPool], get_disk_delay: Callable[[], float]
+    ) -> None:
+        self.uploads = Pacer()
+        self.downloads = Pacer()
+        self.slowness = SlownessTracker()
+        self.links = {
+            name: PeerLink(pool, self.get_loop_lag, self._is_idle) for name, pool in pools.items()
+        }
+        self.replicated_at = -float("inf")
+        """When a file last moved to or from a peer, on the clock of `time.monotonic`."""
+        self._pools = pools
+        self._get_disk_delay = get_disk_delay
+        self._sampled_at = time.monotonic()
+        self._cpu_time = time.process_time()
+        self._loop_lags: deque[float] = deque(maxlen=_LAG_SAMPLE_COUNT)
+        self._cpu_waits: deque[float] = deque(maxlen=_LAG_SAMPLE_COUNT)
+
+    def get_loop_lag(self) -> float:
+        """Return the longest recent delay of a timer in this process."""
+        return max(time.monotonic() - self._sampled_at - SAMPLE_INTERVAL, 0.0, *self._loop_lags)
+
+    def needs_admission(self) -> bool:
+        """Return whether banks should ask before they upload, which costs them a round trip."""
+        return bool(self.links) and min(self.uploads.rate, self.downloads.rate) < _UNPACED_RATE
+
+    def list_reports(self) -> list[LoadReport]:
+        """Return the latest report of each peer that answers."""
+        return [link.report for link in self.links.values() if link.report]
+
+    async def run(self, rank_peers: Callable[[], Sequence[str]]) -> None:
+        """Run until cancelled. The first of `rank_peers()` receives the copies of the uploads."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for link in self.links.values():
+                    tasks.create_task(link.run())
+                while True:
+                    await asyncio.sleep(SAMPLE_INTERVAL)
+                    self._sample_event_loop()
+                    self._adjust_rates([self.links[name] for name in rank_peers()[:1]])
+                    self._compare_delays()
+        finally:
+            await asyncio.gather(*(pool.close() for pool in self._pools.values()))
+
+    def _is_idle(self) -> bool:
+        is_replicating = time.monotonic() - self.replicated_at < _IDLE_PERIOD
+        return self.uploads.is_idle() and self.downloads.is_idle() and not is_replicating
+
+    def _sample_event_loop(self) -> None:
+        now, cpu_time = time.monotonic(), time.process_time()
+        self._loop_lags.append(lag := max(now - self._sampled_at - SAMPLE_INTERVAL, 0.0))
+        self._cpu_waits.append(max(lag - (cpu_time - self._cpu_time), 0.0))
+        self._sampled_at, self._cpu_time = now, cpu_time
+
+    def _adjust_rates(self, copy_links: Sequence[PeerLink]) -> None:
+        # This replica's own link is congested if the paths to all of its live peers are.
+        live_links = [link for link in self.links.values() if link.report]
+        for pacer, links in ((self.uploads, copy_links), (self.downloads, live_links)):
+            is_slow = bool(links) and all(each.is_congested or each.is_overdue() for each in links)
+            is_congested = is_slow and any(each.is_congested for each in links)
+            pacer.adjust_rate(SAMPLE_INTERVAL, is_slow, is_congested)
+
+    def _compare_delays(self) -> None:
+        links, previous_cause = self.links.values(), self.slowness.cause
+        delays = {
+            "network": min(
+                (each.estimate_round_trip() for each in links if each.report), default=0
+            ),
+            "bandwidth": self.downloads.estimate_wait(),
+            "disk": self._get_disk_delay(),
+            # Without the longest wait, a single pause of the process does not count.
+            "CPU": sum(self._cpu_waits) - max(self._cpu_waits),
+        }
+        self.slowness.observe_delays(time.monotonic(), delays, [each.report for each in links])
+        if (cause := self.slowness.cause) and not previous_cause:
+            logger.warning("the other replicas take over: this one is slow (%s)", cause)
+        elif previous_cause and not cause:
+            logger.info("this replica serves banks again")

@@ -1,0 +1,117 @@
+"""Starting the banks' transfers no faster than a replica's link carries them.
+
+Hundreds of TCP connections that start at once overflow any queue. Raft's packets are then lost with
+theirs, and etcd loses its leader.
+"""
+
+import asyncio
+import math
+import time
+from collections import deque
+
+_INITIAL_RATE = 1e6
+_MIN_RATE = 1e5
+_MAX_RATE = 1e10
+_BURST_PERIOD = 0.05
+"""Seconds' worth of bytes that may start at once."""
+_HISTORY_PERIOD = 1.0
+_MIN_EVIDENCE_PERIOD = 0.1
+_MAX_EVIDENCE_BYTES = 2e6
+"""Congestion lowers the rate only after 0.1 s' worth of bytes, or after this many."""
+_HALVING_PERIOD = 0.25
+_LIMITED_PERIOD = 2.0
+_RECENT_TRANSFER_COUNT = 50
+_GROWTH_ACCELERATION = 0.4
+_MAX_GROWTH_RATE = 2.0
+"""While transfers wait, the logarithm of the rate grows by up to this much per second."""
+
+
+class Pacer:
+    """A queue of transfers in one direction, at an adaptive `rate` in bytes per second."""
+
+    def __init__(self) -> None:
+        self.rate = _INITIAL_RATE
+        self._growth_rate = _MAX_GROWTH_RATE
+        self._lock = asyncio.Lock()
+        self._queued_bytes = 0
+        self._has_waited = False
+        self._credit = 0.0
+        self._credited_at = 0.0
+        self._history: deque[tuple[float, int]] = deque()
+        self._paused_at: float | None = None
+        self._rate_before_pause = self.rate
+        self._lowered_at = -math.inf
+        self._waits: deque[float] = deque(maxlen=_RECENT_TRANSFER_COUNT)
+
+    def is_idle(self) -> bool:
+        """Return whether no transfer has started recently."""
+        return not self._history or self._history[-1][0] < time.monotonic() - _HISTORY_PERIOD
+
+    def estimate_wait(self) -> float:
+        """Return the seconds that a new transfer would wait, or 0 without recent congestion."""
+        is_limited = time.monotonic() - self._lowered_at < _LIMITED_PERIOD
+        return self._queued_bytes / self.rate if is_limited else 0.0
+
+    def get_recent_wait(self) -> float:
+        """Return the longest wait of the latest transfers, however long ago they were."""
+        return max(self._waits, default=0.0)
+
+    async def admit_transfer(self, byte_count: int) -> None:
+        """Return, in arrival order, when a transfer of `byte_count` bytes may start."""
+        self._queued_bytes += byte_count
+        queued_at = time.monotonic()
+        try:
+            async with self._lock:
+                while (delay := self._add_credit()) > 0:
+                    self._has_waited = True
+                    await asyncio.sleep(min(delay, _BURST_PERIOD))
+                self._credit -= byte_count
+                self._waits.append(time.monotonic() - queued_at)
+        finally:
+            self._queued_bytes -= byte_count
+
+    def record_transfer(self, byte_count: int) -> None:
+        """Count a transfer that has started, with or without admission."""
+        self._history.append((time.monotonic(), byte_count))
+
+    def adjust_rate(self, interval: float, is_overdue: bool, is_congested: bool) -> None:
+        """Apply the state of the link's probes, `interval` seconds after the previous call.
+
+        An overdue probe only pauses the queue. A congested link also lowers the rate, to the rate
+        that would have spread the latest transfers until now.
+        """
+        now, has_waited, self._has_waited = time.monotonic(), self._has_waited, False
+        if not (is_overdue or is_congested):
+            self._paused_at = None
+            while self._history and self._history[0][0] < now - _HISTORY_PERIOD:
+                self._history.popleft()
+            if has_waited:
+                growth_rate = self._growth_rate + _GROWTH_ACCELERATION * interval
+                self._growth_rate = min(growth_rate, _MAX_GROWTH_RATE)
+                self.rate = min(self.rate * math.exp(self._growth_rate * interval), _MAX_RATE)
+            return
+        if self._paused_at is None:
+            self._paused_at, self._rate_before_pause = now, self.rate
+        if is_congested and (throughput := self._estimate_throughput(now)):
+            floor = self._rate_before_pause / 2 ** min(
+                1 + (now - self._paused_at) / _HALVING_PERIOD, 20
+            )
+            self.rate = max(min(self.rate, throughput), floor, _MIN_RATE)
+            self._growth_rate, self._lowered_at = 0.0, now
+
+    def _estimate_throughput(self, now: float) -> float:
+        """Return the highest mean rate from a recent transfer to `now`, or 0 without evidence."""
+        min_bytes = min(_MIN_EVIDENCE_PERIOD * self._rate_before_pause, _MAX_EVIDENCE_BYTES)
+        total_bytes, throughput = 0, 0.0
+        for started_at, byte_count in reversed(self._history):
+            total_bytes += byte_count
+            if total_bytes >= min_bytes:
+                throughput = max(throughput, total_bytes / (now - started_at + _HALVING_PERIOD / 2))
+        return throughput
+
+    def _add_credit(self) -> float:
+        """Credit the time since the previous call, and return the remaining debt in seconds."""
+        now, rate = time.monotonic(), self.rate if self._paused_at is None else _MIN_RATE
+        self._credit = min(self._credit + rate * (now - self._credited_at), rate * _BURST_PERIOD)
+        self._credited_at = now
+        return -self._credit / rate

@@ -1,0 +1,70 @@
+"""Deciding that this replica is much slower than its peers, which then take over its work."""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Mapping, Sequence
+
+from fedspectra.coordinator.load.links import LoadReport
+
+SAMPLE_INTERVAL = 0.05
+
+_TOLERANCES = {"network": 0.1, "bandwidth": 1.5, "disk": 0.25, "CPU": 0.05}
+"""Seconds by which each delay may exceed twice that of the peers."""
+_HEALTHY_DOWNLOAD_WAIT = 1.0
+_RECENT_SAMPLE_COUNT = 20
+_PEAK_SAMPLE_COUNT = 100
+_HOLD_PERIODS = (15.0, 120.0, 1200.0)
+"""A replica without work shows no delay, so it tries again after these periods in turn."""
+_RELAPSE_PERIOD = 1200.0
+
+
+class SlownessTracker:
+    """Compares this replica's delays with its peers'. The caller owns the time."""
+
+    def __init__(self) -> None:
+        self.cause: str | None = None
+        """The delay for which this replica is slow, or None if it is not."""
+        self._samples = {
+            name: deque([0.0] * _PEAK_SAMPLE_COUNT, _PEAK_SAMPLE_COUNT) for name in _TOLERANCES
+        }
+        self._slow_until = -math.inf
+        self._relapse_count = 0
+
+    def get_peak_delays(self) -> dict[str, float]:
+        """Return the maximum of each delay in the last 5 s."""
+        return {name: max(samples) for name, samples in self._samples.items()}
+
+    def observe_delays(
+        self, now: float, delays: Mapping[str, float], reports: Sequence[LoadReport | None]
+    ) -> None:
+        """Update `cause`, once per `SAMPLE_INTERVAL`. `reports` has an item for every peer.
+
+        Only a minority is ever slow, so a consortium whose replicas are all slow keeps using them.
+        """
+        for name, samples in self._samples.items():
+            samples.append(delays[name])
+        available = [report for report in reports if report and not report.slow_cause]
+        slow_count = sum(report is not None for report in reports) - len(available)
+        if not available or slow_count >= len(reports) // 2:
+            self.cause = None
+        elif cause := self._find_cause(available):
+            if not self.cause and now > self._slow_until:
+                is_relapse = now - self._slow_until < _RELAPSE_PERIOD
+                self._relapse_count = self._relapse_count + 1 if is_relapse else 0
+            self.cause = cause
+            self._slow_until = now + _HOLD_PERIODS[min(self._relapse_count, len(_HOLD_PERIODS) - 1)]
+        elif now > self._slow_until:
+            self.cause = None
+
+    def _find_cause(self, reports: Sequence[LoadReport]) -> str | None:
+        """Return a delay that was too long for half of the last second."""
+        # Peers whose own links are full would not serve this replica's banks any sooner.
+        peer_wait = statistics.median_high(each.download_wait for each in reports)
+        excess_wait = max(peer_wait - _HEALTHY_DOWNLOAD_WAIT, 0.0)
+        for name, tolerance in _TOLERANCES.items():
+            delay = statistics.median(list(self._samples[name])[-_RECENT_SAMPLE_COUNT:])
+            peer_delay = statistics.median_high(each.peak_delays.get(name, 0.0) for each in reports)
+            if delay > 2 * peer_delay + tolerance + excess_wait:
+                return name
+        return None

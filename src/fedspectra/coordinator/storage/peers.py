@@ -1,0 +1,173 @@
+"""Sending files to the other replicas and fetching files from them, around slow or lost ones."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from typing import TypeVar
+
+from fedspectra.coordinator.health import HealthMonitor
+from fedspectra.protocol.base import Buffer
+from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
+from fedspectra.transport import ConnectionPool, Response
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+_HEDGE_DELAY = 0.4
+_MAX_HEDGE_BYTES_PER_SECOND = 8 << 20
+_LINK_SHARE = 0.25
+"""A transfer is not late while it gets this share of the link. A hedge would only slow it down."""
+_POLL_INTERVAL = 0.02
+_DEMOTION_PERIOD = 2.0
+_MAX_PENDING_REQUESTS = 16
+_PEER_TIMEOUT = 2 * INACTIVITY_TIMEOUT
+
+
+class BlobNotFoundError(StorageError):
+    """Every replica answered, and none has an intact copy."""
+
+
+class PeerFiles:
+    """The peers' files, by the path of their endpoint."""
+
+    def __init__(self, pools: Mapping[str, ConnectionPool], health: HealthMonitor) -> None:
+        self._pools = pools
+        self._health = health
+        self._demoted_until = dict.fromkeys(pools, 0.0)
+        self._request_counts = dict.fromkeys(pools, 0)
+        self._senders: dict[str, str] = {}
+        self._tasks: set[asyncio.Task[object]] = set()
+
+    async def send_files(self, files: Mapping[str, Sequence[Buffer]], to_all: bool) -> None:
+        """Return once enough peers have stored `files` to form a majority with this replica.
+
+        With `to_all`, the other responsive peers receive them too. The rest fetch them later, so
+        that requests do not pile up.
+        """
+
+        async def send_to_peer(peer: str) -> bool | None:
+            requests = [self._send_request(peer, "PUT", path, files[path]) for path in files]
+            return (
+                all(each and each.status == 204 for each in await asyncio.gather(*requests)) or None
+            )
+
+        required_count = (len(self._pools) + 1) // 2
+        responsive = filter(self._is_responsive, filter(self._health.is_healthy, self._pools))
+        initial_count = max(len(list(responsive)) if to_all else 0, required_count)
+        byte_count = sum(len(part) for parts in files.values() for part in parts)
+        results = await self._ask_peers(send_to_peer, initial_count, required_count, byte_count)
+        if len(results) < required_count:
+            raise UnavailableError(
+                f"{len(results)} peers stored the data, but a majority needs {required_count}"
+            )
+
+    async def fetch_file(
+        self, path: str, expected_bytes: int, is_intact: Callable[[bytes], bool]
+    ) -> bytes:
+        """Return the first intact copy. Raise `BlobNotFoundError` only if every peer lacks one."""
+        unanswered_peers = set(self._pools)
+
+        async def request_copy(peer: str) -> bytes | None:
+            if response := await self._send_request(peer, "GET", path):
+                if response.status == 200 and await asyncio.to_thread(is_intact, response.body):
+                    return response.body
+                if response.status in (200, 404):
+                    unanswered_peers.discard(peer)
+            return None
+
+        if copies := await self._ask_peers(request_copy, 1, 1, expected_bytes):
+            return copies[0]
+        if unanswered_peers:
+            raise UnavailableError(f"{path}: no answer from {', '.join(sorted(unanswered_peers))}")
+        raise BlobNotFoundError(f"{path.removeprefix('/peer/')}: no replica has an intact copy")
+
+    @contextlib.contextmanager
+    def expect_file(self, path: str, sender: str) -> Iterator[None]:
+        """Note that the peer `sender` is sending the file at `path` during the block."""
+        self._senders[path] = sender
+        self._health.load.replicated_at = time.monotonic()
+        try:
+            yield
+        finally:
+            self._senders.pop(path, None)
+
+    async def wait_for_file(self, path: str) -> None:
+        """Wait while a live peer is sending the file at `path`, which saves fetching it too."""
+        links = self._health.load.links
+        while (sender := self._senders.get(path, "")) in links and not links[sender].is_silent():
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def close(self) -> None:
+        """Cancel the requests in progress and close the connections."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(*(pool.close() for pool in self._pools.values()))
+
+    async def _ask_peers(
+        self,
+        ask_peer: Callable[[str], Coroutine[object, object, Result | None]],
+        initial_count: int,
+        required_count: int,
+        byte_count: int,
+    ) -> list[Result]:
+        """Return `required_count` results of `ask_peer` other than None, or all that there are.
+
+        Ask `initial_count` peers, and one more whenever one fails, is silent, or is late for a
+        transfer of `byte_count` bytes. Surplus requests run to their end.
+        """
+        load, spare_peers = self._health.load, self._order_peers()
+        rate = min(_LINK_SHARE * load.downloads.rate, _MAX_HEDGE_BYTES_PER_SECOND)
+        pending: set[asyncio.Task[Result | None]] = set()
+        unhedged: dict[asyncio.Task[Result | None], tuple[str, float]] = {}
+        results: list[Result] = []
+        while len(results) < required_count and (spare_peers or pending):
+            while spare_peers and len(unhedged) + len(results) < initial_count:
+                task = asyncio.create_task(ask_peer(peer := spare_peers.pop(0)))
+                unhedged[task] = peer, time.monotonic() + _HEDGE_DELAY + byte_count / rate
+                pending.add(task)
+                self._tasks.add(task)
+                task.add_done_callback(self._tasks.discard)
+            done, pending = await asyncio.wait(
+                pending, timeout=_HEDGE_DELAY / 2, return_when=asyncio.FIRST_COMPLETED
+            )
+            results += [result for task in done if (result := task.result()) is not None]
+            for task, (peer, due) in list(unhedged.items()):
+                is_impaired = load.links[peer].is_silent() or self._health.get_slow_cause(peer)
+                if task in done or is_impaired or time.monotonic() > due:
+                    del unhedged[task]
+        return results
+
+    async def _send_request(
+        self, peer: str, method: str, path: str, body: Sequence[Buffer] = ()
+    ) -> Response | None:
+        """Return the reply, or None if the peer fails."""
+        self._request_counts[peer] += 1
+        self._health.load.replicated_at = time.monotonic()
+        try:
+            pool = self._pools[peer]
+            response = await pool.send_request(method, path, body, inactivity_timeout=_PEER_TIMEOUT)
+            if response.status < 500:
+                return response
+        except OSError as error:
+            logger.debug("%s %s failed at %s: %r", method, path, peer, error)
+        finally:
+            self._request_counts[peer] -= 1
+        self._demoted_until[peer] = time.monotonic() + _DEMOTION_PERIOD
+        return None
+
+    def _order_peers(self) -> list[str]:
+        # An unresponsive peer still comes before one whose heartbeats have stopped.
+        return sorted(
+            self._health.rank_peers(),
+            key=lambda peer: (not self._health.is_healthy(peer), not self._is_responsive(peer)),
+        )
+
+    def _is_responsive(self, peer: str) -> bool:
+        is_demoted = self._demoted_until[peer] > time.monotonic()
+        is_overloaded = self._request_counts[peer] >= _MAX_PENDING_REQUESTS
+        return not (is_demoted or is_overloaded or self._health.load.links[peer].is_silent())

@@ -1,0 +1,73 @@
+"""Overload only queues: rounds commit, and banks do not upload again and again."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import time
+
+import numpy as np
+
+from fedspectra.client.participant import Participant
+from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.storage import disk
+from tests.coordinator.cluster import create_update, run_cluster
+from tests.coordinator.links import run_linked_cluster
+from tests.polling import wait_until
+
+
+@contextlib.asynccontextmanager
+async def run_first_round(cluster, banks):
+    """Let `banks` fetch version 0, and then send their updates at the same moment."""
+    barrier = asyncio.Barrier(len(banks))
+
+    async def produce_update(base):
+        await (asyncio.Event() if base.version else barrier).wait()
+        delta = {name: np.full_like(tensor, 0.1) for name, tensor in base.parameters.items()}
+        return dataclasses.replace(create_update(), delta=delta)
+
+    directories = map(cluster.get_kit_directory, banks)
+    async with asyncio.TaskGroup() as group:
+        tasks = [
+            group.create_task(Participant(kit, kit).run(produce_update)) for kit in directories
+        ]
+        yield
+        for task in tasks:
+            task.cancel()
+
+
+async def test_burst_on_slow_links_commits_without_repeated_uploads(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "fedspectra.transport")
+    banks = {f"bank-{index}": 1 for index in range(50)}
+    async with run_linked_cluster(tmp_path, banks, {"x": np.zeros(25_000, np.float32)}) as cluster:
+        for link in cluster.links:
+            link.rate = 1e6
+        async with run_first_round(cluster, banks):
+            assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
+    assert len(banks) <= caplog.text.count("uploading") <= 1.5 * len(banks)
+
+
+async def test_slow_disks_on_every_replica_commit_without_repeated_uploads(
+    tmp_path, caplog, monkeypatch
+):
+    caplog.set_level(logging.INFO, "fedspectra.transport")
+    banks, transact = {f"bank-{index}": 1 for index in range(10)}, EtcdGateway.transact
+
+    async def transact_slowly(*arguments, **options):
+        await asyncio.sleep(1.5)
+        return await transact(*arguments, **options)
+
+    async with run_cluster(tmp_path, banks, 3) as cluster:
+        monkeypatch.setattr(EtcdGateway, "transact", transact_slowly)
+        monkeypatch.setattr(disk, "sync_directory", lambda _: time.sleep(0.2))
+        async with run_first_round(cluster, banks):
+            assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
+    assert caplog.text.count("uploading") == len(banks)
+
+
+async def test_replica_stops_serving_when_the_others_commit_without_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.coordinator.health._OVERLOAD_HEARTBEAT_LIMIT", 10**6)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        replica = cluster.replicas[2]
+        replica.member.gateway.transact = lambda *_, **__: asyncio.Event().wait()
+        await wait_until(lambda: not replica.is_ready)
