@@ -18,7 +18,8 @@ def encode_delta(**tensors):
 
 
 def create_invalid_bodies():
-    valid, tensors = encode_update("a", 0), encode_tensors(create_update().delta)
+    valid = encode_update("a", 0, create_update(0.1))
+    tensors = encode_tensors(create_update().delta)
     with_note = safetensors.numpy.save(create_update().delta, {"account": "4711"})
     return {
         "tensor 'bias' has non-finite values": encode_delta(bias=np.float32([1, np.nan, 1])),

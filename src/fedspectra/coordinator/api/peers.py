@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
+import zstandard
+
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.load.links import PROBE_PATH
@@ -14,6 +16,7 @@ ROUTES = RouteTable()
 
 _BLOB_PATH = f"/peer/blobs/(?P<name>{DIGEST_PATTERN})"
 _SEGMENT_PATH = f"/peer/segments/(?P<name>{SEGMENT_PATTERN})"
+COMPRESSION_SUFFIX = r"(?P<suffix>\.zst)?"
 _MAX_FILE_BYTES = 2 * MAX_MODEL_BYTES
 
 
@@ -24,14 +27,14 @@ async def get_load_report(context: ApiContext, request: Request) -> Response:
     return create_json_response(context.replica.create_load_report())
 
 
-@ROUTES.add_route("PUT", _BLOB_PATH, "replica")
+@ROUTES.add_route("PUT", _BLOB_PATH + COMPRESSION_SUFFIX, "replica")
 async def put_blob(context: ApiContext, request: Request) -> Response:
-    return await _receive_file(context, request, context.replica.store.disk.write_blob)
+    return await receive_file(context, request, context.replica.store.disk.write_blob)
 
 
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
-    return await _receive_file(context, request, context.replica.store.disk.write_segment)
+    return await receive_file(context, request, context.replica.store.disk.write_segment)
 
 
 @ROUTES.add_route("GET", _BLOB_PATH, "replica")
@@ -62,11 +65,19 @@ async def post_etcd_method(context: ApiContext, request: Request) -> Response:
     return await context.replica.member.handle_peer_request(request)
 
 
-async def _receive_file(
-    context: ApiContext, request: Request, write_file: Callable[[str, list[bytes]], None]
+async def receive_file(
+    context: ApiContext,
+    request: Request,
+    write_file: Callable[[str, list[bytes]], None],
+    max_bytes: int = _MAX_FILE_BYTES,
 ) -> Response:
-    with context.replica.store.peers.expect_file(request.path, request.identity.name):
-        parts = await request.read_parts(_MAX_FILE_BYTES)
+    """Pass the `name` in a peer's request and its decompressed body to `write_file`."""
+    suffix = request.path_parameters.get("suffix") or ""
+    path = request.path.removesuffix(suffix)
+    with context.replica.store.peers.expect_file(path, request.identity.name):
+        parts = await request.read_parts(max_bytes)
+        if suffix:
+            parts = [await asyncio.to_thread(zstandard.decompress, b"".join(parts))]
         await asyncio.to_thread(write_file, request.path_parameters["name"], parts)
     return Response(status=204)
 

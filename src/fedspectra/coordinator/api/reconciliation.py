@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.api.peers import COMPRESSION_SUFFIX, receive_file
 from fedspectra.coordinator.http.messages import JSON_TYPE, Request, Response, create_json_response
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.coordinator.storage.totals import read_totals_file
@@ -42,11 +43,10 @@ async def get_totals_file(context: ApiContext, request: Request) -> Response:
     return Response([await _read_file(context, request.path_parameters["name"])])
 
 
-@ROUTES.add_route("PUT", f"/peer/totals/{_NAME}", "replica")
+@ROUTES.add_route("PUT", f"/peer/totals/{_NAME}{COMPRESSION_SUFFIX}", "replica")
 async def put_local_file(context: ApiContext, request: Request) -> Response:
-    disk, name = context.replica.store.disk, request.path_parameters["name"]
-    await asyncio.to_thread(disk.write_totals_file, name, await request.read_parts(_MAX_FILE_BYTES))
-    return Response(status=204)
+    write_file = context.replica.store.disk.write_totals_file
+    return await receive_file(context, request, write_file, _MAX_FILE_BYTES)
 
 
 @ROUTES.add_route("GET", f"/peer/totals/{_NAME}", "replica")

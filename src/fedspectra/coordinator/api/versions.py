@@ -90,7 +90,7 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     if request.release:
         notice["members_digest"] = context.encode_members()[1]
     headers = {MODEL_LENGTH_HEADER: str(len(model))}
-    if load.needs_admission():
+    if load.is_link_limited():
         headers[ADMISSION_HEADER] = "required"
     if client_id in replica.find_duplicate_clients():
         headers[DUPLICATE_HEADER] = "true"

@@ -16,7 +16,7 @@ PROBE_PATH = "/peer/report"
 _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 5.0
 _SILENCE_PERIOD = 0.4
-_QUEUE_DELAY_LIMIT = 0.04
+_QUEUE_DELAY_LIMIT = 0.02
 """A round trip this far above the idle link's means that packets queue or are lost."""
 _MAX_OVERDUE_PERIOD = 2.0
 """After this long, an unanswered probe means a lost peer rather than congestion."""

@@ -44,8 +44,8 @@ class LoadMonitor:
         """Return the longest recent delay of a timer in this process."""
         return max(time.monotonic() - self._sampled_at - SAMPLE_INTERVAL, 0.0, *self._loop_lags)
 
-    def needs_admission(self) -> bool:
-        """Return whether banks should ask before they upload, which costs them a round trip."""
+    def is_link_limited(self) -> bool:
+        """Return whether admission and compression are worth their round trip and CPU time."""
         return bool(self.links) and min(self.uploads.rate, self.downloads.rate) < _UNPACED_RATE
 
     def list_reports(self) -> list[LoadReport]:

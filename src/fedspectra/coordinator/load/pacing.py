@@ -14,16 +14,20 @@ _MIN_RATE = 1e5
 _MAX_RATE = 1e10
 _BURST_PERIOD = 0.05
 """Seconds' worth of bytes that may start at once."""
-_HISTORY_PERIOD = 1.0
-_MIN_EVIDENCE_PERIOD = 0.1
-_MAX_EVIDENCE_BYTES = 2e6
-"""Congestion lowers the rate only after 0.1 s' worth of bytes, or after this many."""
-_HALVING_PERIOD = 0.25
+_HISTORY_PERIOD = 3.0
+_IDLE_PERIOD = 1.0
+_FEEDBACK_DELAY = 0.4
+_TRANSFER_PERIOD = 0.15
+"""A transfer takes about this long on an idle link."""
+_MIN_EVIDENCE_PERIOD = 0.7
+_MAX_EVIDENCE_BYTES = 4e6
+"""Congestion lowers the rate only after 0.7 s' worth of bytes, or after this many."""
+_MAX_DECAY_RATE = 4.0
 _LIMITED_PERIOD = 2.0
 _RECENT_TRANSFER_COUNT = 50
-_GROWTH_ACCELERATION = 0.4
-_MAX_GROWTH_RATE = 2.0
-"""While transfers wait, the logarithm of the rate grows by up to this much per second."""
+_GROWTH_ACCELERATION = 0.06
+_MAX_GROWTH_RATE = 1.5
+"""Growth and decay are changes in the logarithm of the rate per second."""
 
 
 class Pacer:
@@ -38,14 +42,13 @@ class Pacer:
         self._credit = 0.0
         self._credited_at = 0.0
         self._history: deque[tuple[float, int]] = deque()
-        self._paused_at: float | None = None
-        self._rate_before_pause = self.rate
+        self._is_paused = False
         self._lowered_at = -math.inf
         self._waits: deque[float] = deque(maxlen=_RECENT_TRANSFER_COUNT)
 
     def is_idle(self) -> bool:
         """Return whether no transfer has started recently."""
-        return not self._history or self._history[-1][0] < time.monotonic() - _HISTORY_PERIOD
+        return not self._history or self._history[-1][0] < time.monotonic() - _IDLE_PERIOD
 
     def estimate_wait(self) -> float:
         """Return the seconds that a new transfer would wait, or 0 without recent congestion."""
@@ -81,37 +84,41 @@ class Pacer:
         that would have spread the latest transfers until now.
         """
         now, has_waited, self._has_waited = time.monotonic(), self._has_waited, False
-        if not (is_overdue or is_congested):
-            self._paused_at = None
+        self._is_paused = is_overdue or is_congested
+        if not self._is_paused:
             while self._history and self._history[0][0] < now - _HISTORY_PERIOD:
                 self._history.popleft()
             if has_waited:
                 growth_rate = self._growth_rate + _GROWTH_ACCELERATION * interval
                 self._growth_rate = min(growth_rate, _MAX_GROWTH_RATE)
                 self.rate = min(self.rate * math.exp(self._growth_rate * interval), _MAX_RATE)
-            return
-        if self._paused_at is None:
-            self._paused_at, self._rate_before_pause = now, self.rate
-        if is_congested and (throughput := self._estimate_throughput(now)):
-            floor = self._rate_before_pause / 2 ** min(
-                1 + (now - self._paused_at) / _HALVING_PERIOD, 20
-            )
-            self.rate = max(min(self.rate, throughput), floor, _MIN_RATE)
-            self._growth_rate, self._lowered_at = 0.0, now
+        elif is_congested:
+            self._lower_rate(now, interval, has_waited)
+
+    def _lower_rate(self, now: float, interval: float, has_waited: bool) -> None:
+        throughput, rate = self._estimate_throughput(now), self.rate
+        if throughput:
+            rate = max(min(rate, throughput), rate * math.exp(-_MAX_DECAY_RATE * interval))
+            self._lowered_at = now
+        if throughput or has_waited:
+            # The rate went on growing while the congestion was not yet visible.
+            self._growth_rate /= 2
+            rate *= math.exp(-self._growth_rate * _FEEDBACK_DELAY)
+        self.rate = max(rate, _MIN_RATE)
 
     def _estimate_throughput(self, now: float) -> float:
         """Return the highest mean rate from a recent transfer to `now`, or 0 without evidence."""
-        min_bytes = min(_MIN_EVIDENCE_PERIOD * self._rate_before_pause, _MAX_EVIDENCE_BYTES)
+        min_bytes = min(_MIN_EVIDENCE_PERIOD * self.rate, _MAX_EVIDENCE_BYTES)
         total_bytes, throughput = 0, 0.0
         for started_at, byte_count in reversed(self._history):
             total_bytes += byte_count
             if total_bytes >= min_bytes:
-                throughput = max(throughput, total_bytes / (now - started_at + _HALVING_PERIOD / 2))
+                throughput = max(throughput, total_bytes / (now - started_at + _TRANSFER_PERIOD))
         return throughput
 
     def _add_credit(self) -> float:
         """Credit the time since the previous call, and return the remaining debt in seconds."""
-        now, rate = time.monotonic(), self.rate if self._paused_at is None else _MIN_RATE
+        now, rate = time.monotonic(), _MIN_RATE if self._is_paused else self.rate
         self._credit = min(self._credit + rate * (now - self._credited_at), rate * _BURST_PERIOD)
         self._credited_at = now
         return -self._credit / rate

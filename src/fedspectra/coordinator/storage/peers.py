@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from typing import TypeVar
 
+import zstandard
+
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.protocol.base import Buffer
 from fedspectra.protocol.errors import StorageError, UnavailableError
@@ -42,22 +44,27 @@ class PeerFiles:
         self._senders: dict[str, str] = {}
         self._tasks: set[asyncio.Task[object]] = set()
 
-    async def send_files(self, files: Mapping[str, Sequence[Buffer]], to_all: bool) -> None:
+    async def send_files(self, files: Mapping[str, Sequence[Buffer]], is_version: bool) -> None:
         """Return once enough peers have stored `files` to form a majority with this replica.
 
-        With `to_all`, the other responsive peers receive them too. The rest fetch them later, so
-        that requests do not pile up.
+        With `is_version`, the other responsive peers receive them too, compressed if the link is
+        limited. The rest fetch them later, so that requests do not pile up.
         """
+        load, compressed = self._health.load, {}
+        if is_version and load.is_link_limited():
+            compressed = await asyncio.to_thread(_compress_files, files)
 
         async def send_to_peer(peer: str) -> bool | None:
-            requests = [self._send_request(peer, "PUT", path, files[path]) for path in files]
-            return (
-                all(each and each.status == 204 for each in await asyncio.gather(*requests)) or None
+            # Release 0.1.0, which sends no report, has no endpoint for compressed files.
+            bodies = compressed if compressed and load.links[peer].report else files
+            responses = await asyncio.gather(
+                *(self._send_request(peer, "PUT", path, bodies[path]) for path in bodies)
             )
+            return all(each and each.status == 204 for each in responses) or None
 
         required_count = (len(self._pools) + 1) // 2
         responsive = filter(self._is_responsive, filter(self._health.is_healthy, self._pools))
-        initial_count = max(len(list(responsive)) if to_all else 0, required_count)
+        initial_count = max(len(list(responsive)) if is_version else 0, required_count)
         byte_count = sum(len(part) for parts in files.values() for part in parts)
         results = await self._ask_peers(send_to_peer, initial_count, required_count, byte_count)
         if len(results) < required_count:
@@ -171,3 +178,7 @@ class PeerFiles:
         is_demoted = self._demoted_until[peer] > time.monotonic()
         is_overloaded = self._request_counts[peer] >= _MAX_PENDING_REQUESTS
         return not (is_demoted or is_overloaded or self._health.load.links[peer].is_silent())
+
+
+def _compress_files(files: Mapping[str, Sequence[Buffer]]) -> dict[str, Sequence[Buffer]]:
+    return {f"{path}.zst": [zstandard.compress(b"".join(files[path]), 1)] for path in files}

@@ -38,7 +38,7 @@ class ReplicatedStore:
         """
         await asyncio.gather(
             asyncio.to_thread(self.disk.write_segment, name, parts),
-            self.peers.send_files({f"/peer/segments/{name}": parts}, to_all=False),
+            self.peers.send_files({f"/peer/segments/{name}": parts}, is_version=False),
         )
 
     async def store_blobs(self, blobs: Mapping[Digest, bytes]) -> None:
@@ -110,7 +110,7 @@ class ReplicatedStore:
     ) -> None:
         files = {f"/peer/{kind}/{name}": [content] for name, content in contents.items()}
         await asyncio.gather(
-            self.peers.send_files(files, to_all=True),
+            self.peers.send_files(files, is_version=True),
             *(asyncio.to_thread(write, name, [content]) for name, content in contents.items()),
         )
 
