@@ -62,7 +62,7 @@ def test_deleted_last_version_is_detected(example_run):
         ({"weight": 0.5}, "bank-000 has weight 0.5"),
         ({"trust": 0.123}, "bank-000 has trust 0.123"),
         ({"clip_factor": 0.5}, "bank-000 has clip_factor"),
-        ({"account_count": 900}, "has weight"),
+        ({"account_count": 900}, "does not list the other"),
         ({"update_id": "x"}, "bank-000 has update_id 'x'"),
         ({"base_version": 2, "update_id": "bank-000:2"}, "already counted"),
         ({"base_version": 9, "update_id": "bank-000:9"}, "after the parent"),
