@@ -16,7 +16,7 @@ TIMINGS: tuple[Timing, ...] = get_args(Timing)
 
 @dataclass(frozen=True, kw_only=True)
 class FaultSettings:
-    """The corrupted banks take `modes`, `rates` and `timings` in turn, each in a random order."""
+    """The corrupted banks take `modes`, `rates` and `timings` in turn."""
 
     corrupted_share: float = 0.05
     """Share of the banks, rounded up."""
@@ -27,6 +27,8 @@ class FaultSettings:
     """Corrupt the largest banks instead of random ones."""
     shared_defect: bool = False
     """Give all corrupted banks the same fault in the same snapshots."""
+    is_shuffled: bool = True
+    """Combine the modes, rates and timings at random, instead of by their positions."""
 
     def __post_init__(self) -> None:
         if not 0 <= self.corrupted_share <= 1:
@@ -55,6 +57,8 @@ def schedule_faults(
     corrupted = candidates[:corrupted_count]
 
     def draw_indices(option_count: int) -> list[int]:
+        if not settings.is_shuffled:
+            return [index % option_count for index in range(corrupted_count)]
         balanced = np.resize(rng.permutation(option_count), corrupted_count)
         return [int(index) for index in rng.permutation(balanced)]
 
