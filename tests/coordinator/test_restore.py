@@ -1,3 +1,5 @@
+import asyncio
+import re
 import shutil
 from base64 import b64encode
 
@@ -5,13 +7,22 @@ import pytest
 
 from fedspectra.client.operator import OperatorClient
 from fedspectra.client.operator.backup import write_backup
+from fedspectra.coordinator.etcd import admission
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
+from fedspectra.coordinator.etcd.wal_segment import ENTRY_RECORD, Segment
 from fedspectra.coordinator.restore import restore_replica
-from fedspectra.protocol.errors import ConfigurationError, StorageError
+from fedspectra.coordinator.revocations import read_revoked_keys
+from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
+from fedspectra.protocol.wire import RejectedError
 from tests.coordinator.cluster import run_cluster
 from tests.polling import TIMEOUT, wait_until
+
+
+@pytest.fixture(autouse=True)
+def shorten_wait_for_silent_replicas(monkeypatch):
+    monkeypatch.setattr(admission, "SILENT_REPLICA_TIMEOUT", 1.0)
 
 
 @pytest.fixture
@@ -43,6 +54,24 @@ async def assert_restored(cluster, version, source_version):
     assert (await cluster.run_round(version, "a", "b")).version == version + 1
 
 
+async def assert_restore_is_blocked(cluster, *indices):
+    """Start the replicas `indices`, until the first reports the later data of the last."""
+    start = asyncio.create_task(cluster.start_replicas(*indices))
+    await asyncio.sleep(0)
+    member = cluster.replicas[indices[0]].member
+    await wait_until(
+        lambda: f"replica-{indices[-1] + 1} may have versions" in member.waiting_reason
+    )
+    start.cancel()
+    await cluster.stop_replicas(*indices)
+    assert not (cluster.get_data_directory(indices[-1]) / "etcd" / "discarded").exists()
+
+
+def find_etcd_file(cluster, index, pattern):
+    [path] = (cluster.get_data_directory(index) / "etcd" / "current").rglob(pattern)
+    return path
+
+
 async def test_backup_restores_empty_replicas_above_the_floor(cluster):
     await cluster.stop_replicas(0, 1, 2)
     shutil.rmtree(cluster.directory / "data")
@@ -53,7 +82,9 @@ async def test_backup_restores_empty_replicas_above_the_floor(cluster):
 
 async def test_replicas_with_data_from_before_a_restore_join_it(cluster):
     await cluster.stop_replicas(0, 1, 2)
-    await restore_replica(cluster.configs[2], 2, cluster.directory / "backup")
+    await restore_replica(
+        cluster.configs[2], 2, cluster.directory / "backup", discard_later_data=True
+    )
     await cluster.start_replicas(0, 1, 2)
     await assert_restored(cluster, version=3, source_version=1)
 
@@ -63,10 +94,93 @@ async def test_older_backup_keeps_a_revocation_that_the_replica_knows(cluster):
         await operator.revoke("b")
     await cluster.get_status()
     await cluster.stop_replicas(0, 1, 2)
-    restored = await restore_replica(cluster.configs[0], 2, cluster.directory / "backup")
+    restored = await restore_replica(
+        cluster.configs[0], 2, cluster.directory / "backup", discard_later_data=True
+    )
     assert restored.version == 1
     await cluster.start_replicas(0, 1)
     assert [bank.revoked for bank in (await cluster.get_status()).clients] == [False, True, True]
+
+
+@pytest.mark.parametrize("own_disk", ["unreadable", "empty"])
+async def test_older_backup_keeps_a_revocation_without_any_etcd_data(cluster, own_disk):
+    config, backup_directory = cluster.configs[0], cluster.directory / "backup"
+    async with open_operator(cluster) as operator:
+        key_digest = (await operator.get_enrollments())["b"].key_digest
+        await operator.revoke("b")
+    await wait_until(
+        lambda: all(key_digest in read_revoked_keys(c.data_directory) for c in cluster.configs)
+    )
+    await cluster.stop_replicas(0, 1, 2)
+    if own_disk == "unreadable":
+        shutil.rmtree(cluster.get_data_directory(1))
+        find_etcd_file(cluster, 0, "db").write_bytes(b"damaged" * 10_000)
+        with pytest.raises(InputError, match="is unreadable, and may have versions or revocations"):
+            await restore_replica(config, 2, backup_directory)
+    else:
+        shutil.rmtree(cluster.get_data_directory(0))
+        shutil.rmtree(cluster.get_data_directory(1) / "etcd")
+    await restore_replica(config, 2, backup_directory, discard_later_data=True)
+    await cluster.start_replicas(0, 1)
+    assert [bank.revoked for bank in (await cluster.get_status()).clients] == [False, True, True]
+    async with open_operator(cluster) as operator:
+        await operator.enroll("b", 10, "0" * 64)
+        with pytest.raises(RejectedError, match="was revoked"):
+            await operator.enroll("d", 10, key_digest)
+
+
+async def test_backup_does_not_replace_the_later_versions_of_a_survivor(cluster):
+    await cluster.stop_replicas(2)
+    await cluster.start_replicas(2)  # A ready replica has every blob.
+    await cluster.stop_replicas(0, 1, 2)
+    for index in (0, 1):
+        shutil.rmtree(cluster.get_data_directory(index))
+    await restore_replica(cluster.configs[0], 10, cluster.directory / "backup")
+    await assert_restore_is_blocked(cluster, 0, 1, 2)
+    await restore_replica(cluster.configs[2], 10, None)
+    await cluster.start_replicas(0, 1, 2)
+    await assert_restored(cluster, version=11, source_version=2)
+
+
+async def test_late_replica_keeps_the_versions_that_a_restore_lacks(cluster):
+    await cluster.stop_replicas(0, 1, 2)
+    for index in (0, 1):
+        shutil.rmtree(cluster.get_data_directory(index))
+    await restore_replica(cluster.configs[0], 10, cluster.directory / "backup")
+    await cluster.start_replicas(0, 1)
+    await assert_restore_is_blocked(cluster, 2)
+
+
+async def test_longer_log_without_a_later_version_does_not_block_a_restore(cluster):
+    await cluster.stop_replicas(0)
+    await cluster.start_replicas(0)  # A ready replica has every blob.
+    await cluster.stop_replicas(0)
+    await cluster.get_status()
+    await cluster.stop_replicas(1, 2)
+    for version_floor in (4, 5):
+        await restore_replica(cluster.configs[0], version_floor, None)
+    await cluster.start_replicas(0, 1, 2)
+    assert (await cluster.get_status()).head.version == 6
+
+
+@pytest.mark.parametrize("damage", ["zeroed entries", "flipped bit", "lagging commit index"])
+async def test_survivor_restores_its_latest_version_from_the_database_or_the_log(cluster, damage):
+    await cluster.stop_replicas(0)
+    await cluster.start_replicas(0)  # A ready replica has every blob.
+    await asyncio.sleep(1)  # etcd commits its database every 100 ms.
+    await cluster.stop_replicas(0, 1, 2)
+    segment = Segment(find_etcd_file(cluster, 0, "*.wal"))
+    content = bytearray(segment.content)
+    if damage == "zeroed entries":
+        content[segment.offsets[segment.list_frames(ENTRY_RECORD, 0)[-4]] :] = bytes(4096)
+    elif damage == "flipped bit":
+        content[content.index(b"heartbeats")] ^= 1
+    else:
+        head_offset = re.search(rb'"header":\{[^{]*"version":2', content).start()
+        content[min(each for each in segment.offsets if each > head_offset) :] = bytes(4096)
+        find_etcd_file(cluster, 0, "db").unlink()
+    segment.path.write_bytes(content)
+    assert (await restore_replica(cluster.configs[0], 5, None)).version == 2
 
 
 async def test_damaged_past_head_does_not_prevent_a_restore(cluster):
@@ -110,6 +224,8 @@ async def test_survivor_without_the_latest_files_restores_its_newest_complete_ve
         await restore_replica(cluster.configs[0], 1, None)
     assert (await restore_replica(cluster.configs[0], 2, None)).version == 1
     assert "versions 2 to 2 are dropped" in caplog.text
+    await assert_restore_is_blocked(cluster, 0, 1)
+    shutil.rmtree(cluster.get_data_directory(1))
     await cluster.start_replicas(0, 1)
     await assert_restored(cluster, version=3, source_version=1)
 
@@ -123,10 +239,12 @@ async def test_refused_restore_leaves_the_cluster_as_it_was(cluster):
     for source in (None, backup_directory):
         with pytest.raises(ConfigurationError, match="floor is 1, but the data has version 2"):
             await restore_replica(config, 1, source)
+    with pytest.raises(InputError, match=r"ends at version 1, but .* has version 2"):
+        await restore_replica(config, 10, backup_directory)
     shutil.rmtree(config.data_directory / "blobs")
     next((backup_directory / "blobs").iterdir()).write_bytes(b"damaged")
     with pytest.raises(StorageError, match="missing or damaged"):
-        await restore_replica(config, 10, backup_directory)
+        await restore_replica(config, 10, backup_directory, discard_later_data=True)
     await cluster.start_replicas(0, 1, 2)
     assert (await cluster.get_status()).head.version == 2
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import ssl
 import sys
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ import numpy as np
 import uvloop
 
 from fedspectra.client.participant import Participant
+from fedspectra.pki.keys import CertificateError
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import RejectedError
@@ -94,6 +96,8 @@ class Load:
             except RejectedError as error:
                 if error.code != "forbidden":
                     raise
+            except (CertificateError, ssl.SSLError):
+                pass  # The kit has a new key, and its certificate follows.
             await asyncio.sleep(RESTART_DELAY)
 
 

@@ -7,6 +7,7 @@ import time
 import numpy as np
 
 from fedspectra.client.operator import OperatorClient
+from fedspectra.client.operator.certificates import enroll_bank, write_request
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import encode_update
 from tests.faults.cluster import Cluster, ClusterSettings, create_policy
@@ -76,12 +77,15 @@ async def read_waiting_round(cluster: Cluster) -> dict:
 
 
 async def change_account_count(cluster: Cluster, client: str, account_count: int) -> None:
-    """Enroll one of the cluster's banks with `account_count` accounts, or revoke it with 0."""
+    """Set a bank's `account_count`, or revoke it with 0. A revoked bank gets a new key."""
     start = time.monotonic()
     async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
-        if account_count:
-            key_digest = (await operator.get_enrollments())[client].key_digest
-            await operator.enroll(client, account_count, key_digest)
-        else:
+        if not account_count:
             await operator.revoke(client)
+        elif (enrollment := (await operator.get_enrollments())[client]).revoked:
+            kit = cluster.directory / "kits" / "banks" / client
+            write_request(kit, new_key=True)
+            await enroll_bank(operator, client, kit / "request.pem", account_count, kit)
+        else:
+            await operator.enroll(client, account_count, enrollment.key_digest)
     cluster.history.write_event(EnrollmentChange(client, account_count, start, time.monotonic()))

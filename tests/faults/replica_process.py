@@ -66,6 +66,29 @@ class UnreliableTransactions:
         return transact_unreliably
 
 
+class EtcdCrashLoop:
+    """Kills the etcd child, and each later one after a random part of `max_lifetime` seconds."""
+
+    def __init__(self) -> None:
+        self._max_lifetime: float | None = None
+        self._process = None
+        replace_function("fedspectra.coordinator.etcd.process:_start_process", self._wrap_start)
+
+    def set_max_lifetime(self, max_lifetime: float | None) -> None:
+        self._max_lifetime = max_lifetime
+        if max_lifetime is not None and self._process:
+            self._process.kill()
+
+    def _wrap_start(self, start_process):
+        def start_and_kill_process(*arguments):
+            self._process = process = start_process(*arguments)
+            if (max_lifetime := self._max_lifetime) is not None:
+                asyncio.get_running_loop().call_later(random.uniform(0, max_lifetime), process.kill)
+            return process
+
+        return start_and_kill_process
+
+
 def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     proxy_ports, seeded_bug = json.loads(options)
@@ -80,6 +103,7 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
     serve_commands(
         {
             "arm_failpoint": failpoints.arm_failpoint,
+            "crash_etcd": EtcdCrashLoop().set_max_lifetime,
             "skew_clock": SkewedClock().set_offset,
             "impair_transactions": UnreliableTransactions().set_probability,
         }

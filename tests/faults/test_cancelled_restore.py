@@ -18,7 +18,7 @@ async def test_versions_committed_after_a_restore_cancel_it(tmp_path, killed_cou
         _, backup_option = await restores.take_backup_and_stop(cluster, random)
         restored, *others = random.sample(cluster.replicas, len(cluster.replicas))
         floor = await restores.choose_version_floor(cluster, random)
-        await restores.restore_replica(restored, floor, backup_option)
+        await restores.restore_replica(restored, floor, backup_option, restores.DISCARD_OPTION)
         for replica in others:
             await replica.start()
         await cluster.wait_for_commits()

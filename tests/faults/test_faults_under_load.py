@@ -12,7 +12,7 @@ from tests.faults.workload import create_parameters
 @pytest.mark.parametrize("group", FAULT_GROUPS)
 async def test_promises_hold_under_faults(tmp_path, group, replica_count):
     settings = ClusterSettings(
-        replica_count=replica_count, uses_proxies=group in ("network", "overlap")
+        replica_count=replica_count, uses_proxies=group in ("network", "overlap", "crash_loop")
     )
     random = Random(replica_count)
     async with run_cluster(tmp_path, settings) as cluster:

@@ -1,11 +1,13 @@
-"""Versions commit after a restore on a silent replica, and then one disk fails."""
+"""Versions commit after a restore on a silent replica, and then disks fail."""
 
+import asyncio
 from random import Random
 
 from tests.faults.cluster import Cluster, ClusterSettings, run_cluster
 from tests.faults.injection import restores
-from tests.faults.injection.targets import kill_all
+from tests.faults.injection.targets import OUTAGE_DURATION, kill_all
 from tests.faults.load import Workload
+from tests.faults.manual_rounds import SEAL_DELAY
 from tests.faults.replica import Replica
 
 
@@ -13,7 +15,7 @@ async def stop_all_and_restore(cluster: Cluster, replica: Replica) -> None:
     random = Random(0)
     _, backup_option = await restores.take_backup_and_stop(cluster, random)
     floor = await restores.choose_version_floor(cluster, random)
-    await restores.restore_replica(replica, floor, backup_option)
+    await restores.restore_replica(replica, floor, backup_option, restores.DISCARD_OPTION)
 
 
 async def commit_on_three_replicas(cluster: Cluster) -> None:
@@ -92,3 +94,37 @@ async def test_rolled_back_voter_does_not_activate_a_restore_that_precedes_commi
         )
         assert "rejoining" not in read_new_log()
         await assert_no_version_is_lost(cluster)
+
+
+async def test_leftover_restore_keeps_the_survivors_versions_after_a_majority_is_lost(tmp_path):
+    async with run_cluster(tmp_path, ClusterSettings(replica_count=5)) as cluster:
+        restored, *others = cluster.replicas
+        await cluster.start_load(Workload())
+        await stop_all_and_restore(cluster, restored)
+        for replica in others:
+            await replica.start()
+        await cluster.wait_for_commits(3)
+        await kill_all(cluster.loads)
+        await asyncio.sleep(SEAL_DELAY)
+        # A replica that has become ready has every version that had committed before its start.
+        survivor = others[-1]
+        await survivor.kill()
+        await survivor.start()
+        await cluster.wait_until_ready(survivor)
+        kept_version = await cluster.observer.read_latest_version(survivor.name)
+        await kill_all(others)
+        for replica in others[:2]:
+            await replica.destroy()
+        for replica in cluster.replicas:
+            await replica.start()
+        await cluster.wait_until(
+            "a replica refuses the restore",
+            lambda: any(
+                "that the restore lacks" in r.log_path.read_text() for r in cluster.replicas
+            ),
+        )
+        with cluster.expect_outage():
+            await asyncio.sleep(OUTAGE_DURATION)
+        await kill_all(cluster.replicas)
+        await restores.run_restore(cluster, survivor, kept_version + 100, kept_version)
+        assert await cluster.check_promises() == []

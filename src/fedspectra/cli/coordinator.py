@@ -69,6 +69,13 @@ def restore_cluster(
         Path | None,
         typer.Option(help="Directory of `fedspectra backup`.", show_default="the replica's data"),
     ] = None,
+    discard_later_data: Annotated[
+        bool,
+        typer.Option(
+            "--discard-later-data",
+            help="Drop the later versions that the stopped replicas hold now.",
+        ),
+    ] = False,
     data_directory: DataDirectoryOption = None,
     etcd_binary: EtcdBinaryOption = None,
 ) -> None:
@@ -79,7 +86,9 @@ def restore_cluster(
     from fedspectra.coordinator.restore import restore_replica
 
     config = load_replica_config(kit_directory, data_directory, etcd_binary)
-    restored = asyncio.run(restore_replica(config, version_floor, backup))
+    restored = asyncio.run(
+        restore_replica(config, version_floor, backup, discard_later_data=discard_later_data)
+    )
     print(
         f"Restored version {restored.version}. Start {config.name}, then the other replicas; "
         f"they publish it as version {version_floor + 1}. "

@@ -40,12 +40,15 @@ def call_operator(
 
 def request_certificate(
     kit_directory: Annotated[Path, typer.Argument(help="Directory of the bank's start-up kit.")],
+    new_key: Annotated[
+        bool, typer.Option("--new-key", help="Replace the kit's key, as after a revocation.")
+    ] = False,
 ) -> None:
     """Create a bank's private key and the certificate request to send to the operator."""
     from fedspectra.client.operator.certificates import write_request
     from fedspectra.pki import layout
 
-    key_digest = write_request(kit_directory)
+    key_digest = write_request(kit_directory, new_key=new_key)
     print(f"Send {kit_directory / layout.REQUEST} to the operator. Key digest: {key_digest}")
     print(f"Copy the files that the operator returns into {kit_directory}.")
 

@@ -30,8 +30,7 @@ async def find_audit_record(gateway: EtcdGateway, operation_id: str) -> AuditRec
 
 
 async def read_audit_log(gateway: EtcdGateway) -> tuple[AuditRecord, ...]:
-    """Return every record, in commit order."""
-    await gateway.write_barrier()
+    """Return every record that the member has applied, in commit order."""
     return _decode_records((await gateway.read_range(_AUDIT_PREFIX, prefix=True)).items)
 
 

@@ -1,11 +1,12 @@
 """The rules for changing a bank's enrollment. Pure functions."""
 
-from collections.abc import Mapping
+import re
+from collections.abc import Collection, Iterable, Mapping
 
-from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment, validate_name
-from fedspectra.protocol.operator import AuditAction
+from fedspectra.protocol.operator import AuditAction, AuditRecord
 from fedspectra.protocol.wire import RejectedError
 
 MAX_BANK_COUNT = 1000
@@ -13,9 +14,20 @@ MAX_ACCOUNT_COUNT = 2**32 - 1
 MAX_BANK_CODE_COUNT = 256
 MAX_BANK_CODE_LENGTH = 64
 
+_KEY_PREFIX = "key "
+
+
+def find_revoked_keys(audit_log: Iterable[AuditRecord]) -> dict[Digest, ClientId]:
+    """Return the digest of each key that `audit_log` revokes, with the bank that had it."""
+    records = (record for record in audit_log if record.action == "revoke")
+    return {record.detail.removeprefix(_KEY_PREFIX): record.subject for record in records}
+
 
 def validate_enrollment(
-    client_id: ClientId, enrollment: Enrollment, enrollments: Mapping[ClientId, Enrollment]
+    client_id: ClientId,
+    enrollment: Enrollment,
+    enrollments: Mapping[ClientId, Enrollment],
+    revoked_keys: Collection[Digest],
 ) -> None:
     """Raise InputError unless `enrollment` may be stored for `client_id` beside `enrollments`."""
     validate_name(client_id)
@@ -24,8 +36,21 @@ def validate_enrollment(
             f"bank {client_id!r} has account count {enrollment.account_count}; "
             f"use 1 to {MAX_ACCOUNT_COUNT}."
         )
+    if not re.fullmatch("[0-9a-f]{64}", enrollment.key_digest):
+        raise InputError(
+            f"bank {client_id!r} has key digest {enrollment.key_digest!r}; "
+            "use 64 hexadecimal digits."
+        )
     if enrollment.revoked:
         return
+    if enrollment.key_digest in revoked_keys or any(
+        other.revoked and other.key_digest == enrollment.key_digest
+        for other in enrollments.values()
+    ):
+        raise InputError(
+            f"key {enrollment.key_digest} was revoked, and cannot be enrolled again. The bank "
+            "creates another with `fedspectra request-certificate --new-key`."
+        )
     others = {name: e for name, e in enrollments.items() if name != client_id and not e.revoked}
     if len(others) >= MAX_BANK_COUNT:
         raise InputError(
@@ -71,7 +96,7 @@ def check_change_order(client_id: ClientId, current: Enrollment | None, new: Enr
 def describe_change(current: Enrollment | None, new: Enrollment) -> tuple[AuditAction, str]:
     """Return the action and the detail for the audit log."""
     if new.revoked:
-        return "revoke", f"key {new.key_digest}"
+        return "revoke", _KEY_PREFIX + new.key_digest
     if current and new.baseline_acceptance_count > current.baseline_acceptance_count:
         return "accept-baseline", f"acceptance {new.baseline_acceptance_count}"
     codes = f", bank codes {' '.join(new.bank_codes)}" if new.bank_codes else ""

@@ -16,6 +16,7 @@ from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
 from fedspectra.coordinator.restore import load_genesis
+from fedspectra.coordinator.revocations import RevocationMirror
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.status import describe_round
 from fedspectra.coordinator.storage.chain import VersionChain
@@ -91,6 +92,9 @@ class Replica:
                 tasks.create_task(transfer_leadership_while_slow(self.member, self.health))
                 while not self.metadata.is_initialized:
                     await _retry_until_done("initializing the cluster", self._initialize_cluster)
+                revocations = RevocationMirror(self.config, self.member.gateway, self.metadata)
+                await _retry_until_done("checking revocations", revocations.repeat_lost_revocations)
+                tasks.create_task(revocations.run())
                 tasks.create_task(self._follow_head())
                 await _retry_until_done("catching up", self._repairer.catch_up)
                 self.is_caught_up = True

@@ -78,6 +78,21 @@ async def test_new_key_needs_a_revocation_and_does_not_revive_the_old_key(cluste
         await cluster.request("b", "GET", "/v1/versions/latest/model")
 
 
+async def test_revoked_key_stays_refused_under_any_id(cluster, operator):
+    leaked_digest = (await operator.get_enrollments())["b"].key_digest
+    await operator.revoke("b")
+    for client_id in ("b", "c"):
+        with pytest.raises(RejectedError, match=r"was revoked.*--new-key"):
+            await operator.enroll(client_id, 41, write_request(cluster.get_kit_directory("b")))
+    write_request(cluster.get_kit_directory("b"), new_key=True)
+    await enroll_new_key(cluster, operator, "b", 41)
+    assert (await cluster.request("b", "GET", "/v1/versions/latest/model")).status == 200
+    await operator.revoke("b")
+    for client_id in ("b", "c"):
+        with pytest.raises(RejectedError, match="was revoked"):
+            await operator.enroll(client_id, 41, leaked_digest)
+
+
 async def test_delayed_change_cannot_undo_a_revocation(cluster, operator):
     enrollment = (await operator.get_enrollments())["b"]
     resized = msgspec.structs.replace(enrollment, account_count=50, change_count=1)

@@ -11,7 +11,7 @@ def write_binary(directory, output):
     return path
 
 
-@pytest.mark.parametrize("version", ["3.4.22", "3.5.6", "3.6.0"])
+@pytest.mark.parametrize("version", ["3.4.22", "3.5.6", "3.5.37"])
 def test_production_accepts_a_release_without_known_data_loss(tmp_path, monkeypatch, version):
     binary = write_binary(tmp_path, f"etcd Version: {version}")
     monkeypatch.setenv("PATH", str(tmp_path))
@@ -24,6 +24,14 @@ def test_older_release_is_for_a_local_cluster_only(tmp_path, version, minimum):
     with pytest.raises(ConfigurationError, match=f"is etcd {version}; the minimum is {minimum}"):
         find_etcd_binary(binary)
     assert find_etcd_binary(binary, is_local=True) == binary
+
+
+@pytest.mark.parametrize("version", ["3.3.27", "3.6.0", "3.7.4", "4.0.0"])
+@pytest.mark.parametrize("is_local", [False, True])
+def test_release_line_with_an_unchecked_wal_format_is_refused(tmp_path, version, is_local):
+    binary = write_binary(tmp_path, f"etcd Version: {version}")
+    with pytest.raises(ConfigurationError, match=r"checked only for 3\.4 and 3\.5.*3\.5\.37"):
+        find_etcd_binary(binary, is_local=is_local)
 
 
 def test_only_a_local_cluster_uses_the_cached_installation(tmp_path, monkeypatch):

@@ -6,13 +6,14 @@ import re
 import pytest
 
 from fedspectra.coordinator.etcd import storage, verification
+from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.membership import list_members
 from fedspectra.coordinator.etcd.operations import append_checksum
-from fedspectra.coordinator.etcd.verification import InvalidDataError
 from fedspectra.protocol.errors import ConfigurationError
 from tests.coordinator.etcd.member_cluster import MemberCluster
+from tests.polling import wait_until
 
 # Several election timeouts: long enough for an unsafe quorum to form if it were allowed to.
 OBSERVATION_SECONDS = 4
@@ -112,7 +113,9 @@ async def test_damaged_value_is_never_served(cluster, pattern, keep_checksum_val
     await assert_value_everywhere(cluster, "key", b"original value")
 
 
-async def test_damaged_leader_does_not_outvote_the_intact_member_through_a_snapshot(cluster):
+async def test_damaged_leader_does_not_outvote_the_intact_member_through_a_snapshot(
+    cluster, caplog
+):
     await cluster.stop_members(2)
     await cluster.write_key(0, "key", b"original value")
     # etcd keeps 5,000 entries before its latest snapshot, so member 2 will need that snapshot.
@@ -126,19 +129,78 @@ async def test_damaged_leader_does_not_outvote_the_intact_member_through_a_snaps
     damage_value(cluster, leader, "db")
     cluster.start_members(0, 1, 2)
     await assert_value_everywhere(cluster, "key", b"original value")
+    assert "restarting the etcd member: etcd key" not in caplog.text
 
 
-async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster, tmp_path):
-    member_ids = await get_member_ids(cluster)
-    await cluster.stop_members(2)
-    wrapper, full_marker = tmp_path / "etcd", tmp_path / "full"
+def install_failure_switch(cluster, index, command):
+    """Return a path. While it exists, a shell runs `command` before each etcd of the member."""
+    wrapper, marker = cluster.directory / f"etcd-{index}", cluster.directory / f"failing-{index}"
     wrapper.write_text(
-        f"#!/bin/sh\n[ -e {full_marker} ] && ulimit -f 0\n"
-        f'exec {cluster.configs[2].etcd_binary} "$@"\n'
+        f"#!/bin/sh\n[ -e {marker} ] && {{ {command}; }}\n"
+        f'exec {cluster.configs[index].etcd_binary} "$@"\n'
     )
     wrapper.chmod(0o755)
-    full_marker.touch()
-    cluster.configs[2] = dataclasses.replace(cluster.configs[2], etcd_binary=wrapper)
+    marker.touch()
+    cluster.configs[index] = dataclasses.replace(cluster.configs[index], etcd_binary=wrapper)
+    return marker
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["kill -9 $$", "echo 'panic: a bug' >&2; exit 2", "echo 'panic: bbolt' >&2; exit 2"],
+    ids=["signal", "panic", "false damage report"],
+)
+async def test_start_failures_do_not_let_a_stale_pair_erase_a_write(cluster, command):
+    await cluster.stop_members(1)
+    cluster.save_disk(1)
+    cluster.start_members(1)
+    await cluster.wait_until_ready()
+    await cluster.stop_members(2)
+    for key in ("key", "later", "latest"):
+        await cluster.write_key(0, key, b"acknowledged")
+    await cluster.stop_members(0, 1)
+    cluster.roll_back_disk(1)
+    marker = install_failure_switch(cluster, 0, command)
+    cluster.start_members(0, 1, 2)
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    assert not any(member.has_leader for member in cluster.members.values())
+    marker.unlink()
+    if "bbolt" in command:
+        await cluster.stop_members(0)
+        cluster.start_members(0)
+    await assert_value_everywhere(cluster, "key", b"acknowledged")
+
+
+async def test_voter_recovers_from_start_failures_while_another_member_is_replaced(cluster):
+    await cluster.write_key(0, "key", b"value")
+    await cluster.stop_members(2)
+    cluster.wipe_disk(2)
+    markers = [install_failure_switch(cluster, index, "kill -9 $$") for index in (1, 2)]
+    cluster.start_members(2)
+    gateway = cluster.members[0].gateway
+    while not any(m.is_learner for m in await cluster.retry_request(lambda: list_members(gateway))):
+        pass
+    await cluster.stop_members(1)
+    cluster.start_members(1)
+    await asyncio.sleep(OBSERVATION_SECONDS / 2)
+    for marker in markers:
+        marker.unlink()
+    await assert_value_everywhere(cluster, "key", b"value")
+
+
+async def test_damaged_state_files_do_not_start_a_new_cluster(cluster):
+    await cluster.stop_members(0, 1, 2)
+    for config in cluster.configs:
+        (config.data_directory / "etcd" / "current" / "state").write_text("damaged")
+    cluster.start_members(0, 1, 2)
+    expected = "replica-1, replica-2, replica-3 is damaged"
+    await wait_until(lambda: all(expected in m.waiting_reason for m in cluster.members.values()))
+
+
+async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster):
+    member_ids = await get_member_ids(cluster)
+    await cluster.stop_members(2)
+    full_marker = install_failure_switch(cluster, 2, "ulimit -f 0")
     cluster.start_members(2)
     await cluster.write_key(0, "key", b"value")
     await asyncio.sleep(OBSERVATION_SECONDS)

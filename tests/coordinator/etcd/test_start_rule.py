@@ -4,15 +4,9 @@ from itertools import combinations, combinations_with_replacement, product
 
 import pytest
 
-from fedspectra.coordinator.etcd.start_rule import (
-    NO_LOG,
-    MemberStatus,
-    can_bootstrap,
-    can_start,
-    select_epoch,
-)
-from fedspectra.coordinator.etcd.storage import EpochTerm
-from fedspectra.coordinator.etcd.wal import LogPosition
+from fedspectra.coordinator.etcd.start_rule import can_bootstrap, can_start, find_blocking_members
+from fedspectra.coordinator.etcd.status import MemberStatus
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
 
 TERM = 2
 
@@ -108,62 +102,11 @@ def test_bootstrap_needs_every_replica_to_be_without_history():
     assert not can_bootstrap({**statuses, "c": MemberStatus(epoch=1)}, "abc")
 
 
-RESTORED = MemberStatus(epoch=1, replaced_term=EpochTerm(0, TERM), position=LogPosition(TERM, 1))
-STOPPED = MemberStatus(position=LogPosition(TERM, 9))
-RESUMED = MemberStatus(position=LogPosition(TERM + 1, 10))
-RUNNING = MemberStatus(is_voting=True, has_leader=True)
-EMPTY = MemberStatus()
-
-
-def select_among(statuses, replica_count):
-    return select_epoch({str(index): each for index, each in enumerate(statuses)}, replica_count)
-
-
-@pytest.mark.parametrize("replica_count", [3, 5])
-def test_restore_never_replaces_a_majority_that_has_resumed(replica_count):
-    """The restored disk is one lost disk, so with 5 replicas another one may be empty."""
-    minority = replica_count // 2
-    for others in product([STOPPED, RESUMED, RUNNING], repeat=replica_count - 1):
-        if others.count(STOPPED) >= minority:
-            continue
-        for empty_count in range(minority):
-            statuses = [RESTORED, *[EMPTY] * empty_count, *others[empty_count:]]
-            for answering in iter_subsets(range(replica_count)):
-                assert select_among([statuses[i] for i in answering], replica_count) == 0, statuses
-
-
-@pytest.mark.parametrize("replica_count", [3, 5])
-def test_either_cluster_can_form_once_all_replicas_answer(replica_count):
-    for others in product([RESTORED, STOPPED, RESUMED, RUNNING, EMPTY], repeat=replica_count - 1):
-        later_count = others.count(RESUMED) + others.count(RUNNING)
-        can_resume = later_count > 0 and later_count + others.count(STOPPED) > replica_count // 2
-        assert select_among([RESTORED, *others], replica_count) == (0 if can_resume else 1), others
-
-
-def test_restore_on_an_empty_disk_needs_a_majority_without_data():
-    restored = MemberStatus(epoch=1, replaced_term=EpochTerm(0, 0), position=LogPosition(TERM, 1))
-    assert select_among([restored, STOPPED, STOPPED], 3) == 0
-    assert select_among([restored, STOPPED, EMPTY], 3) == 1
-
-
-def test_data_from_before_a_confirmed_restore_counts_as_lost():
-    confirmed = MemberStatus(epoch=1, position=LogPosition(TERM, 1))
-    assert select_among([confirmed, RESUMED, RUNNING], 3) == 1
-    restored = MemberStatus(epoch=2, replaced_term=EpochTerm(0, 0), position=LogPosition(TERM, 1))
-    assert select_among([restored, confirmed, RESUMED], 3) == 2
-
-
-def test_rolled_back_disk_does_not_hide_a_majority_that_has_resumed():
-    statuses = [RESTORED, STOPPED, STOPPED, RESUMED, RESUMED]
-    for answering in iter_subsets(range(5)):
-        assert select_among([statuses[index] for index in answering], 5) == 0
-
-
-def test_restore_without_a_remaining_log_gives_way():
-    joining = MemberStatus(epoch=1, replaced_term=EpochTerm(0, TERM))
-    assert select_among([EMPTY, joining, STOPPED, STOPPED, STOPPED], 5) == 0
-
-
-def test_later_of_two_restores_takes_effect():
-    later = MemberStatus(epoch=2, replaced_term=EpochTerm(0, TERM), position=LogPosition(TERM, 1))
-    assert select_among([RESTORED, later, STOPPED], 3) == 2
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+def test_member_that_reaches_all_others_can_complete_a_quorum(names):
+    """Whatever the logs, stopping the blocking members admits it and leaves a majority voting."""
+    for lengths in product((1, 2, 3), repeat=len(names)):
+        logs, running = dict(zip(names, lengths, strict=True)), set(names[1:])
+        running -= set(find_blocking_members("a", create_statuses(logs, running, names), names))
+        assert len(running) >= len(names) // 2
+        assert can_start("a", create_statuses(logs, running, names), names)

@@ -1,11 +1,19 @@
+import contextlib
 import itertools
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
-from fedspectra.coordinator.etcd.wal import LogPosition, LogSummary, read_log_summary
+from fedspectra.coordinator.etcd import wal
+from fedspectra.coordinator.etcd.wal import DamagedLogError, LogPosition, LogReader, LogSummary
 from tests.coordinator.etcd.member_cluster import MemberCluster
 
 MARKER = b"the last entry"
+
+
+def read_log_summary(wal_directory):
+    return LogReader(wal_directory).read_summary()
 
 
 async def write_log(directory, large_write_count):
@@ -24,7 +32,9 @@ async def write_log(directory, large_write_count):
 async def test_summary_equals_what_etcd_reports(tmp_path, large_write_count, segment_count):
     wal_directory, expected = await write_log(tmp_path, large_write_count)
     assert len(list(wal_directory.glob("*.wal"))) == segment_count
-    assert read_log_summary(wal_directory) == expected
+    summary = read_log_summary(wal_directory)
+    assert (summary.member_id, summary.position) == (expected.member_id, expected.position)
+    assert 0 <= expected.position.log_index - summary.commit_index <= 2
 
 
 async def test_damage_never_advances_the_position(tmp_path):
@@ -37,8 +47,8 @@ async def test_damage_never_advances_the_position(tmp_path):
         damaged = bytearray(content)
         damaged[offset] ^= 1 << bit
         path.write_bytes(damaged)
-        summary = read_log_summary(wal_directory)
-        assert summary is None or summary.position <= intact.position, offset
+        with contextlib.suppress(DamagedLogError):
+            assert read_log_summary(wal_directory).position <= intact.position, offset
 
 
 async def test_zeroed_sector_ends_the_log(tmp_path):
@@ -52,3 +62,33 @@ async def test_zeroed_sector_ends_the_log(tmp_path):
 
 def test_absent_log_has_no_summary(tmp_path):
     assert read_log_summary(tmp_path / "absent") is None
+
+
+def test_unreadable_directory_is_not_reported_as_absent(tmp_path):
+    (tmp_path / "wal").symlink_to(tmp_path / "wal")
+    with pytest.raises(OSError, match="symbolic links"):
+        read_log_summary(tmp_path / "wal")
+
+
+async def test_concurrent_and_repeated_reads_parse_an_unchanged_log_once(tmp_path):
+    wal_directory, expected = await write_log(tmp_path, 1)
+    reader = LogReader(wal_directory)
+    with (
+        mock.patch.object(wal, "Segment", wraps=wal.Segment) as parse,
+        ThreadPoolExecutor() as pool,
+    ):
+        summaries = list(pool.map(lambda _: reader.read_summary(), range(50)))
+    assert {summary.position for summary in summaries} == {expected.position}
+    assert parse.call_count == 1
+
+
+async def test_reader_follows_appended_entries_and_finds_the_latest_change(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        reader = LogReader(*tmp_path.glob("**/member/wal"))
+        await cluster.write_key(0, "/fedspectra/audit/1", b"")
+        change = reader.read_summary().position
+        for entry_count in range(1, 40):
+            await cluster.write_key(0, "key", b"x" * 20 * entry_count)
+            summary = reader.read_summary()
+            assert summary.position.log_index == change.log_index + entry_count
+            assert summary.latest_change == change

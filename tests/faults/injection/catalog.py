@@ -12,7 +12,7 @@ from random import Random
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.failpoints import ACCEPT_STEPS, CLIENT_STEPS, COMMIT_STEPS
-from tests.faults.injection import combinations, crashes, disks, messages, restores
+from tests.faults.injection import combinations, crash_loops, crashes, disks, messages, restores
 
 Fault = Callable[[Cluster, Random], Awaitable[None]]
 
@@ -68,6 +68,7 @@ FAULT_GROUPS = {
         messages.reset_connections,
         messages.lose_and_duplicate_messages,
         messages.lose_and_delay_transactions,
+        messages.restart_beside_cut_link,
     ),
     "restart": _name_faults(
         crashes.kill_minority,
@@ -94,6 +95,11 @@ FAULT_GROUPS = {
     ),
     "overlap": _name_faults(
         combinations.overlap_faults, combinations.change_enrollment, combinations.roll_back_model
+    ),
+    "crash_loop": _name_faults(
+        crash_loops.crash_etcd_of_minority,
+        (crash_loops.crash_etcd_beside_outdated_majority, "rollback+wipe"),
+        crash_loops.overlap_etcd_crashes,
     ),
     "restore": _name_faults(
         *((restores.restore_backup, state) for state in ("empty", "intact")),

@@ -12,6 +12,7 @@ from tests.faults.injection.targets import (
     kill_all,
     split_replicas,
 )
+from tests.faults.replica import Replica
 
 
 async def roll_back_disk(cluster: Cluster, random: Random) -> None:
@@ -57,11 +58,11 @@ async def destroy_minority(cluster: Cluster, random: Random) -> None:
     await cluster.wait_for_commits()
 
 
-async def start_outdated_majority(damage: str, cluster: Cluster, random: Random) -> None:
-    """The sequence in which plain etcd erases an acknowledged write.
+async def create_outdated_majority(damage: str, cluster: Cluster, random: Random) -> list[Replica]:
+    """Kill every replica, and return a majority that lacks the latest commits.
 
-    A minority misses some commits. Then the others die, some of them lose those commits too, and
-    these start together with the minority. With 3 replicas only the first of `damage` applies.
+    A minority misses some commits. Then the others die, and some of them lose those commits too.
+    With 3 replicas only the first of `damage` applies.
     """
     behind, current = split_replicas(cluster, random)
     damages = dict(zip(current[: len(behind)], damage.split("+"), strict=False))
@@ -73,10 +74,16 @@ async def start_outdated_majority(damage: str, cluster: Cluster, random: Random)
     await kill_all(current)
     for replica, kind in damages.items():
         await (replica.roll_back_disk() if kind == "rollback" else replica.destroy())
+    return [*damages, *behind]
+
+
+async def start_outdated_majority(damage: str, cluster: Cluster, random: Random) -> None:
+    """The sequence in which plain etcd erases an acknowledged write."""
+    outdated = await create_outdated_majority(damage, cluster, random)
     with cluster.expect_outage():
-        for replica in (*damages, *behind):
+        for replica in outdated:
             await replica.start()
-        for replica in (*damages, *behind):
+        for replica in outdated:
             await cluster.observer.request(replica.name, "/healthz")
         await asyncio.sleep(OUTAGE_DURATION)
 

@@ -9,6 +9,7 @@ from random import Random
 from tests.faults.cluster import Cluster
 from tests.faults.injection.targets import (
     OUTAGE_DURATION,
+    kill_all,
     split_replicas,
 )
 
@@ -29,6 +30,16 @@ async def partition_one_link(cluster: Cluster, random: Random) -> None:
     names = [replica.name for replica in random.sample(cluster.replicas, 2)]
     cluster.network.block_links(itertools.permutations(names))
     await asyncio.sleep(OUTAGE_DURATION)
+    await cluster.wait_for_commits()
+
+
+async def restart_beside_cut_link(cluster: Cluster, random: Random) -> None:
+    """Cut one link, and restart the replicas that reach both of its ends."""
+    ends = random.sample(cluster.replicas, 2)
+    cluster.network.block_links(itertools.permutations(end.name for end in ends))
+    await cluster.wait_for_commits()
+    await kill_all([replica for replica in cluster.replicas if replica not in ends])
+    await cluster.start_processes()
     await cluster.wait_for_commits()
 
 

@@ -16,6 +16,7 @@ from tests.faults.replica import Replica
 
 MAX_INTERRUPTION_DELAY = 3.0
 """Longer than most restores take, so that any step can be the last."""
+DISCARD_OPTION = "--discard-later-data"
 
 
 async def take_backup_and_stop(cluster: Cluster, random: Random) -> tuple[int, str]:
@@ -34,12 +35,13 @@ async def restore_backup(disks: str, cluster: Cluster, random: Random) -> None:
     for replica in cluster.replicas if disks == "empty" else ():
         await replica.destroy()
     replica, floor = random.choice(cluster.replicas), await choose_version_floor(cluster, random)
-    process = await replica.start_restore(backup_option, f"--version-floor={floor}")
+    options = [backup_option, *[DISCARD_OPTION] * (disks == "intact")]
+    process = await replica.start_restore(*options, f"--version-floor={floor}")
     await asyncio.sleep(random.uniform(0, MAX_INTERRUPTION_DELAY))
     with contextlib.suppress(ProcessLookupError):
         process.kill()
     await process.communicate()
-    await run_restore(cluster, replica, floor, kept_version, backup_option)
+    await run_restore(cluster, replica, floor, kept_version, *options)
 
 
 async def start_restored_replica_last(cluster: Cluster, random: Random) -> None:
@@ -47,7 +49,7 @@ async def start_restored_replica_last(cluster: Cluster, random: Random) -> None:
     kept_version, backup_option = await take_backup_and_stop(cluster, random)
     restored, *others = random.sample(cluster.replicas, len(cluster.replicas))
     floor = await choose_version_floor(cluster, random)
-    source_version = await restore_replica(restored, floor, backup_option)
+    source_version = await restore_replica(restored, floor, backup_option, DISCARD_OPTION)
     event = history.Restore(source_version, floor + 1, kept_version, time.monotonic())
     cluster.history.write_event(event)
     for replica in others:

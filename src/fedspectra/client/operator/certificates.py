@@ -26,11 +26,14 @@ from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.kit import KIT_FILE, Kit, encode_kit, read_kit
 
 
-def write_request(kit_directory: Path) -> Digest:
-    """Write a signing request, and a private key if the kit has none; return the key's digest."""
+def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
+    """Write a signing request for the kit's private key, and return that key's digest.
+
+    The key is created first if the kit has none, or replaced if `new_key` is true.
+    """
     kit_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     key_path = kit_directory / layout.PRIVATE_KEY
-    if not key_path.exists():
+    if new_key or not key_path.exists():
         write_atomically(key_path, encode_private_key(create_private_key()))
     key = read_private_key(key_path)
     write_atomically(kit_directory / layout.REQUEST, encode_certificate(create_request(key)))

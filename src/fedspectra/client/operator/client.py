@@ -112,7 +112,7 @@ class OperatorClient:
         key_digest: Digest,
         bank_codes: Sequence[str] | None = None,
     ) -> None:
-        """Enroll a bank, enroll a revoked bank again, or change a bank's account count or codes.
+        """Enroll a bank, give a revoked one a new key, or change a bank's account count or codes.
 
         If `bank_codes` is None, the bank keeps its codes.
         """

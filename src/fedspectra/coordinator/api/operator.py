@@ -17,6 +17,7 @@ from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.enrollment import (
     check_change_order,
     describe_change,
+    find_revoked_keys,
     validate_enrollment,
 )
 from fedspectra.coordinator.etcd.operations import Put
@@ -53,11 +54,12 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
     new = change.enrollment
     if await audit.find_audit_record(replica.member.gateway, change.operation_id):
         return create_json_response(new)
+    revoked_keys = find_revoked_keys(await audit.read_audit_log(replica.member.gateway))
 
     def apply_change(current: Enrollment | None) -> Enrollment:
         if current != new:
             check_change_order(client_id, current, new)
-            validate_enrollment(client_id, new, replica.state.enrollments)
+            validate_enrollment(client_id, new, replica.state.enrollments, revoked_keys)
         return new
 
     await replica.metadata.write_barrier()
@@ -131,6 +133,7 @@ async def post_renewal(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", "/v1/audit", "operator")
 async def get_audit_log(context: ApiContext, request: Request) -> Response:
+    await context.replica.metadata.write_barrier()
     return create_json_response(await audit.read_audit_log(context.replica.member.gateway))
 
 

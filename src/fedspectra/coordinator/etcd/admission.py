@@ -1,111 +1,170 @@
-"""Whether a stopped member may start, and how: on its data, as a learner, or in a new cluster."""
+"""Keeps etcd stopped until its vote cannot erase a committed write, and prepares its data."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.decisions import (
+    Bootstrap,
+    Follow,
+    Resume,
+    Wait,
+    decide_rejoin,
+    decide_start,
+)
+from fedspectra.coordinator.etcd.failures import (
+    EtcdExitedError,
+    FailureRecord,
+    InvalidDataError,
+    record_failure,
+)
+from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdUnavailableError
 from fedspectra.coordinator.etcd.membership import ClusterMember
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
-from fedspectra.coordinator.etcd.start_rule import (
-    NO_LOG,
+from fedspectra.coordinator.etcd.standalone import serve_database_copy
+from fedspectra.coordinator.etcd.status import (
+    MemberData,
+    MemberState,
     MemberStatus,
-    can_bootstrap,
-    can_start,
-    find_peer_with_leader,
-    select_epoch,
+    describe_member,
 )
-from fedspectra.coordinator.etcd.storage import MemberState, MemberStorage
+from fedspectra.coordinator.etcd.storage import MemberStorage
 
 logger = logging.getLogger(__name__)
 
-SILENT_REPLICA_TIMEOUT = 10.0
+SILENT_REPLICA_TIMEOUT = 8.0
 """How long a new process waits for a silent replica before it helps to form a quorum. That replica
 may hold a restore, which the quorum would cancel. No committed write depends on this value."""
+BLOCKED_TIMEOUT = 2.0
+"""How long the voting members get to elect a leader before a member that they block stops them.
+It grows with each failed run of etcd, so that slow machines cannot stop each other forever."""
+_RETAINED_ENTRY_COUNT = 5000
+"""etcd sends its database to a follower that lags by more entries."""
 
 
 class MemberAdmission:
-    """Keeps etcd stopped until its vote cannot erase a committed write."""
+    """Applies the decisions of `decide_start` and `decide_rejoin` to one member."""
 
     def __init__(self, config: ReplicaConfig, storage: MemberStorage, peers: PeerClient) -> None:
+        self.is_active = False
+        """Whether etcd runs, or may start without a further check."""
+        self.failures = FailureRecord()
+        self.failed_run_count = 0
+        """Runs of etcd that have ended, for any reason, since the member was last verified."""
         self._config = config
         self._storage = storage
         self._peers = peers
+        self._checked_data: MemberData | None = None
         self._silence_deadline = time.monotonic() + SILENT_REPLICA_TIMEOUT
+        self._unblocked_at = time.monotonic()
 
-    async def request_start(self, own_status: MemberStatus) -> list[str]:
+    async def request_start(self) -> list[str]:
         """Prepare the data and return etcd's flags, or raise EtcdError with a reason to wait."""
-        config = self._config
-        names = [replica.name for replica in config.replicas]
-        log = await asyncio.to_thread(self._storage.read_log)
-        statuses = {**await self._peers.fetch_statuses(), config.name: own_status}
-        epoch = select_epoch(statuses, len(names))
-        has_current_log = log is not None and own_status.epoch == epoch
-        if (peer := find_peer_with_leader(statuses, epoch)) is not None:
-            is_usable = has_current_log and own_status.position != NO_LOG
-            member_id = log.member_id if log and is_usable else None
-            joining_state = MemberState(
-                epoch=epoch, is_joining=True, replaced_term=statuses[peer].replaced_term
-            )
-            return await self._start_through_peer(peer, member_id, joining_state)
-        if log is None and can_bootstrap(statuses, names):
-            logger.info("creating the etcd cluster")
-            self._storage.discard_data()
-            self._storage.write_state(MemberState())
-            return create_cluster_flags({r.name: r.peer_url for r in config.replicas}, "new")
-        is_restore_pending = any(status.epoch > epoch for status in statuses.values())
-        # A replica of another epoch is not a member of this cluster, so it counts as empty.
-        statuses = {
-            name: status if status.epoch == epoch else MemberStatus()
-            for name, status in statuses.items()
-        }
-        if has_current_log and (
-            self._is_only_member(statuses) or self._can_resume(statuses, names)
-        ):
-            return []
-        reason = "waiting for the replicas with the latest data to form a quorum"
-        if silent_names := ", ".join(name for name in names if name not in statuses):
-            reason = f"no quorum, and no answer from {silent_names}"
-        raise EtcdUnavailableError(
-            f"a restore is pending; {reason}" if is_restore_pending else reason
+        try:
+            return await self._prepare_start()
+        except BaseException:
+            self.is_active = False
+            raise
+
+    def record_exit(self, error: Exception) -> None:
+        """Record that etcd is stopped because of `error`."""
+        self.is_active = False
+        self.failures = record_failure(self.failures, error)
+        self.failed_run_count += 1
+        self._unblocked_at = time.monotonic()
+
+    def record_verification(self) -> None:
+        """Record that the member's state equals a majority's."""
+        self.failures, self.failed_run_count = FailureRecord(), 0
+
+    async def _prepare_start(self) -> list[str]:
+        data = await asyncio.to_thread(self._storage.read_data)
+        decision, statuses = await self._decide_start(data)
+        if isinstance(decision, Resume):
+            timeout = BLOCKED_TIMEOUT * (1 + self.failed_run_count)
+            if decision.blocking_names and time.monotonic() - self._unblocked_at < timeout:
+                raise EtcdUnavailableError("waiting for the voting replicas to elect a leader")
+            await self._check_snapshot_source(data, statuses.values())
+            # Only statuses that were requested after this announcement permit a start.
+            self.is_active = True
+            for name in decision.blocking_names:
+                await self._peers.call_peer(name, "stop", type(None))
+            decision, _ = await self._decide_start(data, statuses.keys())
+        self._unblocked_at = time.monotonic()
+        match decision:
+            case Follow():
+                return await self._start_through_peer(decision, data)
+            case Bootstrap():
+                logger.info("creating the etcd cluster")
+                await self._replace_data(MemberState())
+                peer_urls = {replica.name: replica.peer_url for replica in self._config.replicas}
+                return create_cluster_flags(peer_urls, "new")
+            case Resume(blocking_names=()) if self.is_active:
+                return []
+            case Resume():
+                raise EtcdUnavailableError("waiting for the voting replicas to elect a leader")
+            case Wait(reason):
+                raise EtcdUnavailableError(reason)
+
+    async def _decide_start(
+        self, data: MemberData, expected_names: Collection[str] | None = None
+    ) -> tuple[Wait | Bootstrap | Resume | Follow, dict[str, MemberStatus]]:
+        """Request the peers' statuses, and return the decision with them."""
+        statuses = await self._peers.fetch_statuses(expected_names)
+        own_status = describe_member(data, self.failures, is_active=False, has_leader=False)
+        decision = decide_start(
+            self._config.name,
+            {**statuses, self._config.name: own_status},
+            [replica.name for replica in self._config.replicas],
+            is_founder=data.state.is_founder,
+            awaits_silent_replicas=time.monotonic() < self._silence_deadline,
         )
+        return decision, statuses
 
-    def _can_resume(self, statuses: Mapping[str, MemberStatus], names: Sequence[str]) -> bool:
-        is_wait_over = (
-            len(statuses) == len(names)
-            or any(status.is_voting for status in statuses.values())
-            or time.monotonic() >= self._silence_deadline
-        )
-        return is_wait_over and can_start(self._config.name, statuses, names)
+    async def _check_snapshot_source(
+        self, data: MemberData, peer_statuses: Collection[MemberStatus]
+    ) -> None:
+        """Verify the database's checksums, if etcd would send it to a lagging peer.
 
-    def _is_only_member(self, statuses: Mapping[str, MemberStatus]) -> bool:
-        others = (status for name, status in statuses.items() if name != self._config.name)
-        return self._storage.read_state().is_founder and all(s.position == NO_LOG for s in others)
+        A running member is verified only after an election, when its damage may have spread.
+        """
+        indices = [status.position.log_index for status in peer_statuses if status.has_log]
+        lag = data.log.position.log_index - min(indices) if data.log and indices else 0
+        if lag < _RETAINED_ENTRY_COUNT or data == self._checked_data:
+            return
+        try:
+            async with serve_database_copy(self._config, self._storage) as gateway:
+                await gateway.read_range("", prefix=True)
+        except EtcdChecksumError as error:
+            self.record_exit(InvalidDataError(str(error)))
+            raise
+        except (EtcdExitedError, FileNotFoundError) as error:
+            logger.warning("starting etcd on a database that could not be checked: %s", error)
+        self._checked_data = data
 
-    async def _start_through_peer(
-        self, peer: str, member_id: int | None, joining_state: MemberState
-    ) -> list[str]:
-        # Listing commits a write without our vote, so the others hold all that we acknowledged.
-        members = await self._peers.call_peer(peer, "members", list[ClusterMember])
-        voter_ids = [member.member_id for member in members if not member.is_learner]
-        if member_id in voter_ids:
+    async def _start_through_peer(self, follow: Follow, data: MemberData) -> list[str]:
+        # The write below vouches for this member only if later decisions count it as a voter.
+        self.is_active = data.state.epoch == follow.peer_status.epoch
+        members = await self._peers.call_peer(follow.peer, "members", list[ClusterMember])
+        decision = decide_rejoin(follow, data, self.failures, members)
+        if isinstance(decision, Resume):
             return []
-        if member_id is not None and len(voter_ids) < self._config.majority:
-            raise EtcdUnavailableError(
-                f"{peer} has lost the members that joined it after a restore. "
-                "Stop it and delete its data directory."
-            )
-        if self._storage.read_state().epoch > joining_state.epoch:
+        if data.state.epoch > decision.state.epoch:
             logger.warning(
                 "the restore is cancelled, because a majority of the replicas may have later data. "
                 "To force it, move etcd/ out of their data directories and restore again."
             )
-        logger.warning("etcd data is absent, outdated or damaged; rejoining through %s", peer)
-        await asyncio.to_thread(self._storage.discard_data)
-        self._storage.write_state(joining_state)
-        members = await self._peers.call_peer(peer, "add-learner", list[ClusterMember])
+        logger.warning(
+            "etcd data is absent, outdated or damaged; rejoining through %s", follow.peer
+        )
+        await self._replace_data(decision.state)
+        members = await self._peers.call_peer(follow.peer, "add-learner", list[ClusterMember])
         names = {replica.peer_url: replica.name for replica in self._config.replicas}
         return create_cluster_flags({names[m.peer_url]: m.peer_url for m in members}, "existing")
+
+    async def _replace_data(self, state: MemberState) -> None:
+        await asyncio.to_thread(self._storage.reset_data, state)
+        self.failures, self.is_active = FailureRecord(), True

@@ -15,9 +15,13 @@ from fedspectra.protocol.errors import ConfigurationError
 Version = tuple[int, ...]
 
 LOCAL_MINIMUM_VERSION = (3, 4, 16)
+MINIMUM_VERSIONS: dict[Version, Version] = {(3, 4): (3, 4, 22), (3, 5): (3, 5, 6)}
+"""The release lines whose WAL format `wal` was checked against, each with its first release
+without a known data-loss bug."""
+# Earlier 3.5 releases can take most of a minute to recover from a partition: etcd-io/etcd#23081.
 INSTALL_ADVICE = (
-    "Install etcd, preferably 3.5.28 or later (on Debian, the package etcd-server), "
-    "or pass --etcd-binary."
+    "Install etcd 3.5.37 or a later 3.5, or 3.4.22 or a later 3.4 (Debian 12's package "
+    "etcd-server), or pass --etcd-binary."
 )
 
 
@@ -27,29 +31,31 @@ def find_etcd_binary(
     """Return `explicit`, else `etcd` on PATH, after checking its version.
 
     `is_local` relaxes the version rule for a throwaway cluster on one machine. `allow_install`
-    implies it, and installs conda-forge's build into the user's cache if PATH has no etcd.
+    implies it, and installs conda-forge's build into the user's cache if PATH has no supported
+    etcd.
     """
     found = shutil.which(explicit or "etcd")
-    if found is not None:
-        binary = Path(found).absolute()
-    elif explicit is None and allow_install:
+    is_supported = found is not None and read_etcd_version(Path(found))[:2] in MINIMUM_VERSIONS
+    if explicit is None and allow_install and not is_supported:
         binary = _install_etcd()
+    elif found is not None:
+        binary = Path(found).absolute()
     else:
         problem = f"{explicit} is not an executable file" if explicit else "etcd is not on PATH"
         raise ConfigurationError(f"{problem}. {INSTALL_ADVICE}")
     version = read_etcd_version(binary)
-    minimum = LOCAL_MINIMUM_VERSION if is_local or allow_install else _get_minimum(version)
+    if version[:2] not in MINIMUM_VERSIONS:
+        raise ConfigurationError(
+            f"{binary} is etcd {_format_version(version)}. A replica reads etcd's write-ahead log, "
+            f"whose format is checked only for 3.4 and 3.5. {INSTALL_ADVICE}"
+        )
+    minimum = LOCAL_MINIMUM_VERSION if is_local or allow_install else MINIMUM_VERSIONS[version[:2]]
     if version < minimum:
         raise ConfigurationError(
             f"{binary} is etcd {_format_version(version)}; the minimum is "
             f"{_format_version(minimum)}. {INSTALL_ADVICE}"
         )
     return binary
-
-
-def _get_minimum(version: Version) -> Version:
-    """Return the first release in the line of `version` without a known data-loss bug."""
-    return (3, 5, 6) if version[:2] == (3, 5) else (3, 4, 22)
 
 
 @functools.cache
@@ -90,12 +96,12 @@ async def _install_conda_package(prefix: Path) -> None:
     try:
         records = await rattler.solve(
             ["conda-forge"],
-            [f"etcd>={_format_version(LOCAL_MINIMUM_VERSION)}"],
+            [f"etcd>={_format_version(LOCAL_MINIMUM_VERSION)},<3.6"],
             virtual_packages=rattler.VirtualPackage.detect(),
         )
         await rattler.install(records, prefix, show_progress=False)
     except Exception as error:  # The exceptions of py-rattler share no narrower base class.
         raise ConfigurationError(
-            f"etcd is not on PATH, and installing it from conda-forge failed: {error}. "
+            f"PATH has no supported etcd, and installing one from conda-forge failed: {error}. "
             f"{INSTALL_ADVICE}"
         ) from error

@@ -8,26 +8,27 @@ the same state. Monitoring: a failure leads back to admission.
 import asyncio
 import contextlib
 import logging
+import random
 
 import aiohttp
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.admission import MemberAdmission
 from fedspectra.coordinator.etcd.compaction import compact_history
+from fedspectra.coordinator.etcd.failures import REQUIRED_CRASH_COUNT, InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_handler
-from fedspectra.coordinator.etcd.process import EtcdExitedError, create_session, run_etcd
-from fedspectra.coordinator.etcd.start_rule import NO_LOG, MemberStatus
+from fedspectra.coordinator.etcd.process import create_session, run_etcd
+from fedspectra.coordinator.etcd.status import MemberData, MemberStatus, describe_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
-from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
+from fedspectra.coordinator.etcd.verification import MemberVerifier
 from fedspectra.protocol.errors import unwrap_exception_group
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 0.1
+MAX_ADMISSION_INTERVAL = 0.25
 RESTART_BACKOFF = 1.0
-MAX_START_FAILURES = 2
-"""Consecutive failures after which the member's data counts as unusable."""
 MAX_STATUS_FAILURES = 5
 
 
@@ -38,19 +39,18 @@ class EtcdMember:
         self.gateway = EtcdGateway()
         self.is_leader = False
         self.has_leader = False
+        """Whether the member is a voter that knows a leader."""
         self.waiting_reason: str | None = "starting"
         """Why the member is not ready; None when it is."""
         self._config = config
         self._unverified_gateway = EtcdGateway()
         self._ready = asyncio.Event()
         self._storage_opened = asyncio.Event()
-        self._is_running = False
+        self._stop_requested = asyncio.Event()
+        self._process_lock = asyncio.Lock()
         self._served_epoch: int | None = None
-        self._failure_count = 0
         self._revision = 0
-        self.handle_peer_request = create_peer_handler(
-            config, self._unverified_gateway, self._read_status
-        )
+        self.handle_peer_request = create_peer_handler(config, self._unverified_gateway, self)
 
     @property
     def is_ready(self) -> bool:
@@ -70,65 +70,74 @@ class EtcdMember:
         config = self._config
         async with (
             open_member_storage(config.data_directory) as self._storage,
-            contextlib.aclosing(PeerClient(config)) as peers,
+            contextlib.aclosing(PeerClient(config)) as self._peers,
         ):
+            self._admission = MemberAdmission(config, self._storage, self._peers)
             self._storage_opened.set()
-            admission = MemberAdmission(config, self._storage, peers)
             verifier = MemberVerifier(
-                config, self._unverified_gateway, self._storage, peers, self._read_status
+                config, self._unverified_gateway, self._storage, self._peers, self.read_status
             )
             while True:
-                flags = await self._wait_for_admission(admission)
+                flags = await self._wait_for_admission()
                 try:
                     with unwrap_exception_group():
                         await self._run_process(flags, verifier)
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
-    async def _wait_for_admission(self, admission: MemberAdmission) -> list[str]:
+    async def read_status(self) -> MemberStatus:
+        """Return the member's status. Raise OSError if its directory cannot be read."""
+        await self._storage_opened.wait()
+        if has_leader := self.has_leader:
+            data = MemberData(self._storage.read_state())
+        else:
+            data = await asyncio.to_thread(self._storage.read_data)
+        failures, is_active = self._admission.failures, self._admission.is_active
+        return describe_member(data, failures, is_active=is_active, has_leader=has_leader)
+
+    async def relay_statuses(self) -> dict[str, MemberStatus]:
+        """Return new statuses of the peers, for a replica that cannot reach them all."""
+        await self._storage_opened.wait()
+        return await self._peers.call_peers("status", MemberStatus, lambda _: False)
+
+    async def stop_leaderless_process(self) -> None:
+        """Stop etcd unless it is verified and has a leader, so that a blocked member can start."""
+        if not (self.has_leader and self.is_ready):
+            self._stop_requested.set()
+            async with self._process_lock:
+                pass
+
+    async def _wait_for_admission(self) -> list[str]:
         """Return the flags to start etcd with."""
         delay = POLL_INTERVAL / 2
         while True:
             try:
-                return await admission.request_start(await self._read_status())
+                return await self._admission.request_start()
             except (EtcdError, OSError) as error:
                 self._set_waiting_reason(str(error))
-            await asyncio.sleep(delay)
-            # Each attempt makes every waiting replica read its log, so a long halt polls slowly.
-            delay = min(1.05 * delay, RESTART_BACKOFF)
+            # Two members that announce their starts at the same time may both withdraw.
+            await asyncio.sleep(delay * random.uniform(0.5, 1.5))
+            delay = min(1.05 * delay, MAX_ADMISSION_INTERVAL)
 
     def _set_waiting_reason(self, reason: str) -> None:
         if reason != self.waiting_reason:
             logger.info("etcd member is not ready: %s", reason)
         self.waiting_reason = reason
 
-    async def _read_status(self) -> MemberStatus:
-        await self._storage_opened.wait()
-        state = self._storage.read_state()
-        has_leader = self.has_leader and not state.is_joining
-        log = None
-        if not has_leader and self._failure_count < MAX_START_FAILURES:
-            log = await asyncio.to_thread(self._storage.read_log)
-        return MemberStatus(
-            epoch=state.epoch,
-            replaced_term=state.replaced_term,
-            is_voting=self._is_running and not state.is_joining,
-            has_leader=has_leader,
-            position=log.position if log else NO_LOG,
-        )
-
     async def _run_process(self, flags: list[str], verifier: MemberVerifier) -> None:
         """Run etcd until it fails."""
         self._set_waiting_reason("catching up")
-        self._is_running = True
+        self._stop_requested.clear()
         try:
             async with (
+                self._process_lock,
                 create_session(self._storage) as session,
                 run_etcd(self._config, self._storage, flags),
                 asyncio.TaskGroup() as tasks,
             ):
                 self._unverified_gateway.enable(session)
                 tasks.create_task(self._track_leader())
+                tasks.create_task(self._exit_on_request())
                 await verifier.wait_until_verified()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
@@ -137,7 +146,7 @@ class EtcdMember:
             self._ready.clear()
             self.gateway.disable()
             self._unverified_gateway.disable()
-            self._is_running = self.is_leader = self.has_leader = False
+            self.is_leader = self.has_leader = False
             self._revision = 0
 
     def _enable_gateway(self, session: aiohttp.ClientSession) -> None:
@@ -145,7 +154,7 @@ class EtcdMember:
         if self._served_epoch not in (None, epoch):
             raise InvalidDataError("a restore has replaced this replica's etcd data")
         self._served_epoch = epoch
-        self._failure_count = 0
+        self._admission.record_verification()
         self.waiting_reason = None
         self.gateway.enable(session)
         self._ready.set()
@@ -156,15 +165,13 @@ class EtcdMember:
         if isinstance(error, InvalidDataError) and self._served_epoch is not None:
             raise InvalidDataError(f"{error}. Start the replica again; it then rejoins.") from error
         logger.warning("restarting the etcd member: %s", error)
-        lacks_resource = isinstance(error, OSError) or (
-            isinstance(error, EtcdExitedError) and error.lacks_resource
-        )
-        if lacks_resource or self._failure_count >= MAX_START_FAILURES:
+        self._admission.record_exit(error)
+        if self._admission.failed_run_count > REQUIRED_CRASH_COUNT:
             await asyncio.sleep(RESTART_BACKOFF)
-        elif isinstance(error, InvalidDataError):
-            self._failure_count = MAX_START_FAILURES
-        else:
-            self._failure_count += 1
+
+    async def _exit_on_request(self) -> None:
+        await self._stop_requested.wait()
+        raise EtcdUnavailableError("etcd has no leader, and its vote blocks another member's start")
 
     async def _track_leader(self) -> None:
         """Poll etcd's status, and abort the requests in flight when their leader is lost."""
@@ -186,7 +193,7 @@ class EtcdMember:
                 self.gateway.abort_requests()
                 self._unverified_gateway.abort_requests()
             leader = status.get("leader")
-            self.has_leader = leader is not None
+            self.has_leader = leader is not None and not status.get("isLearner")
             self.is_leader = leader == status["header"]["member_id"]
             # An unverified member may have a damaged revision.
             self._revision = int(status["header"]["revision"]) if self.is_ready else 0

@@ -1,6 +1,7 @@
 """Membership changes and state digests, executed on the local member."""
 
 import hashlib
+from collections.abc import Sequence
 
 import msgspec
 
@@ -20,6 +21,14 @@ class ClusterMember(Message, frozen=True):
     is_learner: bool
 
 
+def find_other_learner(members: Sequence[ClusterMember], peer_url: str) -> ClusterMember | None:
+    """Return a learner that must be promoted before the member at `peer_url` may be replaced.
+
+    Removing a second voter of five would shrink the quorum below a majority of the replicas.
+    """
+    return next((m for m in members if m.is_learner and m.peer_url != peer_url), None)
+
+
 async def list_members(gateway: EtcdGateway) -> list[ClusterMember]:
     """Return the member list as of a new write barrier."""
     await gateway.write_barrier()
@@ -33,10 +42,8 @@ async def list_members(gateway: EtcdGateway) -> list[ClusterMember]:
 async def add_learner(gateway: EtcdGateway, address: ReplicaAddress) -> list[ClusterMember]:
     """Replace the member at `address`, if any, by a learner with a new id; return the members."""
     members = await list_members(gateway)
-    for member in members:
-        # Removing a second voter of five would shrink the quorum below a majority of replicas.
-        if member.is_learner and member.peer_url != address.peer_url:
-            raise EtcdRejectedError(f"the replica at {member.peer_url} must finish joining first")
+    if learner := find_other_learner(members, address.peer_url):
+        raise EtcdRejectedError(f"the replica at {learner.peer_url} must finish joining first")
     for member in members:
         if member.peer_url == address.peer_url:
             await gateway.call("cluster/member/remove", {"ID": member.member_id})
@@ -61,6 +68,8 @@ async def compute_state_digest(gateway: EtcdGateway, revision: int) -> str:
     """
     try:
         items = (await gateway.read_range("", prefix=True, revision=revision)).items
-    except EtcdRejectedError:
+    except EtcdRejectedError as error:
+        if "required revision" not in str(error):
+            raise
         return MISSING_REVISION
     return hashlib.sha256(msgspec.msgpack.encode(items)).hexdigest()

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Collection
+from typing import Protocol, TypeVar
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd import membership
@@ -13,7 +13,7 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdGateway,
     EtcdUnavailableError,
 )
-from fedspectra.coordinator.etcd.start_rule import MemberStatus
+from fedspectra.coordinator.etcd.status import MemberStatus
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.http.server import RequestHandler
 from fedspectra.protocol.kit import ReplicaAddress
@@ -24,8 +24,16 @@ STATUS_TIMEOUT = 1.5
 Reply = TypeVar("Reply")
 
 
+class Supervisor(Protocol):
+    """The methods of `EtcdMember` that other replicas call."""
+
+    async def read_status(self) -> MemberStatus: ...
+    async def relay_statuses(self) -> dict[str, MemberStatus]: ...
+    async def stop_leaderless_process(self) -> None: ...
+
+
 def create_peer_handler(
-    config: ReplicaConfig, gateway: EtcdGateway, get_status: Callable[[], Awaitable[MemberStatus]]
+    config: ReplicaConfig, gateway: EtcdGateway, supervisor: Supervisor
 ) -> RequestHandler:
     """Return the handler of `/etcd/...`. A replica can change only its own membership."""
     addresses = {address.name: address for address in config.peers}
@@ -36,7 +44,9 @@ def create_peer_handler(
             return await membership.add_learner(gateway, caller)
 
     methods: dict[str, Callable[[ReplicaAddress, int], Awaitable[object]]] = {
-        "status": lambda _caller, _revision: get_status(),
+        "status": lambda _caller, _revision: supervisor.read_status(),
+        "peer-statuses": lambda _caller, _revision: supervisor.relay_statuses(),
+        "stop": lambda _caller, _revision: supervisor.stop_leaderless_process(),
         "members": lambda _caller, _revision: membership.list_members(gateway),
         "add-learner": add_learner,
         "promote": lambda caller, _revision: membership.promote_learner(gateway, caller),
@@ -68,6 +78,7 @@ class PeerClient:
 
     def __init__(self, config: ReplicaConfig) -> None:
         self._pools = config.create_peer_pools()
+        self._majority = config.majority
 
     async def aclose(self) -> None:
         """Close the connections."""
@@ -114,6 +125,23 @@ class PeerClient:
                 task.cancel()
         return dict(replies)
 
-    async def fetch_statuses(self) -> dict[str, MemberStatus]:
-        """Return the status of each replica that answers."""
-        return await self.call_peers("status", MemberStatus, lambda _: False)
+    async def fetch_statuses(
+        self, expected_names: Collection[str] | None = None
+    ) -> dict[str, MemberStatus]:
+        """Return the status of each peer that answers, without waiting beyond `expected_names`.
+
+        If too few answer for a start without a leader, one of them asks the rest.
+        """
+        names = set(expected_names or self._pools)
+        statuses = await self.call_peers("status", MemberStatus, names.issubset)
+        has_leader = any(status.has_leader for status in statuses.values())
+        if 0 < len(statuses) < self._majority and not has_leader:
+            with contextlib.suppress(EtcdUnavailableError):
+                relayed = await self.call_peer(
+                    min(statuses), "peer-statuses", dict[str, MemberStatus]
+                )
+                for name in (relayed.keys() & self._pools.keys()) - statuses.keys():
+                    # A peer with a leader would have to be called directly.
+                    if not relayed[name].has_leader:
+                        statuses[name] = relayed[name]
+        return statuses

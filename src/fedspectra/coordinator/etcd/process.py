@@ -11,12 +11,8 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 import aiohttp
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.binary import read_etcd_version
-from fedspectra.coordinator.etcd.gateway import (
-    MAX_REQUEST_BYTES,
-    MAX_TRANSACTION_OPERATIONS,
-    EtcdUnavailableError,
-)
+from fedspectra.coordinator.etcd.failures import EtcdExitedError
+from fedspectra.coordinator.etcd.gateway import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS
 from fedspectra.coordinator.etcd.storage import SOCKET_NAME, MemberStorage
 from fedspectra.pki import layout
 from fedspectra.protocol.kit import format_url
@@ -27,27 +23,6 @@ ELECTION_TIMEOUT_MS = 500
 
 _PR_SET_PDEATHSIG = 1
 _OUTPUT_TAIL_BYTES = 2**18
-_RESOURCE_ERRORS = (
-    "address already in use",
-    "disk quota exceeded",
-    "file too large",
-    "no space left on device",
-    "permission denied",
-    "read-only file system",
-    "too many open files",
-)
-
-
-class EtcdExitedError(EtcdUnavailableError):
-    """The etcd process ended by itself."""
-
-    def __init__(self, output: str) -> None:
-        lines = output.splitlines() or ["no output"]
-        crash_lines = (line for line in lines if line.startswith(("panic:", "fatal error:")))
-        summary = next(crash_lines, lines[-1])
-        super().__init__("etcd exited: " + summary.partition(',"stacktrace"')[0][:400])
-        self.lacks_resource = any(text in output for text in _RESOURCE_ERRORS)
-        """Whether the machine is at fault, in which case new data would not help."""
 
 
 def create_cluster_flags(peer_urls: Mapping[str, str], state: str) -> list[str]:
@@ -136,7 +111,6 @@ def _start_process(
 
 
 def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
-    experimental = "experimental-" if read_etcd_version(config.etcd_binary) < (3, 6) else ""
     settings = {
         "name": config.name,
         "data-dir": storage.data_directory,
@@ -151,7 +125,7 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         # Banks have certificates of the same authority; the common name is the role.
         "peer-cert-allowed-cn": "replica",
         # Behind NAT, a peer's source address is not the host in its certificate.
-        f"{experimental}peer-skip-client-san-verification": "true",
+        "experimental-peer-skip-client-san-verification": "true",
         "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
         "election-timeout": ELECTION_TIMEOUT_MS,
         # A member that returns from a partition must not depose the leader.

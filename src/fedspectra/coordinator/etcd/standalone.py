@@ -1,14 +1,15 @@
-"""A temporary one-member etcd cluster, through which a restore reads and writes etcd's data."""
+"""A temporary one-member etcd cluster, through which a stopped member's data is accessed."""
 
 import asyncio
 import contextlib
+import shutil
 import time
 from collections.abc import AsyncIterator
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdUnavailableError
+from fedspectra.coordinator.etcd.gateway import BARRIER_KEY, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.process import create_cluster_flags, create_session, run_etcd
-from fedspectra.coordinator.etcd.storage import MemberStorage
+from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_storage
 
 _RETRY_DELAY = 0.05
 _START_TIMEOUT = 60.0
@@ -20,7 +21,7 @@ async def run_standalone_member(
 ) -> AsyncIterator[EtcdGateway]:
     """Run etcd on `storage` as the only member. This removes the other members from its data."""
     flags = create_cluster_flags({config.name: config.address.peer_url}, "new")
-    if storage.data_directory.exists():
+    if storage.wal_directory.exists():
         flags.append("--force-new-cluster")
     else:
         # etcd derives its ids from the token. Equal ids would let two epochs exchange messages.
@@ -32,11 +33,24 @@ async def run_standalone_member(
         yield gateway
 
 
+@contextlib.asynccontextmanager
+async def serve_database_copy(
+    config: ReplicaConfig, storage: MemberStorage
+) -> AsyncIterator[EtcdGateway]:
+    """Yield a gateway that reads a copy of the database in `storage`, without its raft log."""
+    async with open_scratch_storage(storage) as copy:
+        copy.database_path.parent.mkdir(parents=True)
+        await asyncio.to_thread(shutil.copy, storage.database_path, copy.database_path)
+        async with run_standalone_member(config, copy) as gateway:
+            yield gateway
+
+
 async def _wait_for_leader(gateway: EtcdGateway) -> None:
     deadline = time.monotonic() + _START_TIMEOUT
     while True:
         try:
-            await gateway.write_barrier()
+            # etcd ignores a write while its database is ahead of its log.
+            await gateway.read_range(BARRIER_KEY)
             return
         except EtcdUnavailableError:
             if time.monotonic() > deadline:

@@ -7,39 +7,18 @@ import shutil
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Literal, NamedTuple
 
 import msgspec
 
-from fedspectra.coordinator.etcd.wal import LogSummary, read_log_summary
-from fedspectra.protocol.base import Message, compute_digest
+from fedspectra.coordinator.etcd.status import MemberData, MemberState
+from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
+from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.files import sync_directory, try_lock_file, write_atomically
 
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"
 LOCK_TIMEOUT = 5.0
-
-
-class EpochTerm(NamedTuple):
-    """A raft term. Each restore starts the terms again, so the epoch orders them first."""
-
-    epoch: int
-    term: int
-
-
-class MemberState(Message, frozen=True, kw_only=True):
-    """What the supervisor records beside etcd's data."""
-
-    format_version: Literal[1] = 1
-    epoch: int = 0
-    is_joining: bool = False
-    """Whether the data is an unfinished copy, which a restart discards."""
-    is_founder: bool = False
-    """Whether a restore created the data, and no other replica has joined yet."""
-    replaced_term: EpochTerm | None = None
-    """Where the log ended that the restore of `epoch` replaced. The restore is tentative, and this
-    is set, until the member has seen a majority confirm it."""
 
 
 class MemberStorage:
@@ -51,7 +30,10 @@ class MemberStorage:
         """Holds the directory's lock. etcd inherits it, so the lock also covers a dying etcd."""
         self.data_directory = directory / "current" / "data"
         self._member_directory = self.data_directory / "member"
+        self.wal_directory = self._member_directory / "wal"
+        self.database_path = self._member_directory / "snap" / "db"
         self._state_path = directory / "current" / "state"
+        self._log_reader = LogReader(self.wal_directory)
 
     @property
     def socket_path(self) -> str:
@@ -64,7 +46,7 @@ class MemberStorage:
 
     def write_state(self, state: MemberState) -> None:
         """Record `state` durably."""
-        content = msgspec.json.encode(state)
+        content = msgspec.json.encode(msgspec.structs.replace(state, format_version=2))
         self._state_path.parent.mkdir(exist_ok=True)
         sync_directory(self.directory)
         write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
@@ -80,14 +62,28 @@ class MemberStorage:
         for directory in (self.data_directory.parent, self.data_directory, self._member_directory):
             sync_directory(directory)
 
-    def read_log(self) -> LogSummary | None:
-        """Return the summary of the raft log, or None if there is no usable one."""
+    def read_data(self) -> MemberData:
+        """Return the state and the summary of the raft log. Raise OSError if a read fails."""
         state = self._read_recorded_state()
-        if state is None or state.is_joining:
-            return None
-        return read_log_summary(self._member_directory / "wal")
+        try:
+            log = self._log_reader.read_summary()
+        except DamagedLogError:
+            return MemberData(state or MemberState(), is_damaged=True)
+        return MemberData(state or MemberState(), log, is_damaged=bool(log and not state))
 
-    def discard_data(self) -> None:
+    def reset_data(self, state: MemberState) -> None:
+        """Leave the member with `state` and without data."""
+        self._discard_data()
+        self.write_state(state)
+
+    def replace_data(self, source: "MemberStorage") -> None:
+        """Move the member in `source`, on the same file system, here."""
+        source.sync_data_directories()
+        self._discard_data()
+        source.data_directory.parent.rename(self.data_directory.parent)
+        sync_directory(self.directory)
+
+    def _discard_data(self) -> None:
         """Leave the member without data. Data that was ever complete moves to `discarded/`."""
         current, discarded = self.data_directory.parent, self.directory / "discarded"
         if self.read_state().is_joining:
@@ -95,13 +91,6 @@ class MemberStorage:
         elif current.exists():
             shutil.rmtree(discarded, ignore_errors=True)
             current.rename(discarded)
-
-    def replace_data(self, source: "MemberStorage") -> None:
-        """Move the member in `source`, on the same file system, here."""
-        source.sync_data_directories()
-        self.discard_data()
-        source.data_directory.parent.rename(self.data_directory.parent)
-        sync_directory(self.directory)
 
     def _read_recorded_state(self) -> MemberState | None:
         try:
@@ -138,3 +127,15 @@ async def open_member_storage(replica_data_directory: Path) -> AsyncIterator[Mem
         yield MemberStorage(directory, descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextlib.asynccontextmanager
+async def open_scratch_storage(storage: MemberStorage) -> AsyncIterator[MemberStorage]:
+    """Yield an empty member directory on the file system of `storage`, whose lock covers it."""
+    directory = storage.directory / "restore"
+    shutil.rmtree(directory, ignore_errors=True)  # A killed restore leaves it behind.
+    try:
+        async with open_member_storage(directory) as scratch:
+            yield scratch
+    finally:
+        shutil.rmtree(directory, ignore_errors=True)

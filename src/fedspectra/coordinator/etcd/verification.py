@@ -8,6 +8,8 @@ from collections.abc import Awaitable, Callable
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS
+from fedspectra.coordinator.etcd.decisions import find_epoch_conflict, find_peer_with_leader
+from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import (
     EtcdChecksumError,
     EtcdError,
@@ -20,9 +22,9 @@ from fedspectra.coordinator.etcd.membership import (
     list_members,
 )
 from fedspectra.coordinator.etcd.peers import PeerClient
-from fedspectra.coordinator.etcd.start_rule import MemberStatus, find_peer_with_leader, select_epoch
+from fedspectra.coordinator.etcd.restore_rule import select_epoch
+from fedspectra.coordinator.etcd.status import MemberStatus
 from fedspectra.coordinator.etcd.storage import MemberStorage
-from fedspectra.protocol.errors import StorageError
 
 logger = logging.getLogger(__name__)
 
@@ -31,8 +33,8 @@ CATCH_UP_TIMEOUT = 20.0
 _RETRY_DELAY = 0.05
 
 
-class InvalidDataError(StorageError):
-    """The member's data is damaged, differs from the majority's, or predates a restore."""
+class EpochConflictError(EtcdUnavailableError):
+    """The member belongs to an etcd cluster that is no longer in effect."""
 
 
 class MemberVerifier:
@@ -57,22 +59,25 @@ class MemberVerifier:
         deadline = time.monotonic() + CATCH_UP_TIMEOUT
         while True:
             try:
-                if self._storage.read_state().is_joining:
-                    await self._finish_join()
-                if await self._is_state_confirmed():
-                    break
+                await self._finish_join()
+                if await self._is_state_confirmed() and await self._confirm_epoch():
+                    return
+            except EpochConflictError:
+                raise
             except EtcdError as error:
                 logger.debug("etcd member is not verified: %s", error)
             if time.monotonic() > deadline:
-                if await self._find_peer_with_leader() and not await self._has_leader():
+                # A founder's leader may be itself, in a cluster that the others have outgrown.
+                is_following = (
+                    await self._has_leader() and not self._storage.read_state().is_founder
+                )
+                if await self._find_peer_with_leader() and not is_following:
                     raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
                 deadline = time.monotonic() + CATCH_UP_TIMEOUT
             await asyncio.sleep(_RETRY_DELAY)
-        self._storage.sync_data_directories()
-        self._storage.update_state(is_founder=False, replaced_term=None)
 
     async def monitor_state(self) -> None:
-        """Repeat the checks until one raises InvalidDataError."""
+        """Repeat the checks until one fails."""
         while True:
             await asyncio.sleep(CHECK_INTERVAL)
             await self._find_peer_with_leader()
@@ -84,14 +89,10 @@ class MemberVerifier:
     async def _find_peer_with_leader(self) -> str | None:
         """Return another replica with a leader, or raise if another epoch is in effect."""
         config, statuses = self._config, await self._peers.fetch_statuses()
-        own_status = await self._read_status()
-        epoch = select_epoch({**statuses, config.name: own_status}, len(config.replicas))
-        if epoch > own_status.epoch:
-            raise InvalidDataError("a restore has replaced this replica's etcd data")
-        peer = find_peer_with_leader(statuses, epoch)
-        if peer is not None and epoch < own_status.epoch:
-            raise EtcdUnavailableError(f"{peer} has resumed without the restore")
-        return peer
+        all_statuses = {**statuses, config.name: await self._read_status()}
+        if conflict := find_epoch_conflict(config.name, all_statuses, len(config.replicas)):
+            raise EpochConflictError(conflict)
+        return find_peer_with_leader(statuses, select_epoch(all_statuses, len(config.replicas)))
 
     async def _has_leader(self) -> bool:
         try:
@@ -101,11 +102,28 @@ class MemberVerifier:
         return True
 
     async def _finish_join(self) -> None:
-        if (await self._gateway.call("maintenance/status", {})).get("isLearner"):
+        status = await self._gateway.call("maintenance/status", {})
+        # Before the promotion, because a voter's log must never be reported as absent.
+        self._storage.sync_data_directories()
+        self._storage.update_state(is_joining=False)
+        if status.get("isLearner"):
             if (peer := await self._find_peer_with_leader()) is not None:
                 await self._peers.call_peer(peer, "promote", type(None))
             raise EtcdUnavailableError("the member is a learner")
-        self._storage.update_state(is_joining=False)
+
+    async def _confirm_epoch(self) -> bool:
+        """Record that the member's epoch is in effect, and return whether a majority has done so.
+
+        No version may commit before that, because a tentative member reports none.
+        """
+        self._storage.update_state(is_founder=False, replaced_term=None)
+        epoch = self._storage.read_state().epoch
+
+        def is_confirmed(statuses: dict[str, MemberStatus]) -> bool:
+            peer_count = sum(s.epoch == epoch and not s.replaced_term for s in statuses.values())
+            return 1 + peer_count >= self._config.majority
+
+        return is_confirmed(await self._peers.call_peers("status", MemberStatus, is_confirmed))
 
     async def _is_state_confirmed(self) -> bool:
         members = await list_members(self._gateway)

@@ -1,142 +1,147 @@
-"""The end of a member's raft log, read from etcd's write-ahead log files.
+"""The end of a member's raft log, read from etcd's write-ahead log (WAL) files.
 
 etcd reports the commit index but not the last log index, and only while it runs with a quorum.
-A WAL segment is a sequence of frames: an 8-byte little-endian header, a protobuf `Record`
-(1: type, 2: CRC-32C of all data so far, 3: data), and padding to 8 bytes.
 """
 
-import mmap
-import struct
-from collections.abc import Iterator
+import os
+import threading
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-_METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
-_FRAME_HEADER = struct.Struct("<Q")
+from fedspectra.coordinator.etcd.wal_segment import (
+    ENTRY_RECORD,
+    HARD_STATE_RECORD,
+    METADATA_RECORD,
+    SNAPSHOT_RECORD,
+    ZERO_SECTOR,
+    Record,
+    Segment,
+    encode_frame,
+)
+
+_CHANGE_MARKERS = (b'"header_digest"', b"/fedspectra/audit/")
+"""Every entry that writes the head or an audit record contains one of these."""
 _MAX_TERM = 2**32
-_ZERO_SECTOR = bytes(512)
-_READ_BYTES = 2**20
-_CRC32C_POLYNOMIAL = 0x82F63B78
+_TAIL_BYTES = 4096
 
 
 class LogPosition(NamedTuple):
-    """The last entry of a raft log. The greater position is the more up-to-date log."""
+    """An entry of a raft log. The log whose last entry is greater is the more up-to-date one."""
 
     term: int
     log_index: int
+
+
+NO_LOG = LogPosition(0, 0)
 
 
 class LogSummary(NamedTuple):
     """Whose log a WAL is, and where it ends."""
 
     member_id: int
-    position: LogPosition
+    position: LogPosition = NO_LOG
+    """The last entry. Never overestimated."""
+    commit_index: int = 0
+    """The entries up to this index are committed. Later ones may be."""
+    latest_change: LogPosition = NO_LOG
+    """No later entry holds a model version or an operator's change."""
 
 
-def read_log_summary(wal_directory: Path) -> LogSummary | None:
-    """Return the summary of the WAL in `wal_directory`, or None if it is absent or unreadable."""
-    snapshot_position = LogPosition(0, 0)
-    member_id = None
-    for path in sorted(wal_directory.glob("*.wal"), reverse=True):
-        records = list(_iter_frames(_read_written_part(path)))
-        # A segment starts with the CRC of the previous segment, followed by the metadata.
-        metadata = _decode_record(records, 1) if len(records) > 1 else None
-        if metadata is None or metadata[0] != _METADATA_RECORD:
-            return None
-        member_id = metadata[1].get(1, 0)
-        for index in range(len(records) - 1, 1, -1):
-            record_type, fields = _decode_record(records, index) or (0, {})
-            if record_type == _SNAPSHOT_RECORD:
-                position = LogPosition(fields.get(2, 0), fields.get(1, 0))
-                snapshot_position = max(snapshot_position, position)
-            elif record_type == _ENTRY_RECORD:
-                position = LogPosition(fields.get(2, 0), fields.get(3, 0))
-                # The CRC omits a record's type. One flipped bit turns a hard state into an entry
-                # whose term is a member id, and etcd would win every election with it.
-                if position.term > _MAX_TERM:
-                    return None
-                return LogSummary(member_id, max(snapshot_position, position))
-    return None if member_id is None else LogSummary(member_id, snapshot_position)
+class DamagedLogError(Exception):
+    """A WAL segment was read, and its content is invalid."""
 
 
-def _read_written_part(path: Path) -> memoryview:
-    """Return a segment up to its first zeroed sector, where etcd too would truncate the log."""
-    size = path.stat().st_size
-    # Anonymous pages return to the system. malloc would keep a segment's 64 MB in the arena of
-    # every worker thread that has read one.
-    content = mmap.mmap(-1, max(size, 1))
-    with path.open("rb") as file:
-        while chunk := file.read(min(_READ_BYTES, size - content.tell())):
-            if (offset := chunk.find(_ZERO_SECTOR)) >= 0:
-                content.write(chunk[: offset + len(_ZERO_SECTOR)])
-                break
-            content.write(chunk)
-    return memoryview(content)[: content.tell()]
+class LogReader:
+    """Summarizes the WAL in one directory, and parses it again only after it has changed."""
+
+    def __init__(self, wal_directory: Path) -> None:
+        self._wal_directory = wal_directory
+        self._lock = threading.Lock()
+        self._summary: LogSummary | None = None
+        self._tail_offset = 0
+        self._tail: tuple[Path, bytes] | None = None
+        """The last segment, and its content around the offset at which etcd appends."""
+
+    def read_summary(self) -> LogSummary | None:
+        """Return the summary, or None if there is no WAL. Raise DamagedLogError or OSError."""
+        with self._lock:
+            if not (paths := _list_segments(self._wal_directory)):
+                return None
+            with paths[-1].open("rb") as file:
+                tail = os.pread(file.fileno(), 2 * _TAIL_BYTES, self._tail_offset)
+            if self._tail != (paths[-1], tail.partition(ZERO_SECTOR)[0]):
+                segment = Segment(paths[-1])
+                self._summary = _summarize_log(segment, paths[:-1])
+                self._tail_offset = max(len(segment.content) - _TAIL_BYTES, 0)
+                tail = bytes(segment.content[self._tail_offset :])
+                self._tail = (paths[-1], tail.partition(ZERO_SECTOR)[0])
+            return self._summary
 
 
-def _iter_frames(segment: memoryview) -> Iterator[memoryview]:
-    offset = 0
-    while offset + 8 <= len(segment):
-        (header,) = _FRAME_HEADER.unpack_from(segment, offset)
-        size, padding = header & (2**56 - 1), (header >> 56) & 7
-        if size == 0 or offset + 8 + size > len(segment):
-            return
-        yield segment[offset + 8 : offset + 8 + size]
-        offset += 8 + size + padding
+def commit_all_entries(wal_directory: Path, position: LogPosition) -> None:
+    """Append a hard state that commits the log up to its last entry, which is at `position`.
+
+    A member's commit index lags the cluster's, and `--force-new-cluster` drops the later entries.
+    """
+    path = _list_segments(wal_directory)[-1]
+    segment = Segment(path)
+    index, record = next(segment.iter_records(range(segment.frame_count - 1, 0, -1)))
+    with path.open("r+b") as file:
+        file.seek(segment.offsets[index + 1])
+        fields = {1: position.term, 3: position.log_index}
+        file.write(encode_frame(HARD_STATE_RECORD, fields, record.crc))
+        file.truncate()
 
 
-def _decode_record(records: list[memoryview], index: int) -> tuple[int, dict[int, int]] | None:
-    """Return the type of a record and the integer fields of its data; None if it is torn."""
+def _list_segments(wal_directory: Path) -> list[Path]:
+    # `Path.glob` would report a directory that it may not read as empty.
     try:
-        previous_fields, _ = _decode_message(records[index - 1])
-        fields, data = _decode_message(records[index])
-        if _update_crc32c(previous_fields.get(2, 0), data) != fields.get(2, 0):
-            return None
-        return fields.get(1, 0), _decode_message(data)[0]
-    except (IndexError, ValueError):
-        return None
+        return sorted(path for path in wal_directory.iterdir() if path.suffix == ".wal")
+    except FileNotFoundError:
+        return []
 
 
-def _decode_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
-    """Return the varint fields of a protobuf message, and its last length-delimited field."""
-    fields = {}
-    data = message[:0]
-    offset = 0
-    while offset < len(message):
-        tag, offset = _decode_varint(message, offset)
-        value, offset = _decode_varint(message, offset)
-        if tag & 7 == 0:
-            fields[tag >> 3] = value
-        elif tag & 7 == 2:
-            data = message[offset : offset + value]
-            offset += value
-        else:
-            raise ValueError(f"unexpected protobuf wire type {tag & 7}")
-    return fields, data
+def _summarize_log(segment: Segment, earlier_paths: Sequence[Path]) -> LogSummary:
+    """Return the summary of the log that ends with `segment`."""
+    _, metadata = next(segment.iter_records([1]), (1, None))
+    if metadata is None or metadata.record_type != METADATA_RECORD:
+        raise DamagedLogError(f"{segment.path} has no valid metadata record")
+    snapshot_position, commit_index = NO_LOG, 0
+    position = None
+    for _, record in segment.iter_records(range(segment.frame_count - 1, 1, -1)):
+        if record.record_type == HARD_STATE_RECORD:
+            commit_index = commit_index or record.fields.get(3, 0)
+        elif record.record_type == ENTRY_RECORD:
+            position = position or _get_entry_position(record)
+        elif record.record_type == SNAPSHOT_RECORD and position is None:
+            term, log_index = record.fields.get(2, 0), record.fields.get(1, 0)
+            snapshot_position = max(snapshot_position, LogPosition(term, log_index))
+        if position and commit_index:
+            break
+    if position is None:
+        earlier = Segment(earlier_paths[-1]) if earlier_paths else None
+        position = _summarize_log(earlier, earlier_paths[:-1]).position if earlier else NO_LOG
+    position = max(position, snapshot_position)
+    # The CRC omits a record's type. One flipped bit turns a hard state into an entry whose term is
+    # a member id, and etcd would win every election with it.
+    if position.term > _MAX_TERM:
+        raise DamagedLogError(f"{segment.path} ends with an entry of term {position.term}")
+    latest_change = _find_latest_change(segment, position)
+    return LogSummary(metadata.fields.get(1, 0), position, commit_index, latest_change)
 
 
-def _decode_varint(message: memoryview, offset: int) -> tuple[int, int]:
-    value = shift = 0
-    while True:
-        byte = message[offset]
-        offset += 1
-        value |= (byte & 0x7F) << shift
-        shift += 7
-        if byte < 0x80:
-            return value, offset
+def _find_latest_change(segment: Segment, end: LogPosition) -> LogPosition:
+    """Return an entry after which the log, which ends at `end`, has no `_CHANGE_MARKERS`."""
+    start = max(map(segment.find_last_frame, _CHANGE_MARKERS))
+    indices = segment.list_frames(ENTRY_RECORD, max(start, 0))
+    for _, record in segment.iter_records(indices[:1]):
+        position = _get_entry_position(record)
+        # A leader's snapshot replaces thousands of entries, any of which may have been a change.
+        if end.log_index - position.log_index < len(indices):
+            return position
+    return end
 
 
-def _compute_crc32c_table_entry(value: int) -> int:
-    for _ in range(8):
-        value = (value >> 1) ^ (_CRC32C_POLYNOMIAL if value & 1 else 0)
-    return value
-
-
-_CRC32C_TABLE = [_compute_crc32c_table_entry(byte) for byte in range(256)]
-
-
-def _update_crc32c(crc: int, data: memoryview) -> int:
-    crc ^= 0xFFFFFFFF
-    for byte in data:
-        crc = _CRC32C_TABLE[(crc ^ byte) & 0xFF] ^ (crc >> 8)
-    return crc ^ 0xFFFFFFFF
+def _get_entry_position(record: Record) -> LogPosition:
+    return LogPosition(record.fields.get(2, 0), record.fields.get(3, 0))

@@ -279,23 +279,26 @@ class MetadataStore:
             if _HEAD_KEY in changes:
                 state = apply_head(state, _decode_head(changes[_HEAD_KEY].value))
         if _ENROLLMENT_KEY in changes:
-            state = replace(
-                state, enrollments={**state.enrollments, **await self._read_clients(revision)}
-            )
+            changed = await read_enrollments(self._gateway, revision, self._revision + 1)
+            state = replace(state, enrollments={**state.enrollments, **changed})
         records = [item for key, item in changes.items() if key.startswith(_RECORD_PREFIX)]
         records.sort(key=lambda item: item.mod_revision)
         state = apply_records(state, [_RECORD_DECODER.decode(item.value) for item in records])
         guards |= {key: changes[key].mod_revision for key in _GUARD_KEYS if key in changes}
         return StateView(state, revision, guards)
 
-    async def _read_clients(self, revision: int) -> dict[ClientId, Enrollment]:
-        result = await self._gateway.read_range(
-            _CLIENT_PREFIX, True, revision, min_mod_revision=self._revision + 1, serializable=True
-        )
-        return {
-            item.key.removeprefix(_CLIENT_PREFIX): msgspec.json.decode(item.value, type=Enrollment)
-            for item in result.items
-        }
+
+async def read_enrollments(
+    gateway: EtcdGateway, revision: int = 0, min_mod_revision: int = 0
+) -> dict[ClientId, Enrollment]:
+    """Return the enrollments at `revision` (0: now) that were written since `min_mod_revision`."""
+    result = await gateway.read_range(
+        _CLIENT_PREFIX, True, revision, min_mod_revision, serializable=True
+    )
+    return {
+        item.key.removeprefix(_CLIENT_PREFIX): msgspec.json.decode(item.value, type=Enrollment)
+        for item in result.items
+    }
 
 
 async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
@@ -303,11 +306,11 @@ async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
 
     A running replica never reads past values, so it can have a damaged one. The list ends there.
     """
-    heads, revision = [], 0
+    heads, items = [], (await gateway.read_range(_HEAD_KEY)).items
     with contextlib.suppress(EtcdCompactedError, EtcdChecksumError):
-        while items := (await gateway.read_range(_HEAD_KEY, revision=revision)).items:
+        while items:
             heads.append(_decode_head(items[0].value))
-            revision = items[0].mod_revision - 1
+            items = (await gateway.read_range(_HEAD_KEY, revision=items[0].mod_revision - 1)).items
     return heads
 
 

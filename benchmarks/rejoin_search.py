@@ -1,0 +1,66 @@
+"""Exhaustive search of the rejoin and restore rules, deeper than in the test suite."""
+
+import argparse
+import gc
+import json
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+from itertools import product
+
+from tests.faults.model.faults import FAULT_KINDS, KINDS_WITHOUT_RESTORES
+from tests.faults.model.reverted_fixes import REVERTED_FIXES, search_without_fix
+from tests.faults.model.search import Bounds, SearchResult, search_states
+
+
+def list_bounds(is_quick: bool) -> list[Bounds]:
+    """Return one search per sequence of fault kinds."""
+    # Replicas, writes, the kinds of faults, and their number.
+    groups = [(3, 1, FAULT_KINDS, 1), (5, 1, KINDS_WITHOUT_RESTORES, 1)]
+    if not is_quick:
+        groups = [
+            (3, 2, FAULT_KINDS, 2),
+            (3, 1, KINDS_WITHOUT_RESTORES, 3),
+            (5, 2, KINDS_WITHOUT_RESTORES, 2),
+        ]
+    bounds = [
+        Bounds(replica_count, write_count, sequence)
+        for replica_count, write_count, kinds, fault_count in groups
+        for sequence in product(kinds, repeat=fault_count)
+    ]
+    # Two restores on 5 replicas have too many states.
+    pairs = (pair for pair in product(FAULT_KINDS, repeat=2) if str(pair).count("restore") == 1)
+    return bounds if is_quick else [Bounds(5, 1, pair) for pair in pairs] + bounds
+
+
+def run_search(bounds: Bounds) -> tuple[SearchResult, float]:
+    """Return the result of one search, and its CPU seconds."""
+    gc.disable()  # The states have no reference cycles.
+    start = time.process_time()
+    result = search_states(bounds)
+    print(bounds, result.state_count, *result.counterexample, sep=" | ", flush=True)
+    return result, time.process_time() - start
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--quick", action="store_true")
+    parser.add_argument("--processes", type=int, default=2)
+    arguments = parser.parse_args()
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        outcomes = list(pool.map(run_search, list_bounds(arguments.quick)))
+        reverted = list(pool.map(search_without_fix, REVERTED_FIXES))
+    summary = {
+        "search_count": len(outcomes),
+        "state_count": sum(result.state_count for result, _ in outcomes),
+        "violation_count": sum(bool(result.counterexample) for result, _ in outcomes),
+        "reverted_fix_count": len(reverted),
+        "missed_bug_count": sum(not result.counterexample for result in reverted),
+        "cpu_seconds": round(sum(seconds for _, seconds in outcomes)),
+    }
+    print(json.dumps(summary))
+    sys.exit(bool(summary["violation_count"] or summary["missed_bug_count"]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,155 @@
+"""What a stopped member does next, given the replicas' statuses. Pure functions.
+
+`admission` applies these decisions to processes and disks, and the tests to a model of them.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from fedspectra.coordinator.etcd.failures import FailureRecord
+from fedspectra.coordinator.etcd.membership import ClusterMember
+from fedspectra.coordinator.etcd.restore_rule import (
+    find_latest_restore,
+    has_later_data,
+    select_epoch,
+)
+from fedspectra.coordinator.etcd.start_rule import can_bootstrap, find_blocking_members
+from fedspectra.coordinator.etcd.status import MemberData, MemberState, MemberStatus
+from fedspectra.coordinator.etcd.wal import NO_LOG
+
+
+@dataclass(frozen=True)
+class Wait:
+    """Keep etcd stopped, and decide again later."""
+
+    reason: str
+
+
+@dataclass(frozen=True)
+class Bootstrap:
+    """Start as a member of a new cluster of all replicas."""
+
+
+@dataclass(frozen=True)
+class Resume:
+    """Start on the present data, but not while one of the members `blocking_names` votes."""
+
+    blocking_names: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Follow:
+    """Have `peer`, which has a leader, commit a write. Then call `decide_rejoin`."""
+
+    peer: str
+    peer_status: MemberStatus
+
+
+@dataclass(frozen=True)
+class Replace:
+    """Discard the present data, record `state`, and join as a learner."""
+
+    state: MemberState
+
+
+def decide_start(
+    name: str,
+    statuses: Mapping[str, MemberStatus],
+    replica_names: Sequence[str],
+    *,
+    is_founder: bool,
+    awaits_silent_replicas: bool,
+) -> Wait | Bootstrap | Resume | Follow:
+    """Return the next step of the stopped member `name`.
+
+    `statuses` has the replicas that answered, `name` included. `is_founder` is from the member's
+    state. With `awaits_silent_replicas`, the member is not the first to vote unless all answered.
+    """
+    epoch = select_epoch(statuses, len(replica_names))
+    if (peer := find_peer_with_leader(statuses, epoch)) is not None:
+        if has_later_data(statuses[name], statuses[peer]):
+            return Wait(_describe_later_data([name]))
+        return Follow(peer, statuses[peer])
+    if not statuses[name].has_log and can_bootstrap(statuses, replica_names):
+        return Bootstrap()
+    # A replica of another epoch is not a member of this cluster, so it counts as empty.
+    members = {other: s if s.epoch == epoch else MemberStatus() for other, s in statuses.items()}
+    silent_names = ", ".join(other for other in replica_names if other not in statuses)
+    has_voter = any(status.is_voting for status in members.values())
+    if members[name].has_log and not (awaits_silent_replicas and silent_names and not has_voter):
+        if is_founder and sum(status.has_log for status in members.values()) == 1:
+            return Resume()
+        blocking_names = find_blocking_members(name, members, replica_names)
+        # A founder's log may predate every join, in which case its vote replaces no other.
+        if blocking_names is not None and not (blocking_names and is_founder):
+            return Resume(blocking_names)
+    reason = "waiting for the replicas with the latest data to form a quorum"
+    if silent_names:
+        reason = f"no quorum, and no answer from {silent_names}"
+    if damaged_names := ", ".join(sorted(n for n in statuses if statuses[n].is_damaged)):
+        reason += f"; the data of {damaged_names} is damaged"
+    if (restore := find_latest_restore(statuses)) and restore.epoch > epoch:
+        later_names = [other for other, s in statuses.items() if has_later_data(s, restore)]
+        reason = _describe_later_data(later_names) if later_names else reason
+        reason = f"a restore is pending; {reason}"
+    return Wait(reason)
+
+
+def decide_rejoin(
+    follow: Follow,
+    data: MemberData,
+    failures: FailureRecord,
+    members: Sequence[ClusterMember],
+) -> Resume | Replace:
+    """Return how a stopped member with `data` and `failures` joins the cluster of `follow.peer`.
+
+    `members` is that cluster's member list, as of a write that it committed without this member.
+    The other members therefore hold everything that this one ever acknowledged.
+    """
+    target, log = follow.peer_status, data.log
+    voter_ids = [member.member_id for member in members if not member.is_learner]
+    is_unusable = data.is_damaged or data.state.is_joining or failures.needs_new_data
+    is_current = log and log.position != NO_LOG and data.state.epoch == target.epoch
+    # A founder's log may predate every join, and it would then elect itself.
+    is_superseded = data.state.is_founder and not target.replaced_term
+    if log and log.member_id in voter_ids and is_current and not (is_unusable or is_superseded):
+        return Resume()
+    return Replace(
+        MemberState(
+            epoch=target.epoch,
+            is_joining=True,
+            replaced_term=target.replaced_term,
+            replaced_change=target.latest_change,
+            discard_limit=target.discard_limit,
+        )
+    )
+
+
+def find_epoch_conflict(
+    name: str, statuses: Mapping[str, MemberStatus], replica_count: int
+) -> str | None:
+    """Return why the running member `name` must stop for another epoch, or None if it need not."""
+    epoch = select_epoch(statuses, replica_count)
+    if epoch > statuses[name].epoch:
+        return "a restore has replaced this replica's etcd cluster"
+    if epoch < statuses[name].epoch and (peer := find_peer_with_leader(statuses, epoch)):
+        return f"{peer} has resumed without the restore"
+    return None
+
+
+def find_peer_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> str | None:
+    """Return the first replica of `epoch` that has a leader, and is confirmed if any of them is.
+
+    A disk that was rolled back to a tentative restore leads a cluster without the later members.
+    """
+    members = {name: status for name, status in statuses.items() if status.epoch == epoch}
+    members = {name: s for name, s in members.items() if not s.replaced_term} or members
+    return min((name for name, status in members.items() if status.has_leader), default=None)
+
+
+def _describe_later_data(names: Sequence[str]) -> str:
+    return (
+        f"{', '.join(sorted(names))} may have versions or operator changes that the restore lacks. "
+        "To keep them, stop every replica and run `fedspectra restore` there. To discard them, "
+        "stop that replica and move etcd/ out of its data directory"
+    )

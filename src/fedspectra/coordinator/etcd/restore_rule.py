@@ -1,0 +1,80 @@
+"""When a restore takes effect, and whose data it may replace. Pure functions.
+
+A restore changes one replica and cannot fence the others. So it records how much of the old log it
+accounts for, and no replica discards more than that.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from fedspectra.coordinator.etcd.start_rule import BOOTSTRAP_TERM
+from fedspectra.coordinator.etcd.status import (
+    MAX_LOG_INDEX,
+    EpochPosition,
+    EpochTerm,
+    MemberData,
+    MemberState,
+    MemberStatus,
+)
+from fedspectra.coordinator.etcd.wal import LogSummary
+
+
+def create_restored_state(
+    data: MemberData, epoch: int, *, is_complete: bool, discard_later_data: bool
+) -> MemberState:
+    """Return the state of the member that a restore with `epoch` puts in the place of `data`.
+
+    `is_complete` says that the restore has every version of `data`. `discard_later_data` is the
+    operator's consent to drop what the stopped replicas hold now. It covers the current raft term
+    only: replicas that resume without the restore must elect a leader, which starts a later one.
+    """
+    state = data.state
+    if state.replaced_term is None or state.is_joining:
+        log = data.log if data.log and not state.is_joining else LogSummary(0)
+        state = MemberState(
+            replaced_term=EpochTerm(state.epoch, log.position.term),
+            replaced_change=EpochPosition(state.epoch, *log.latest_change),
+            discard_limit=EpochPosition(state.epoch, *log.position),
+        )
+    assert state.replaced_term is not None
+    limit = state.discard_limit if is_complete else None
+    if discard_later_data:
+        limit = EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
+    return msgspec.structs.replace(state, epoch=epoch, is_founder=True, discard_limit=limit)
+
+
+def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
+    """Return whether a member with `status` may hold a change that the epoch of `target` lacks."""
+    change, limit = status.latest_change, target.discard_limit
+    if not status.has_log or status.epoch == target.epoch:
+        return False
+    if change is None:
+        return True
+    if change.term <= BOOTSTRAP_TERM or change.epoch == target.epoch:
+        return False
+    return limit is None or change.epoch != limit.epoch or change > limit
+
+
+def find_latest_restore(statuses: Mapping[str, MemberStatus]) -> MemberStatus | None:
+    """Return a member of the latest tentative epoch of which some member has a log."""
+    tentative = (status for status in statuses.values() if status.replaced_term and status.has_log)
+    return max(tentative, key=lambda status: status.epoch, default=None)
+
+
+def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> int:
+    """Return the epoch of the latest restore if it may take effect, else the latest confirmed one.
+
+    `statuses` has the replicas that answered. A restore may take effect if none of them has later
+    data, and the confirmed epoch cannot have committed anything without their knowledge.
+    """
+    confirmed = [s for s in statuses.values() if s.replaced_term is None]
+    confirmed_epoch = max((s.epoch for s in confirmed), default=0)
+    restore = find_latest_restore(statuses)
+    if restore is None or any(has_later_data(s, restore) for s in statuses.values()):
+        return confirmed_epoch
+    intact = [s for s in confirmed if s.epoch == confirmed_epoch and s.has_log]
+    is_majority_lost = len(statuses) - len(intact) > replica_count // 2
+    # An empty replica may have had any change, and so may one whose disk was rolled back.
+    has_enough_logs = len(statuses) - len(confirmed) + len(intact) >= replica_count - 1
+    return max(confirmed_epoch, restore.epoch if is_majority_lost or has_enough_logs else 0)

@@ -1,0 +1,110 @@
+"""What a replica records about its etcd member, and what it tells the other replicas."""
+
+from typing import Literal, NamedTuple
+
+from fedspectra.coordinator.etcd.failures import FailureRecord
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
+from fedspectra.protocol.base import Message
+
+MAX_LOG_INDEX = 2**63 - 1
+
+
+class EpochTerm(NamedTuple):
+    """A raft term. Each restore starts the terms again, so the epoch orders them first."""
+
+    epoch: int
+    term: int
+
+
+class EpochPosition(NamedTuple):
+    """An entry of the raft log of `epoch`. Term 0 stands for no entry."""
+
+    epoch: int
+    term: int
+    log_index: int
+
+
+class MemberState(Message, frozen=True, kw_only=True):
+    """What the supervisor records beside etcd's data. Format 1 lacks the last two fields."""
+
+    format_version: Literal[1, 2] = 2
+    epoch: int = 0
+    """Identifies the etcd cluster. Each restore creates one with a higher epoch."""
+    is_joining: bool = False
+    """Whether the data is an unfinished copy that has never voted. A restart discards it."""
+    is_founder: bool = False
+    """Whether a restore created the data, and a majority has not joined yet."""
+    replaced_term: EpochTerm | None = None
+    """Where the log ended that the restore of `epoch` replaced. The restore is tentative, and this
+    is set, until the member knows that a majority has joined."""
+    replaced_change: EpochPosition | None = None
+    """The latest change in the log that the restore replaced."""
+    discard_limit: EpochPosition | None = None
+    """A replica may discard its data for this epoch if it has no change after this entry."""
+
+
+class MemberData(NamedTuple):
+    """The content of a member's directory, as read without any error of the operating system."""
+
+    state: MemberState
+    log: LogSummary | None = None
+    is_damaged: bool = False
+    """Whether the state file or the WAL has invalid content."""
+
+
+class MemberStatus(
+    Message, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=False
+):
+    """What a replica tells the other replicas, which may run another release, about its member.
+
+    A replica that cannot read its directory sends no status.
+    """
+
+    epoch: int = 0
+    replaced_term: EpochTerm | None = None
+    discard_limit: EpochPosition | None = None
+    """These three are the fields of `MemberState`."""
+    is_voting: bool = False
+    """Whether etcd is running on a usable log, or is about to."""
+    has_leader: bool = False
+    """If true, the log was not read, and the fields below have their defaults."""
+    is_damaged: bool = False
+    position: LogPosition = NO_LOG
+    """NO_LOG if the data is absent, an unfinished copy, or proved damaged."""
+    commit_index: int = 0
+    """The commit index in the WAL, also if the data is damaged."""
+    latest_change: EpochPosition | None = None
+    """No later entry holds a model version or an operator's change. None if unknown."""
+
+    @property
+    def has_log(self) -> bool:
+        """Whether the member has data on which it can vote."""
+        return self.is_voting or self.position != NO_LOG
+
+
+def describe_member(
+    data: MemberData, failures: FailureRecord, *, is_active: bool, has_leader: bool
+) -> MemberStatus:
+    """Return the status of a member.
+
+    `is_active` says that etcd runs or is about to start. `has_leader` says that it is a voter that
+    knows a leader, in which case `data.log` is not needed.
+    """
+    state = data.state
+    log = LogSummary(0) if has_leader or state.is_joining or not data.log else data.log
+    is_damaged = not has_leader and (data.is_damaged or failures.is_damaged)
+    position = NO_LOG if is_damaged else log.position
+    latest_change = None if has_leader else EpochPosition(state.epoch, *log.latest_change)
+    if state.replaced_term:
+        latest_change = state.replaced_change or EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
+    return MemberStatus(
+        epoch=state.epoch,
+        replaced_term=state.replaced_term,
+        discard_limit=state.discard_limit,
+        is_voting=has_leader or (is_active and position != NO_LOG),
+        has_leader=has_leader,
+        is_damaged=is_damaged,
+        position=position,
+        commit_index=log.commit_index,
+        latest_change=latest_change,
+    )

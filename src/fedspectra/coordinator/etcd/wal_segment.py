@@ -1,0 +1,166 @@
+"""The encoding of a segment of etcd's write-ahead log (WAL), in the 3.4 and 3.5 release lines.
+
+A segment is a sequence of frames: an 8-byte little-endian header, a protobuf `Record`
+(1: type, 2: CRC-32C of all data so far, 3: data), and padding to 8 bytes.
+"""
+
+import bisect
+import mmap
+import struct
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+METADATA_RECORD, ENTRY_RECORD, HARD_STATE_RECORD, SNAPSHOT_RECORD = 1, 2, 3, 5
+ZERO_SECTOR = bytes(512)
+
+_READ_BYTES = 2**20
+_FRAME_HEADER = struct.Struct("<Q")
+_SIZE_MASK = 2**56 - 1
+_CRC32C_POLYNOMIAL = 0x82F63B78
+
+
+class Record(NamedTuple):
+    """A record whose CRC is valid."""
+
+    record_type: int
+    crc: int
+    fields: dict[int, int]
+    """The integer fields of the record's data, by protobuf field number."""
+
+
+class Segment:
+    """A segment file up to its first zeroed sector, where etcd too would truncate the log."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        size = path.stat().st_size
+        # Anonymous pages return to the system. malloc would keep a segment's 64 MB in the arena of
+        # every worker thread that has read one.
+        self._buffer = buffer = mmap.mmap(-1, max(size, 1))
+        with path.open("rb") as file:
+            while chunk := file.read(min(_READ_BYTES, size - buffer.tell())):
+                if (offset := chunk.find(ZERO_SECTOR)) >= 0:
+                    buffer.write(chunk[: offset + len(ZERO_SECTOR)])
+                    break
+                buffer.write(chunk)
+        self.content = memoryview(buffer)[: buffer.tell()]
+        self.offsets = _find_frame_offsets(self.content)
+        self.frame_count = len(self.offsets) - 1
+
+    def iter_records(self, indices: Iterable[int]) -> Iterator[tuple[int, Record]]:
+        """Yield each of the frame `indices` that has a valid record, with that record."""
+        for index in indices:
+            if 0 < index < self.frame_count and (
+                record := _decode_record(self.content, self.offsets, index)
+            ):
+                yield index, record
+
+    def find_last_frame(self, text: bytes) -> int:
+        """Return the index of the last frame that contains `text`, or -1."""
+        return bisect.bisect(self.offsets, self._buffer.rfind(text, 0, self.offsets[-1])) - 1
+
+    def list_frames(self, record_type: int, start: int) -> list[int]:
+        """Return the indices from `start` on whose frames claim `record_type`, unverified."""
+        # The type follows the frame header and a one-byte protobuf tag.
+        indices = range(start, self.frame_count)
+        return [index for index in indices if self._buffer[self.offsets[index] + 9] == record_type]
+
+
+def encode_frame(record_type: int, fields: Mapping[int, int], previous_crc: int) -> bytes:
+    """Return the frame of a record with integer `fields`, to follow one with `previous_crc`."""
+    data = _encode_integers(fields)
+    record = _encode_integers({1: record_type, 2: _update_crc32c(previous_crc, data)})
+    record += bytes([3 << 3 | 2]) + _encode_varint(len(data)) + data
+    padding = -len(record) % 8
+    header = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    return _FRAME_HEADER.pack(header) + record + bytes(padding)
+
+
+def _find_frame_offsets(content: memoryview) -> list[int]:
+    """Return the offset of each complete frame in `content`, followed by the end of the last."""
+    offsets = [offset := 0]
+    content_size, unpack_header = len(content), _FRAME_HEADER.unpack_from
+    while offset + 8 <= content_size:
+        (header,) = unpack_header(content, offset)
+        size = header & _SIZE_MASK
+        if size == 0 or offset + 8 + size > content_size:
+            break
+        offsets.append(offset := offset + 8 + size + ((header >> 56) & 7))
+    return offsets
+
+
+def _decode_record(content: memoryview, offsets: Sequence[int], index: int) -> Record | None:
+    """Return the record of frame `index`, or None if it is torn or damaged.
+
+    `offsets` is the result of `_find_frame_offsets(content)`. `index` must be at least 1, because
+    a record's CRC continues that of the previous record.
+    """
+
+    def decode_frame(offset: int) -> tuple[dict[int, int], memoryview]:
+        size = _FRAME_HEADER.unpack_from(content, offset)[0] & _SIZE_MASK
+        return _decode_message(content[offset + 8 : offset + 8 + size])
+
+    try:
+        previous_fields, _ = decode_frame(offsets[index - 1])
+        fields, data = decode_frame(offsets[index])
+        if (crc := _update_crc32c(previous_fields.get(2, 0), data)) != fields.get(2, 0):
+            return None
+        return Record(fields.get(1, 0), crc, _decode_message(data)[0])
+    except (IndexError, ValueError):
+        return None
+
+
+def _encode_integers(fields: Mapping[int, int]) -> bytes:
+    return b"".join(_encode_varint(key << 3) + _encode_varint(fields[key]) for key in fields)
+
+
+def _encode_varint(value: int) -> bytes:
+    if value < 0x80:
+        return bytes([value])
+    return bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
+
+
+def _decode_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
+    """Return the varint fields of a protobuf message, and its last length-delimited field."""
+    fields = {}
+    data = message[:0]
+    offset = 0
+    while offset < len(message):
+        tag, offset = _decode_varint(message, offset)
+        value, offset = _decode_varint(message, offset)
+        if tag & 7 == 0:
+            fields[tag >> 3] = value
+        elif tag & 7 == 2:
+            data = message[offset : offset + value]
+            offset += value
+        else:
+            raise ValueError(f"unexpected protobuf wire type {tag & 7}")
+    return fields, data
+
+
+def _decode_varint(message: memoryview, offset: int) -> tuple[int, int]:
+    value = shift = 0
+    while True:
+        byte = message[offset]
+        offset += 1
+        value |= (byte & 0x7F) << shift
+        shift += 7
+        if byte < 0x80:
+            return value, offset
+
+
+def _compute_crc32c_table_entry(value: int) -> int:
+    for _ in range(8):
+        value = (value >> 1) ^ (_CRC32C_POLYNOMIAL if value & 1 else 0)
+    return value
+
+
+_CRC32C_TABLE = [_compute_crc32c_table_entry(byte) for byte in range(256)]
+
+
+def _update_crc32c(crc: int, data: bytes | memoryview) -> int:
+    crc ^= 0xFFFFFFFF
+    for byte in data:
+        crc = _CRC32C_TABLE[(crc ^ byte) & 0xFF] ^ (crc >> 8)
+    return crc ^ 0xFFFFFFFF

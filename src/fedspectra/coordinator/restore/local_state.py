@@ -1,0 +1,87 @@
+"""Reading a stopped replica's etcd data, through a copy that a temporary etcd serves."""
+
+import logging
+import shutil
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from fedspectra.coordinator.audit import read_audit_log
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.failures import EtcdExitedError
+from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
+from fedspectra.coordinator.etcd.standalone import run_standalone_member, serve_database_copy
+from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_storage
+from fedspectra.coordinator.etcd.wal import commit_all_entries
+from fedspectra.coordinator.restore.record import read_restore_record
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.metadata import read_enrollments, read_past_heads
+from fedspectra.pki.authority import read_authority_digest
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.operator import Backup
+from fedspectra.protocol.wire import VersionHeader, decode_message
+
+logger = logging.getLogger(__name__)
+
+
+class LocalStates(NamedTuple):
+    """What a replica's etcd data can restore."""
+
+    states: Sequence[Backup] = ()
+    """Each recent version with the latest enrollments and audit log, newest first."""
+    has_whole_log: bool = False
+    """Whether there is a first state, and it reflects every entry of the member's raft log."""
+
+
+class UnreadableDataError(InputError):
+    """The replica has etcd data, whose versions and revocations are unknown."""
+
+
+async def read_local_states(config: ReplicaConfig, storage: MemberStorage) -> LocalStates:
+    """Return the states in `storage`, which stays unchanged, or raise UnreadableDataError."""
+    data = storage.read_data()
+    if data.state.is_joining or not (data.log or data.is_damaged or storage.database_path.exists()):
+        return LocalStates()
+    try:
+        if data.log:
+            async with open_scratch_storage(storage) as copy:
+                shutil.copytree(storage.data_directory, copy.data_directory)
+                commit_all_entries(copy.wal_directory, data.log.position)
+                try:
+                    async with run_standalone_member(config, copy) as gateway:
+                        states = await _read_states(config, gateway)
+                    return LocalStates(states, has_whole_log=bool(states) and not data.is_damaged)
+                except EtcdExitedError as error:
+                    if not error.reports_damage:
+                        raise
+                    logger.warning("reading etcd's database without its log, because %s", error)
+        async with serve_database_copy(config, storage) as gateway:
+            return LocalStates(await _read_states(config, gateway))
+    except (EtcdError, FileNotFoundError) as error:
+        raise UnreadableDataError(
+            f"the etcd data in {config.data_directory} is unreadable, and may have versions or "
+            "revocations that a backup lacks. Restore on another replica, or pass --backup with "
+            f"--discard-later-data and then check `fedspectra audit`. Cause: {error}"
+        ) from error
+
+
+async def _read_states(config: ReplicaConfig, gateway: EtcdGateway) -> list[Backup]:
+    audit_log = await read_audit_log(gateway)
+    enrollments = await read_enrollments(gateway)
+    versions = [(h.header.version, h.header_digest) for h in await read_past_heads(gateway)]
+    # An earlier restore has no head until the replicas start.
+    if not versions and (record := await read_restore_record(gateway)):
+        if not (header := DiskStore(config.data_directory).read_blob(record.header_digest)):
+            raise FileNotFoundError(f"blob {record.header_digest} is missing or damaged")
+        versions = [(decode_message(header, VersionHeader).version, record.header_digest)]
+        enrollments = record.enrollments
+    authority_digest = read_authority_digest(config.kit_directory)
+    return [
+        Backup(
+            authority_digest=authority_digest,
+            version=version,
+            header_digest=header_digest,
+            enrollments=enrollments,
+            audit_log=audit_log,
+        )
+        for version, header_digest in versions
+    ]

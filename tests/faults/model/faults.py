@@ -1,0 +1,133 @@
+"""The faults and operator commands of the model. Each function yields the steps of one kind."""
+
+import functools
+from collections.abc import Callable, Iterator
+from itertools import combinations
+
+from fedspectra.coordinator.etcd import failures, restore_rule
+from fedspectra.coordinator.etcd.failures import EtcdExitedError
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from tests.faults.model.state import INITIAL_VERSION, Disk, Entry, Replica, Role, Step, World
+
+START_FAILURES = {
+    "is killed": EtcdExitedError(""),
+    "panics": EtcdExitedError("panic: tocommit(9) is out of range [lastIndex(7)]"),
+    "has no space": EtcdExitedError('{"level":"fatal","error":"wal: no space left on device"}'),
+    "times out": EtcdUnavailableError("etcd did not answer 5 status requests"),
+    "cannot be executed": OSError("Text file busy"),
+}
+"""Failures of etcd on intact data."""
+_REPETITION_COUNT = 3
+
+
+def repeat_failure(replica: Replica, error: Exception) -> Replica:
+    """Return `replica` after its etcd has failed with `error` several times in a row."""
+    record = replica.failures
+    for _ in range(_REPETITION_COUNT):
+        record = failures.record_failure(record, error)
+    return replica.stop_etcd(failures=record)
+
+
+def iter_crashes(world: World) -> Iterator[Step]:
+    targets = [index for index, each in enumerate(world.replicas) if each != each.kill_process()]
+    for count in range(1, len(targets) + 1):
+        for indices in combinations(targets, count):
+            killed = {index: world.replicas[index].kill_process() for index in indices}
+            yield Step(f"{indices} crash", world.replace_replicas(killed))
+
+
+def iter_crash_loops(world: World) -> Iterator[Step]:
+    for index, replica in enumerate(world.replicas):
+        results = {repeat_failure(replica, error): name for name, error in START_FAILURES.items()}
+        for failed, name in results.items():
+            yield Step(
+                f"etcd of {index} {name} repeatedly", world.replace_replicas({index: failed})
+            )
+
+
+def iter_empty_disks(world: World) -> Iterator[Step]:
+    for index in range(len(world.replicas)):
+        yield from _replace_disk(world, index, Disk(), "lost", f"{index} loses its disk")
+
+
+def iter_damaged_disks(world: World) -> Iterator[Step]:
+    for index, replica in enumerate(world.replicas):
+        if replica.disk.is_usable:
+            disk = replica.disk._replace(is_damaged=True)
+            yield from _replace_disk(world, index, disk, "lost", f"{index} is damaged")
+
+
+def iter_rollbacks(world: World) -> Iterator[Step]:
+    for index, replica in enumerate(world.replicas):
+        for disk in sorted(replica.earlier_disks, key=repr):
+            description = f"{index} is rolled back to {disk.position} of epoch {disk.state.epoch}"
+            yield from _replace_disk(world, index, disk, "rolled back", description)
+
+
+def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[Step]:
+    """Stop every replica, and restore one from its own data or from a backup of version 0."""
+    entry = Entry(len(world.terms), INITIAL_VERSION.position)
+    world = world._replace(
+        replicas=tuple(replica.kill_process() for replica in world.replicas),
+        terms=(*world.terms, entry.position.term),
+    )
+    backup = frozenset([INITIAL_VERSION])
+    for index, replica in enumerate(world.replicas):
+        own = replica.disk.list_versions() if replica.disk.is_usable else None
+        options = {"a backup" + ", discarding later data" * discard_later_data: backup}
+        if own and not discard_later_data:
+            options["its own data"] = own
+        role = Role(entry, len(replica.roles))
+        for source, versions in options.items():
+            state = restore_rule.create_restored_state(
+                replica.disk.read_data(),
+                entry.epoch,
+                is_complete=versions == own,
+                discard_later_data=discard_later_data,
+            )
+            result = world.replace_replicas(
+                {index: replica._replace(roles=(*replica.roles, role))},
+                required_versions=backup if discard_later_data else world.required_versions,
+            )
+            disk = Disk(state, role.member_id, (entry,), versions)
+            yield from _replace_disk(result, index, disk, "lost", f"{index} restores {source}")
+
+
+FAULT_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
+    "crash": iter_crashes,
+    "crash loop": iter_crash_loops,
+    "empty disk": iter_empty_disks,
+    "damaged disk": iter_damaged_disks,
+    "rollback": iter_rollbacks,
+    "restore": iter_restores,
+    "discarding restore": functools.partial(iter_restores, discard_later_data=True),
+}
+KINDS_WITHOUT_RESTORES = [kind for kind in FAULT_KINDS if "restore" not in kind]
+
+
+def iter_fault_steps(world: World) -> Iterator[Step]:
+    """Yield every instance of the next kind of fault."""
+    for kind in world.remaining_faults[:1]:
+        faults = world.remaining_faults[1:]
+        yield from FAULT_KINDS[kind](world._replace(remaining_faults=faults, is_connected=False))
+
+
+def _replace_disk(
+    world: World, index: int, disk: Disk, fault: str, description: str
+) -> Iterator[Step]:
+    """Yield the step, unless docs/guarantees.md excludes it: a rollback beside too many faults."""
+    replica = world.replicas[index].kill_process().write_disk(disk, disk_fault=fault)
+    world = world.replace_replicas({index: replica})
+    epoch = max(world.serving_epochs)
+    intact = [r for r in world.replicas if not r.disk_fault and r.disk.state.epoch == epoch]
+    is_majority_lost = len(intact) < world.majority
+    rollback_count = [r.disk_fault for r in world.replicas].count("rolled back")
+    if rollback_count <= (0 if is_majority_lost else 1):
+        voter_count = sum(r.disk.is_usable and not r.roles[-1].is_learner for r in intact)
+        yield Step(
+            description,
+            world._replace(
+                has_lost_majority=world.has_lost_majority or is_majority_lost,
+                may_halt=world.may_halt or voter_count < world.majority,
+            ),
+        )

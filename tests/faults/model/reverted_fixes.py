@@ -1,0 +1,100 @@
+"""The product's decision functions as they were before a fix. The search must find each bug."""
+
+import contextlib
+import pkgutil
+from unittest import mock
+
+import msgspec
+
+from fedspectra.coordinator.etcd.wal import NO_LOG
+from tests.faults.model.search import Bounds, SearchResult, search_states
+
+
+def count_any_failure_as_damage(record_failure):
+    return lambda record, _: record._replace(damage_report_count=record.damage_report_count + 1)
+
+
+def select_highest_epoch(select_epoch):
+    return lambda statuses, _: max(status.epoch for status in statuses.values())
+
+
+def ignore_later_data(has_later_data):
+    return lambda status, target: False
+
+
+def ignore_survivors_of_a_lost_majority(select_epoch):
+    def select_epoch_without_survivors(statuses, replica_count):
+        lost = {name: s for name, s in statuses.items() if s.replaced_term or not s.has_log}
+        epochs = [select_epoch(each, replica_count) for each in (statuses, lost)]
+        return max(epochs)
+
+    return select_epoch_without_survivors
+
+
+def accept_empty_witnesses(has_committed_writes):
+    def check_with_empty_witnesses(quorum, statuses, replica_count):
+        shortest = NO_LOG._replace(log_index=1)
+        statuses = {
+            name: msgspec.structs.replace(status, position=max(status.position, shortest))
+            for name, status in statuses.items()
+        }
+        return has_committed_writes(quorum, statuses, replica_count)
+
+    return check_with_empty_witnesses
+
+
+_FAILED_START = {"failures.record_failure": count_any_failure_as_damage}
+_UNCONDITIONAL_DISCARD = {"decisions.has_later_data": ignore_later_data}
+_IGNORED_SURVIVORS = {
+    "decisions.select_epoch": ignore_survivors_of_a_lost_majority,
+    **_UNCONDITIONAL_DISCARD,
+}
+
+REVERTED_FIXES = {
+    "failed start hides a log, 3 replicas": (
+        _FAILED_START,
+        Bounds(3, 1, ("rollback", "crash loop")),
+        "can be elected without a committed version",
+    ),
+    "failed start hides a log, 5 replicas": (
+        _FAILED_START,
+        Bounds(5, 1, ("rollback", "crash loop", "crash loop")),
+        "can be elected without a committed version",
+    ),
+    "failed start halts a replacement": (
+        _FAILED_START,
+        Bounds(3, 0, ("empty disk", "crash loop")),
+        "never commits again",
+    ),
+    "restore races the intact replicas": (
+        {"decisions.select_epoch": select_highest_epoch, **_UNCONDITIONAL_DISCARD},
+        Bounds(5, 1, ("discarding restore",)),
+        "discards a committed version",
+    ),
+    "backup replaces a survivor": (
+        _IGNORED_SURVIVORS,
+        Bounds(3, 1, ("restore", "empty disk")),
+        "discards a committed version",
+    ),
+    "leftover restore replaces the survivors": (
+        _IGNORED_SURVIVORS,
+        Bounds(5, 1, ("discarding restore", "empty disk", "empty disk")),
+        "discards a committed version",
+    ),
+    "empty replica is a witness": (
+        {"start_rule._has_committed_writes": accept_empty_witnesses},
+        Bounds(5, 1, ("empty disk", "rollback")),
+        "can be elected without a committed version",
+    ),
+}
+"""Name to the replaced functions, the bounds that suffice, and the expected violation."""
+
+
+def search_without_fix(name: str) -> SearchResult:
+    replacements, bounds, _ = REVERTED_FIXES[name]
+    with contextlib.ExitStack() as patches:
+        for function, create_replacement in replacements.items():
+            target = f"fedspectra.coordinator.etcd.{function}"
+            replacement = create_replacement(pkgutil.resolve_name(target))
+            patches.enter_context(mock.patch(target, replacement))
+        return search_states(bounds)

@@ -1,0 +1,125 @@
+"""The state of the model: each replica's disk and process, and what the cluster has committed.
+
+No field refers to a replica's index, so states that differ only in the order of their replicas are
+equivalent. Partitions are not state: each step chooses who answers and who receives an entry.
+"""
+
+from typing import Literal, NamedTuple
+
+from fedspectra.coordinator.etcd.failures import FailureRecord
+from fedspectra.coordinator.etcd.status import MemberData, MemberState, MemberStatus
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
+
+
+class ViolationError(Exception):
+    """A step breaks a promise."""
+
+
+class Entry(NamedTuple):
+    epoch: int
+    position: LogPosition
+    is_version: bool = False
+
+
+class Role(NamedTuple):
+    """A replica's membership in each log that has `entry`, until a later role replaces it."""
+
+    entry: Entry
+    member_id: int
+    is_learner: bool = False
+
+
+class Disk(NamedTuple):
+    state: MemberState = MemberState()
+    member_id: int = 0
+    log: tuple[Entry, ...] = ()
+    restored_versions: frozenset[Entry] = frozenset()
+    is_damaged: bool = False
+    """The WAL is readable, but etcd crashes on the database."""
+
+    @property
+    def position(self) -> LogPosition:
+        return self.log[-1].position if self.log else NO_LOG
+
+    @property
+    def is_usable(self) -> bool:
+        return bool(self.log) and not self.is_damaged and not self.state.is_joining
+
+    def list_versions(self) -> frozenset[Entry]:
+        return self.restored_versions | {entry for entry in self.log if entry.is_version}
+
+    def read_data(self) -> MemberData:
+        """Return what `MemberStorage.read_data` would. The commit index lags as far as it can."""
+        if not self.log:
+            return MemberData(self.state)
+        change = next((entry for entry in self.log[::-1] if entry.is_version), self.log[0])
+        return MemberData(self.state, LogSummary(self.member_id, self.position, 0, change.position))
+
+
+class Replica(NamedTuple):
+    disk: Disk
+    roles: tuple[Role, ...]
+    is_running: bool = False
+    is_leader: bool = False
+    failures: FailureRecord = FailureRecord()
+    followed_status: MemberStatus | None = None
+    """The status of a tentative peer that the replica has decided to follow."""
+    disk_fault: Literal["lost", "rolled back"] | None = None
+    """Lasts until the replica is verified."""
+    earlier_disks: frozenset[Disk] = frozenset()
+
+    def write_disk(self, disk: Disk, **changes) -> "Replica":
+        earlier_disks = (self.earlier_disks | {self.disk}) - {disk}
+        return self._replace(disk=disk, earlier_disks=earlier_disks, **changes)
+
+    def stop_etcd(self, **changes) -> "Replica":
+        return self._replace(is_running=False, is_leader=False, **changes)
+
+    def kill_process(self) -> "Replica":
+        return self.stop_etcd(failures=FailureRecord(), followed_status=None)
+
+
+INITIAL_VERSION = Entry(0, LogPosition(2, 1), is_version=True)
+
+
+class World(NamedTuple):
+    replicas: tuple[Replica, ...]
+    remaining_faults: tuple[str, ...]
+    """The kinds of the faults that may still occur, in order."""
+    remaining_writes: int
+    """How many more entries may be versions, or may miss a running voter."""
+    terms: tuple[int, ...] = (INITIAL_VERSION.position.term,)
+    """The latest raft term of each epoch."""
+    serving_epochs: frozenset[int] = frozenset([0])
+    """The epochs that a majority has confirmed."""
+    required_versions: frozenset[Entry] = frozenset([INITIAL_VERSION])
+    """The committed versions, without those that an operator has agreed to discard."""
+    is_connected: bool = False
+    """Whether every replica answers until the next fault. Set when a member stops for another
+    epoch, because partitions could otherwise restart and stop it without end."""
+    has_lost_majority: bool = False
+    """Whether a majority of the disks was ever lost or restored at once."""
+    may_halt: bool = False
+    """Whether the faults so far exceed those that the cluster survives without an operator."""
+
+    @property
+    def majority(self) -> int:
+        return len(self.replicas) // 2 + 1
+
+    def replace_replicas(self, changes: dict[int, Replica], **fields) -> "World":
+        replicas = tuple([changes.get(index, each) for index, each in enumerate(self.replicas)])
+        return self._replace(replicas=replicas, **fields)
+
+
+class Step(NamedTuple):
+    description: str
+    world: World
+    is_recovery: bool = False
+    """Whether the step occurs in a connected cluster without further faults."""
+
+
+def create_world(replica_count: int, write_count: int, fault_kinds: tuple[str, ...]) -> World:
+    """Return a healthy cluster that may take `write_count` writes and these faults."""
+    replica = Replica(Disk(log=(INITIAL_VERSION,)), (Role(INITIAL_VERSION, 0),), is_running=True)
+    replicas = (replica._replace(is_leader=True), *[replica] * (replica_count - 1))
+    return World(replicas, fault_kinds, write_count)

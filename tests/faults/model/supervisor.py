@@ -1,0 +1,245 @@
+"""The model of a replica's supervisor. Every status and every decision comes from the product."""
+
+import functools
+from collections.abc import Iterator
+from itertools import combinations
+
+import msgspec
+
+from fedspectra.coordinator.etcd import decisions
+from fedspectra.coordinator.etcd.decisions import Bootstrap, Follow, Replace, Resume
+from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord
+from fedspectra.coordinator.etcd.membership import ClusterMember, find_other_learner
+from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
+from fedspectra.coordinator.etcd.status import MemberState, MemberStatus, describe_member
+from tests.faults.model import raft
+from tests.faults.model.faults import repeat_failure
+from tests.faults.model.state import Disk, Role, Step, ViolationError, World
+
+DAMAGE_REPORT = EtcdExitedError("panic: invalid page type\n\ngoroutine 1:\ngo.etcd.io/bbolt.(*DB)")
+
+
+class Supervisors:
+    """Yields the steps of all supervisors. An instance caches the product's answers."""
+
+    def __init__(self) -> None:
+        self._describe_member = functools.cache(_describe_member)
+        self._list_decisions = functools.lru_cache(1 << 18)(_list_decisions)
+        self._find_conflict = functools.lru_cache(1 << 18)(_find_conflict)
+
+    def iter_steps(self, world: World) -> Iterator[Step]:
+        leaders = raft.list_leaders(world)
+        followers = [i for leader in leaders for i in next(raft.iter_quorums(world, leader))]
+        # Behind a partition, a running member may know no leader although there is one.
+        connected, partitioned = (
+            tuple(
+                self._describe_member(each.disk, each.failures, each.is_running, index in indices)
+                for index, each in enumerate(world.replicas)
+            )
+            for indices in (followers, ())
+        )
+        for index, replica in enumerate(world.replicas):
+            if status := replica.followed_status:
+                result = world.replace_replicas({index: replica._replace(followed_status=None)})
+                yield Step(f"{index} times out", result, is_recovery=True)
+                yield from _iter_rejoins(result, index, status, is_recovery=True)
+            elif not replica.is_running:
+                options = self._list_decisions(
+                    index, connected, partitioned, replica.disk.state.is_founder
+                )
+                for decision, is_recovery in options.items():
+                    if is_recovery or not world.is_connected:
+                        yield from _apply_decision(world, index, decision, is_recovery)
+            elif len(world.terms) > 1 and self._find_conflict(index, connected):
+                result = world.replace_replicas({index: replica.stop_etcd()}, is_connected=True)
+                yield Step(f"{index} stops for another epoch", result, is_recovery=True)
+        for leader in leaders:
+            yield from _iter_promotions(world, leader)
+            yield from _iter_verifications(world, leader)
+
+
+def is_restore_contested(world: World) -> bool:
+    """Return whether a restore has broken the old majority, and a replica has later data."""
+    statuses = {
+        str(index): _describe_member(each.disk, each.failures, False, False)
+        for index, each in enumerate(world.replicas)
+    }
+    restore = find_latest_restore(statuses)
+    intact_count = sum(not each.disk_fault for each in world.replicas)
+    return (
+        bool(restore)
+        and intact_count < world.majority
+        and any(has_later_data(each, restore) for each in statuses.values())
+    )
+
+
+def _describe_member(
+    disk: Disk, failures: FailureRecord, is_running: bool, has_leader: bool
+) -> MemberStatus:
+    return describe_member(disk.read_data(), failures, is_active=is_running, has_leader=has_leader)
+
+
+def _find_conflict(index: int, statuses: tuple[MemberStatus, ...]) -> str | None:
+    answers = {str(other): status for other, status in enumerate(statuses)}
+    return decisions.find_epoch_conflict(str(index), answers, len(statuses))
+
+
+def _list_decisions(
+    index: int,
+    connected: tuple[MemberStatus, ...],
+    partitioned: tuple[MemberStatus, ...],
+    is_founder: bool,
+) -> dict[object, bool]:
+    """Return the decisions of replica `index` for all sets of answers, true where all answer."""
+    names = [str(other) for other in range(len(connected))]
+    peers = [other for other in range(len(connected)) if other != index]
+    results = {}
+    for statuses in dict.fromkeys([connected, partitioned]):
+        for count in range(len(peers), -1, -1):
+            for answering in combinations(peers, count):
+                answers = {names[other]: statuses[other] for other in (index, *answering)}
+                decision = decisions.decide_start(
+                    names[index],
+                    answers,
+                    names,
+                    is_founder=is_founder,
+                    awaits_silent_replicas=False,
+                )
+                if isinstance(decision, Follow):
+                    decision = Follow("peer", decision.peer_status)
+                results.setdefault(
+                    None if isinstance(decision, decisions.Wait) else decision, not results
+                )
+    return results
+
+
+def _apply_decision(
+    world: World, index: int, decision: object, is_recovery: bool
+) -> Iterator[Step]:
+    replica = world.replicas[index]
+    match decision:
+        case Bootstrap() if any(r.disk.log and not r.disk.state.is_joining for r in world.replicas):
+            raise ViolationError(f"{index} creates a new cluster beside existing data")
+        case Resume(blocking_names=()):
+            yield Step(f"{index} starts", _start_etcd(world, index), is_recovery)
+        case Resume(blocking_names):
+            stopped = {int(name): world.replicas[int(name)].stop_etcd() for name in blocking_names}
+            result = _start_etcd(world.replace_replicas(stopped), index)
+            yield Step(f"{index} stops {[*stopped]} and starts", result, is_recovery)
+        case Follow(_, status):
+            yield from _iter_rejoins(world, index, status, is_recovery)
+            # One replica at a time acts on a decision that has become outdated.
+            is_paused = any(each.followed_status for each in world.replicas)
+            if status.replaced_term and not (is_paused or world.is_connected):
+                result = world.replace_replicas({index: replica._replace(followed_status=status)})
+                yield Step(f"{index} decides to join epoch {status.epoch}, and pauses", result)
+
+
+def _start_etcd(world: World, index: int) -> World:
+    replica = world.replicas[index]
+    if replica.disk.is_damaged:
+        return world.replace_replicas({index: repeat_failure(replica, DAMAGE_REPORT)})
+    return world.replace_replicas({index: replica._replace(is_running=True)})
+
+
+def _iter_rejoins(
+    world: World, index: int, status: MemberStatus, is_recovery: bool
+) -> Iterator[Step]:
+    """Yield the outcomes of a write without replica `index`, by the cluster of `status`."""
+    for leader in raft.list_leaders(world):
+        states = [world.replicas[i].disk.state for i in next(raft.iter_quorums(world, leader))]
+        if any(
+            s.epoch == status.epoch and (status.replaced_term or not s.replaced_term)
+            for s in states
+        ):
+            yield from _iter_leader_rejoins(world, index, status, leader, is_recovery)
+
+
+def _iter_leader_rejoins(
+    world: World, index: int, status: MemberStatus, leader: int, is_recovery: bool
+) -> Iterator[Step]:
+    replica = world.replicas[index]
+    members = [
+        ClusterMember(role.member_id if other == index else -1, str(other), role.is_learner)
+        for other, role in raft.list_roles(world, leader).items()
+    ]
+    decision = decisions.decide_rejoin(
+        Follow("peer", status), replica.disk.read_data(), replica.failures, members
+    )
+    for basis, quorum in raft.iter_commits(world, leader):
+        result = raft.replicate_log(basis, leader, quorum)
+        if isinstance(decision, Resume):
+            yield Step(
+                f"{index} starts after a write by {quorum}", _start_etcd(result, index), is_recovery
+            )
+        elif isinstance(decision, Replace):
+            result = _discard_data(result, index, leader, decision.state)
+            if not find_other_learner(members, str(index)):
+                result = _add_learner(result, index, leader, quorum)
+            yield Step(f"{index} discards its data after a write by {quorum}", result, is_recovery)
+
+
+def _discard_data(world: World, index: int, leader: int, state: MemberState) -> World:
+    replica, kept = world.replicas[index], world.replicas[leader].disk.list_versions()
+    if replica.disk.is_usable and (replica.disk.list_versions() & world.required_versions) - kept:
+        raise ViolationError(f"{index} discards a committed version that {leader} lacks")
+    if state.epoch != replica.disk.state.epoch:
+        replica = replica._replace(disk_fault="lost")
+    replica = replica.write_disk(Disk(state), failures=FailureRecord())
+    return world.replace_replicas({index: replica})
+
+
+def _add_learner(world: World, index: int, leader: int, quorum) -> World:
+    replica, entry = world.replicas[index], raft.create_entry(world, leader)
+    role = Role(entry, len(replica.roles), is_learner=True)
+    world = raft.replicate_log(world, leader, quorum, entry)
+    disk = world.replicas[leader].disk._replace(state=replica.disk.state, member_id=role.member_id)
+    replica = replica.write_disk(disk, roles=(*replica.roles, role), is_running=True)
+    return world.replace_replicas({index: replica})
+
+
+def _update_state(world: World, index: int, **changes) -> World:
+    replica = world.replicas[index]
+    state = msgspec.structs.replace(replica.disk.state, **changes)
+    return world.replace_replicas({index: replica.write_disk(replica.disk._replace(state=state))})
+
+
+def _iter_promotions(world: World, leader: int) -> Iterator[Step]:
+    for index, role in raft.list_roles(world, leader).items():
+        replica = world.replicas[index]
+        if (
+            not (role.is_learner and replica.is_running)
+            or raft.list_roles(world, index)[index] != role
+        ):
+            continue
+        if replica.disk.state.is_joining:
+            result = _update_state(world, index, is_joining=False)
+            yield Step(f"{index} has caught up", result, is_recovery=True)
+            continue
+        entry = raft.create_entry(world, leader)
+        replica = replica._replace(roles=(*replica.roles, Role(entry, role.member_id)))
+        for basis, quorum in raft.iter_commits(world, leader):
+            result = basis.replace_replicas({index: replica})
+            result = raft.replicate_log(result, leader, quorum, entry)
+            yield Step(f"{quorum} promote {index}", result, is_recovery=True)
+
+
+def _iter_verifications(world: World, leader: int) -> Iterator[Step]:
+    """Yield the verification of all running voters, and the first half of that of one."""
+    running, _ = raft.find_running_voters(world, leader)
+    if len(running) < world.majority:
+        return
+    epoch = world.replicas[leader].disk.state.epoch
+    verified = world = raft.replicate_log(world, leader, running)
+    for index in running:
+        if all(world.replicas[other].disk.state.replaced_term for other in running):
+            result = _update_state(world, index, is_founder=False, replaced_term=None)
+            yield Step(f"only {index} confirms epoch {epoch}", result)
+        if world.replicas[index].disk.state.replaced_term:
+            verified = _update_state(verified, index, is_founder=False, replaced_term=None)
+    replicas = {
+        index: verified.replicas[index]._replace(disk_fault=None, failures=FailureRecord())
+        for index in running
+    }
+    verified = verified.replace_replicas(replicas, serving_epochs=world.serving_epochs | {epoch})
+    yield Step(f"{running} become ready", verified, is_recovery=True)
