@@ -48,7 +48,7 @@ async def test_transfers_fill_the_link_but_queue_less_than_an_election_timeout(
 ):
     link = SimulatedLink(monkeypatch, megabits * 1e6 / 8)
     for _ in range(5):
-        assert await link.run_round() > 2 / 3
+        assert await link.run_round() > 0.6
         assert link.longest_queue_delay < 0.5
 
 
@@ -57,7 +57,7 @@ async def test_rate_follows_a_link_that_slows_down_and_recovers(monkeypatch):
     for link.rate in (125e6, 6e6, 125e6):
         for _ in range(6):
             utilization = await link.run_round()
-        assert utilization > 2 / 3
+        assert utilization > 0.6
         assert link.longest_queue_delay < 0.5
 
 

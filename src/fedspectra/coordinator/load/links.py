@@ -17,7 +17,10 @@ _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 5.0
 _SILENCE_PERIOD = 0.4
 _QUEUE_DELAY_LIMIT = 0.02
-"""A round trip this far above the idle link's means that packets queue or are lost."""
+_QUEUED_PROBE_COUNT = 3
+"""So many probes in a row, each this far above the idle round trip, mean a standing queue."""
+_LOSS_DELAY_LIMIT = 0.12
+"""A single probe that takes this much longer again was lost, or met a long queue."""
 _MAX_OVERDUE_PERIOD = 2.0
 """After this long, an unanswered probe means a lost peer rather than congestion."""
 _IDLE_SAMPLE_COUNT = 40
@@ -51,7 +54,7 @@ class PeerLink:
         self.report: LoadReport | None = None
         """None if the peer does not answer, is catching up, or runs release 0.1.0."""
         self.is_congested = False
-        """Whether the latest completed probe was slow."""
+        """Whether the latest completed probes were slow."""
         self._pool = pool
         self._get_loop_lag = get_loop_lag
         self._is_idle = is_idle
@@ -68,7 +71,7 @@ class PeerLink:
     def is_overdue(self) -> bool:
         """Return whether the probe in progress is slow. The peer's event loop may be the cause."""
         delay = self._get_probe_age() - _LOOP_ITERATION_COUNT * self._get_loop_lag()
-        return 0 < delay - self._round_trip_limit < _MAX_OVERDUE_PERIOD
+        return _LOSS_DELAY_LIMIT < delay - self._round_trip_limit < _MAX_OVERDUE_PERIOD
 
     def estimate_round_trip(self) -> float:
         """Return the current round trip. A single slow probe, as in a partition, is ignored."""
@@ -98,7 +101,9 @@ class PeerLink:
             samples = sorted(self._idle_round_trips)
             idle_round_trip = min(samples[3 * len(samples) // 4], samples[0] + _MAX_JITTER)
             self._round_trip_limit = idle_round_trip + _QUEUE_DELAY_LIMIT
-        self.is_congested = self._round_trips[-1] > self._round_trip_limit
+        excesses = [each - self._round_trip_limit for each in self._round_trips]
+        has_queue = min(excesses[-_QUEUED_PROBE_COUNT:]) > 0
+        self.is_congested = has_queue or excesses[-1] > _LOSS_DELAY_LIMIT
         return duration
 
     def _get_probe_age(self) -> float:
