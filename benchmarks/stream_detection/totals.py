@@ -1,0 +1,42 @@
+"""A feed's control totals after each part."""
+
+from dataclasses import dataclass
+
+from benchmarks.stream_detection.feeds import Feed
+from fedspectra.graph.transfers import TransferPart
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.bank_codes import normalize_bank_code
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.protocol.totals import ControlTotals
+from fedspectra.signature.totals import build_timeline, count_totals
+
+
+@dataclass
+class _Prefix:
+    """A graph of all rows, as the snapshot that has only `transfer_parts`."""
+
+    graph: Graph
+    transfer_parts: tuple[TransferPart, ...]
+    new_row_start: int
+
+    def __getattr__(self, name: str):
+        return getattr(self.graph, name)
+
+
+def list_members(bank_ids: list[str]) -> dict[str, tuple[str, ...]]:
+    return {bank_id: (normalize_bank_code(bank_id),) for bank_id in bank_ids}
+
+
+def count_feed_totals(feed: Feed, graph: Graph, bank_ids: list[str]) -> list[ControlTotals | None]:
+    """Return the totals of each step. The history goes with the first one of each day."""
+    stops, members = feed.list_part_stops(), list_members(bank_ids)
+    parts, timeline, results = (), None, []
+    for step, (start, stop) in enumerate(zip([0, *stops], stops, strict=False)):
+        parts += (TransferPart("", str(step), start, stop),)
+        prefix = _Prefix(graph, parts, start)
+        if (timeline := build_timeline(prefix, timeline)) is None:
+            return [None] * len(stops)
+        is_new_day = not step or results[-1].complete_days != timeline.end_slot // SLOTS_PER_DAY
+        history = {"with_days": is_new_day, "with_half_hours": is_new_day}
+        results.append(count_totals(prefix, timeline, feed.bank_id, members, **history))
+    return results
