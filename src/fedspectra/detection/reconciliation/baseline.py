@@ -27,7 +27,7 @@ def learn_baseline(state: PairState, counts: Floats, is_new: Mask) -> None:
     `counts` is NaN where unknown, and is overwritten.
     """
     has_baseline = state.has_baseline.copy()
-    was_flagged = state.reported_slots - state.flagged_slots < SLOTS_PER_DAY
+    was_flagged = state.current_slot - state.flagged_slots < SLOTS_PER_DAY
     counts[:, has_baseline & was_flagged] = np.nan
     for period in counts:
         period[np.isnan(period + swap_sides(period))] = 0
@@ -60,7 +60,7 @@ def learn_baseline(state: PairState, counts: Floats, is_new: Mask) -> None:
     suspected = (suspected * np.where(state.has_daily_fault, 0.4, ~has_baseline))[:, None]
     tolerances = routine_effects + (np.stack([suspected, -suspected], -1) - 0.01).clip(0)
     state.tolerances[is_due] = np.maximum(tolerances, DECAY * state.tolerances)[is_due]
-    state.learned_slots[is_due] = state.reported_slots[is_due]
+    state.learned_slots[is_due] = state.current_slot
 
 
 def compute_factors(own_sums: Floats) -> Floats:

@@ -17,11 +17,12 @@ MIN_SHARED_SLOTS = 4
 
 def find_clock_offset(
     state: PairState, bank: int, periods: Integers, encoded: NDArray[np.float16]
-) -> int:
+) -> int | None:
     """Return the slots by which the clock of `bank` is ahead of the consortium's.
 
     `encoded` is [slot, direction, counterparty] of its own `periods`. The offset changes only if
     the present one does not fit and another clearly does, so a bank that merely lags keeps it.
+    Return None if no offset fits.
     """
     ring, current = state.slots, int(state.clock_offsets[bank])
     counts = decode_counts(encoded)
@@ -44,7 +45,7 @@ def find_clock_offset(
         (measure_fit(step * OFFSET_STEP), step * OFFSET_STEP)
         for step in range(nearest, nearest + 4)
     )
-    return offset if fit >= CHANGING_DEVIATION else current
+    return offset if fit >= CHANGING_DEVIATION else None
 
 
 def _correlate_signs(own: Floats, mirror: Floats) -> float:

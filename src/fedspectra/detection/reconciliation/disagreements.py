@@ -63,6 +63,14 @@ def list_disagreements(state: PairState) -> dict[ClientId, list[Disagreement]]:
     return results
 
 
+def count_counterparties(state: PairState, bank: int) -> tuple[int, int] | None:
+    """Return how many counterparties disagree with `bank`, and how many it has, if any disagree."""
+    if not state.is_flagged[bank] or not (disagrees := state.disagreements[bank, 0].any(0)).any():
+        return None
+    mirror = state.days.get_mirror(state.days.periods, bank)
+    return int(disagrees.sum()), int(((mirror > 0).any(axis=(0, 1)) | disagrees).sum())
+
+
 def _extend_periods(
     state: PairState,
     bank: int,

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedspectra.detection.reconciliation import days, slots
+from fedspectra.detection.reconciliation import daily_rounds, slots
 from fedspectra.detection.reconciliation.effects import convert_to_rate
 from fedspectra.detection.reconciliation.reports import Report, select_channel
 from fedspectra.detection.reconciliation.slot_scores import score_counts, score_routing
@@ -87,12 +87,16 @@ def score_slots(
 def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[Interval]]:
     """Return, by bank, the interval of the days that are new or were not yet comparable."""
     intervals = {}
-    for report, fault in days.assess_reports(state, reports):
+    for report, fault in daily_rounds.assess_reports(state, reports):
         effect = float(fault.effects.sum() / max(np.count_nonzero(fault.effects), 1))
-        deviation = DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (fault.level - 1)
-        scores = dict.fromkeys(("missing_daily_rows", "extra_daily_rows"), Score(MIN_DEVIATION))
-        name = "extra_daily_rows" if effect > 0 else "missing_daily_rows"
-        scores[name] = _create_score(deviation, 0.0, effect)
+        levels = {
+            "missing_daily_rows": (fault.level * (effect < 0), effect),
+            "extra_daily_rows": (fault.level * (effect > 0), effect),
+        }
+        scores = {
+            name: _create_score(DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, size)
+            for name, (level, size) in levels.items()
+        }
         # Without an end time, a corrected export of the same days counts too.
         interval = Interval(
             token=f"{report.snapshot}:{fault.days[0]}",

@@ -6,13 +6,12 @@ import numpy as np
 
 from fedspectra.detection.reconciliation.baseline import learn_baseline
 from fedspectra.detection.reconciliation.clocks import OFFSET_STEP
-from fedspectra.detection.reconciliation.references import LEAD_SLOTS
 from fedspectra.detection.reconciliation.reports import Counts, Report
 from fedspectra.detection.reconciliation.state import PairState, Ring
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.protocol.totals import HALF_HOUR_COUNT, ControlTotals, decode_counts
 
-COLLECTION_ROUNDS = 24
+COLLECTION_ROUNDS = 22
 """Rounds for which half hours are kept, so that a slow bank's are still compared with them."""
 MAX_BASELINE_AGE = SLOTS_PER_DAY * 5 // 4
 """In slots. The history is usually sent sooner, when a day is complete."""
@@ -26,32 +25,37 @@ def needs_history(state: PairState, report: Report | None, totals: ControlTotals
     """
     if totals.days and (totals.half_hours or not totals.slots):
         return False
-    if report is None or (
-        not totals.days and totals.complete_days != state.reported_days[report.bank]
-    ):
+    if report is None:
+        return True
+    last_day = np.array([totals.complete_days - 1])
+    is_stored = state.days.is_reported[last_day % len(state.days.periods), report.bank]
+    # A bank that was ahead of the others has sent days that were not yet in range.
+    is_outdated = totals.complete_days != state.reported_days[report.bank]
+    if not totals.days and (is_outdated or (state.days.has_periods(last_day) & ~is_stored).any()):
         return True
     if totals.slots is None or totals.late_share is None:
         return False
     if state.half_hours:
         return not state.is_collected[report.bank]
-    return bool(abs(state.reported_slots - state.learned_slots)[report.bank] >= MAX_BASELINE_AGE)
+    return bool(abs(state.current_slot - state.learned_slots[report.bank]) >= MAX_BASELINE_AGE)
 
 
 def collect_half_hours(state: PairState, reports: Sequence[Report]) -> bool:
     """Store the half hours of `reports`, and learn from them. Return whether a baseline changed."""
     state.collection_age += 1
-    if state.collection_age > COLLECTION_ROUNDS:
+    is_awaited = ~state.is_collected & ((state.reported_slots > 0) | (state.reported_days == 0))
+    if state.collection_age > COLLECTION_ROUNDS or not is_awaited.any():
         state.half_hours = state.instant_half_hours = None
         state.is_collected[:] = state.is_learning[:] = False
     is_new = np.zeros_like(state.is_collected)
     is_new[[report.bank for report in reports if report.half_hours]] = True
     is_new &= ~state.is_collected
-    is_due = np.abs(state.reported_slots - state.learned_slots) >= SLOTS_PER_DAY // 2
+    is_due = np.abs(state.current_slot - state.learned_slots) >= SLOTS_PER_DAY // 2
     if state.half_hours is None:
         if not (is_new & is_due).any():
             return False
         state.half_hours = Ring.create(HALF_HOUR_COUNT, len(is_new))
-        state.half_hours.move_to((int(state.slots.periods.max()) + 1 - LEAD_SLOTS) // OFFSET_STEP)
+        state.half_hours.move_to(state.current_slot // OFFSET_STEP)
         state.collection_age[...] = 0
     if not is_new.any():
         return False

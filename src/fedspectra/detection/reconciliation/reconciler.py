@@ -5,9 +5,12 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.detection.reconciliation import days, references, slots
+from fedspectra.detection.reconciliation import daily_rounds, references, slots
 from fedspectra.detection.reconciliation.baseline import compute_factors
-from fedspectra.detection.reconciliation.disagreements import update_disagreements
+from fedspectra.detection.reconciliation.disagreements import (
+    count_counterparties,
+    update_disagreements,
+)
 from fedspectra.detection.reconciliation.evidence import score_days, score_slots, select_due_rows
 from fedspectra.detection.reconciliation.history import collect_half_hours, needs_history
 from fedspectra.detection.reconciliation.reports import BankTotals, Report, decode_report
@@ -62,7 +65,16 @@ class Reconciler:
                 if report and report.bank in by_bank:
                     evidence[source] = Evidence(intervals=tuple(by_bank[report.bank]))
             is_needed = sent is not None and needs_history(state, report, sent.totals)
-            results.append(replace(contribution, evidence=evidence, needs_history=is_needed))
+            results.append(
+                replace(
+                    contribution,
+                    evidence=evidence,
+                    needs_history=is_needed,
+                    counterparty_counts=count_counterparties(state, report.bank)
+                    if report
+                    else None,
+                )
+            )
         return results
 
     def finish_round(self, round_input: RoundInput) -> None:
@@ -79,8 +91,8 @@ class Reconciler:
                 state.accept_bank(bank)
                 is_changed = True
         banks, new_slots = references.store_slots(state, reports)
-        days.store_days(state, reports)
-        state.flagged_slots[state.is_flagged] = state.reported_slots[state.is_flagged]
+        daily_rounds.store_days(state, reports)
+        state.flagged_slots[state.is_flagged] = state.current_slot
         state.flagged_days[state.is_flagged] = state.reported_days[state.is_flagged]
         if collect_half_hours(state, reports) or is_changed:
             self._factors = compute_factors(state.own_sums)
@@ -98,7 +110,7 @@ class Reconciler:
             rows = slots.compare_counts(state, self._factors, due.banks, due.slots, due.counts)
             references.update_trends(state, rows)
             np.maximum.at(state.scored_slots, due.banks, due.slots + 1)
-        days.mark_scored_days(state, reports)
+        daily_rounds.mark_scored_days(state, reports)
 
     def _decode_reports(self, totals: Mapping[ClientId, BankTotals]) -> dict[ClientId, Report]:
         """Return the reports of those banks that are members in the state, in its order."""

@@ -8,10 +8,14 @@ from fedspectra.detection.reconciliation import slots
 from fedspectra.detection.reconciliation.clocks import find_clock_offset
 from fedspectra.detection.reconciliation.reports import Counts, Report, select_channel
 from fedspectra.detection.reconciliation.slots import Rows
-from fedspectra.detection.reconciliation.state import SLOT_RING_LENGTH, Integers, Mask, PairState
+from fedspectra.detection.reconciliation.state import (
+    LEAD_SLOTS,
+    SLOT_RING_LENGTH,
+    Integers,
+    Mask,
+    PairState,
+)
 
-LEAD_SLOTS = 3
-"""How far a bank can be ahead of the median bank."""
 SPIKE_FACTOR = 1.6
 SIGNIFICANT_DEVIATION = 2.5
 DISPERSION_DECAY = 0.97
@@ -28,7 +32,12 @@ def store_slots(state: PairState, reports: Sequence[Report]) -> tuple[Integers, 
     for bank, counts in by_bank.items():
         _store_new_slots(state, bank, counts)
     for bank, counts in by_bank.items():
+        if abs(state.current_slot - state.reported_slots[bank] - state.fitted_lags[bank]) <= 1:
+            continue
         offset = find_clock_offset(state, bank, counts.periods, select_channel(state, bank, counts))
+        if offset is None:
+            continue
+        state.fitted_lags[bank] = state.current_slot - (counts.periods[-1] + 1 - offset)
         if offset != state.clock_offsets[bank]:
             state.clock_offsets[bank] = offset
             ring.clear_bank(bank)
@@ -56,7 +65,10 @@ def classify_rows(state: PairState, rows: Rows) -> None:
         references = slots.select_references(state, rows, state.has_excess)
         effects, variances = slots.estimate_rows(state, references)
         limits = SIGNIFICANT_DEVIATION * np.sqrt(variances) + slots.PAIR_ERROR
-        state.has_excess[index] |= effects > limits
+        is_found = (effects > limits) & ~state.has_excess[index]
+        state.has_excess[index] |= is_found
+        if is_found.mean() < 0.005:
+            break
     state.slot_effects[index], state.has_deficit[index] = effects, effects < -limits
     _learn_dispersions(state, references, np.abs(effects) <= limits)
 

@@ -119,7 +119,7 @@ def score_routing(state: PairState, rows: Rows, estimate: Estimate, previous: Ro
     excess = lasting - (normal + np.abs(effects)).mean(axis=1)
     variances = slots.compute_pair_dispersions(state, rows.banks) * sizes
     null_variances = np.vecdot(np.square(weights), variances * (1 + 6 * variances)).sum(axis=1)
-    errors = np.sqrt(null_variances + np.square(terms).sum(axis=(1, 2)) / 4 + 2) / total_sizes.sum(
+    errors = np.sqrt(null_variances + np.square(terms).sum(axis=(1, 2)) / 10 + 2) / total_sizes.sum(
         1
     )
     # A dispersion near 2 is a clock that has jumped.

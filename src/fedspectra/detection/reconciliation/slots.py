@@ -22,6 +22,8 @@ LARGE_PAIR_SIZE = 10.0
 BURST_EFFECT = 0.6
 """A larger effect is usually a batch posting."""
 DISSENT_TREND = 2.0
+CHUNK_VALUE_COUNT = 1 << 15
+"""The temporary arrays of this many values stay in the CPU's cache."""
 
 
 class Rows(NamedTuple):
@@ -82,9 +84,18 @@ def select_references(state: PairState, rows: Rows, is_deviating: Mask) -> Rows:
 
 def estimate_rows(state: PairState, rows: Rows) -> Estimate:
     """Return the effect of each [row, direction]."""
-    dispersions = compute_pair_dispersions(state, rows.banks)
-    pair_errors = compute_pair_errors(state, rows.banks)
-    return estimate_effects(rows.differences, rows.sizes, dispersions, pair_errors)
+    inputs = (
+        rows.differences,
+        rows.sizes,
+        compute_pair_dispersions(state, rows.banks),
+        compute_pair_errors(state, rows.banks),
+    )
+    step = CHUNK_VALUE_COUNT // rows.sizes[0].size + 1
+    chunks = [
+        estimate_effects(*(values[start : start + step] for values in inputs))
+        for start in range(0, len(rows.banks), step)
+    ]
+    return Estimate(*map(np.concatenate, zip(*chunks, strict=True)))
 
 
 def compute_pair_errors(state: PairState, banks: Integers) -> Floats:

@@ -17,6 +17,8 @@ Integers = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 SLOT_RING_LENGTH = 16
+LEAD_SLOTS = 3
+"""How far a bank can be ahead of the median bank."""
 DAY_RING_LENGTH = DAY_COUNT + 2
 MIN_COVERAGE = 0.5
 """A period is scored once this share of the banks has reported it."""
@@ -104,6 +106,8 @@ class PairState:
     """Two banks that both name the instant channel compare only its rows within a day."""
     clock_offsets: Integers = _declare_array((MEMBERS,), np.int64)
     """Slots by which the bank's clock is ahead of the consortium's."""
+    fitted_lags: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
+    """Slots by which the bank's report was behind `current_slot` when its clock last fitted."""
     reported_slots: Integers = _declare_array((MEMBERS,), np.int64)
     """The end of the bank's latest slots, or 0. `reported_days` is the same for its days."""
     reported_days: Integers = _declare_array((MEMBERS,), np.int64)
@@ -112,10 +116,10 @@ class PairState:
     has_unscored_days: Mask = _declare_array((MEMBERS,), np.bool_)
     is_flagged: Mask = _declare_array((MEMBERS,), np.bool_)
     flagged_slots: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
-    """`reported_slots` when the bank was last flagged, as `flagged_days` is `reported_days`."""
+    """`current_slot` when the bank was last flagged, as `flagged_days` is `reported_days`."""
     flagged_days: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
     accepted_slots: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
-    """`reported_slots` at an operator's last acceptance, as `accepted_days` is `reported_days`."""
+    """`current_slot` at an operator's last acceptance, as `accepted_days` is `reported_days`."""
     accepted_days: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
 
     # By [slot, direction, bank]. A slot with an excess or a deficit is no reference for others.
@@ -135,7 +139,7 @@ class PairState:
     own_sums: Floats = _declare_array((MEMBERS, 2, MEMBERS), np.float32)
     """[bank, direction, counterparty]: decayed count of the half hours that were typical."""
     learned_slots: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
-    """`reported_slots` when the bank's half hours last entered `own_sums`."""
+    """`current_slot` when the bank's half hours last entered `own_sums`."""
     has_baseline: Mask = _declare_array((MEMBERS,), np.bool_)
     """False if `own_sums` is empty, or is only an estimate from days that had a fault."""
     tolerances: Floats = _declare_array((MEMBERS, 2, 2), np.float32)
@@ -152,14 +156,19 @@ class PairState:
     """[bank, direction]: the daily effect that an operator has accepted."""
     daily_variations: Floats = _declare_array((MEMBERS,), np.float32, np.nan)
     """`DailyEffects.variation`"""
+    normal_effects: Floats = _declare_array((MEMBERS, 2), np.float32, np.nan)
+    """[bank, direction]: a slow average of the longest span's effect while it is healthy."""
     daily_faults: Floats = _declare_array((MEMBERS, 2), np.float32)
     """[bank, direction]: the daily effect if it is not healthy, or else 0."""
-    has_daily_alarm: Mask = _declare_array((MEMBERS,), np.bool_)
-    """The bank's latest published daily score was not healthy."""
 
     disagreements: NDArray[np.int32] = _declare_array((MEMBERS, 3, 2, MEMBERS), np.int32)
     """[bank, sign or start hour or end hour, direction, counterparty]"""
     has_disagreements: Mask = _declare_array((MEMBERS,), np.bool_)
+
+    @property
+    def current_slot(self) -> int:
+        """The end of the median bank's latest slots."""
+        return int(self.slots.periods.max()) + 1 - LEAD_SLOTS
 
     @property
     def has_daily_fault(self) -> Mask:
@@ -168,10 +177,10 @@ class PairState:
     def accept_bank(self, bank: int) -> None:
         """Make the present disagreement of `bank` its normal."""
         self.clear_baseline(bank)
-        self.accepted_slots[bank] = self.learned_slots[bank] = self.reported_slots[bank]
+        self.accepted_slots[bank] = self.learned_slots[bank] = self.current_slot
         self.accepted_days[bank] = self.reported_days[bank]
         self.accepted_effects[bank] = np.nan_to_num(self.daily_effects[bank, 0])
-        self.daily_faults[bank] = self.has_daily_alarm[bank] = self.dispersion_sums[bank] = 0
+        self.daily_faults[bank] = self.dispersion_sums[bank] = 0
 
     def clear_baseline(self, bank: int) -> None:
         """Make the pairs of `bank` abstain until its next half hours, and ask for those."""

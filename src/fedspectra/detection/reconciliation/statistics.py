@@ -20,7 +20,7 @@ _EXTRA_ADVICE = (
 )
 
 _declare_slot_statistic = partial(
-    Statistic, source=SLOT_SOURCE, threshold=11.0, drift=0.5, max_deviation=MAX_DEVIATION
+    Statistic, source=SLOT_SOURCE, threshold=10.0, drift=0.5, max_deviation=MAX_DEVIATION
 )
 # Successive spans of days overlap, so each score decides alone.
 _declare_daily_statistic = partial(

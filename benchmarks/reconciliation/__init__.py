@@ -1,0 +1,1 @@
+"""Measures reconciliation: its cost, and its recall on full windows."""
