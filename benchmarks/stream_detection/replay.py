@@ -1,13 +1,17 @@
 """Runs the bank's monitor on each feed, and then the detector on all their reports."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 import numpy as np
 import polars as pl
 
 from benchmarks.stream_detection.feeds import Feed
+from benchmarks.stream_detection.totals import count_feed_totals, list_members
 from benchmarks.stream_detection.volume_monitor import score_volume_monitor
 from fedspectra.detection.detector import Detector
+from fedspectra.detection.reconciliation.reconciler import Reconciler, RoundInput
+from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.detection.state import DetectorState
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE
@@ -15,6 +19,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.protocol.totals import ControlTotals, compute_member_keys
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.signature.stream.reader import probe_times
 from fedspectra.signature.stream.report import StreamReport
@@ -28,17 +33,19 @@ class BankRun:
     """Without its rows."""
     contributions: list[Contribution]
     monitor_scores: dict[str, np.ndarray]
+    totals: list[ControlTotals] = field(default_factory=list)
+    """Empty if the bank does not take part in reconciliation."""
     flags: list[bool] = field(default_factory=list)
     trusts: list[float] = field(default_factory=list)
     incidents: dict[tuple, Incident] = field(default_factory=dict)
     """Their versions are steps."""
 
 
-def report_feed(feed: Feed) -> BankRun:
+def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
     """Return the bank's report after each part, on a window that slides.
 
     The incidents that the bank learns of come from a detector that sees this bank alone, so that
-    banks can be replayed in separate processes.
+    banks can be replayed in separate processes. With `member_ids`, it counts control totals too.
     """
     graph = build_graph(feed.account_ids.to_frame("account_id"), feed.transfers.drop("step"))
     stops = feed.list_part_stops()
@@ -66,22 +73,31 @@ def report_feed(feed: Feed) -> BankRun:
             start = (feed.transfers["timestamp"] < window_start).sum()
             monitor, _ = StreamMonitor.fit(graph, stops[step], incidents, start)
     without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame())
-    return BankRun(without_rows, contributions, score_volume_monitor(feed))
+    totals = count_feed_totals(feed, graph, member_ids) if member_ids else []
+    return BankRun(without_rows, contributions, score_volume_monitor(feed), totals)
 
 
 def decide_consortium(runs: list[BankRun], policy: WeightingPolicy) -> None:
     """Run one round per step, and record the decisions in `runs`."""
-    state = DetectorState()
+    state, reconciler = DetectorState(), Reconciler()
+    member_keys = compute_member_keys(list_members([run.feed.bank_id for run in runs]))
     for step, contributions in enumerate(zip(*(run.contributions for run in runs), strict=True)):
+        totals = {
+            run.feed.bank_id: BankTotals(step + 1, run.totals[step]) for run in runs if run.totals
+        }
+        scored = reconciler.add_scores(contributions, totals)
         detector = Detector(state, policy, step)
         banks = {}
-        for run, decision in zip(runs, detector.decide_contributions(contributions), strict=True):
+        for run, decision in zip(runs, detector.decide_contributions(scored), strict=True):
             banks[run.feed.bank_id] = decision.bank
             run.flags.append(decision.diagnosis is not None)
             run.trusts.append(decision.trust)
             for incident in decision.bank.incidents:
                 run.incidents[incident.opened_version, incident.started_at] = incident
         state = detector.advance_state(banks, ())
+        if totals:
+            flags = {run.feed.bank_id: run.flags[-1] for run in runs}
+            reconciler.finish_round(RoundInput(totals=totals, member_keys=member_keys, flags=flags))
 
 
 def _create_contribution(feed: Feed, step: int, /, **fields) -> Contribution:

@@ -27,7 +27,7 @@ def list_members(bank_ids: list[str]) -> dict[str, tuple[str, ...]]:
     return {bank_id: (normalize_bank_code(bank_id),) for bank_id in bank_ids}
 
 
-def count_feed_totals(feed: Feed, graph: Graph, bank_ids: list[str]) -> list[ControlTotals | None]:
+def count_feed_totals(feed: Feed, graph: Graph, bank_ids: list[str]) -> list[ControlTotals]:
     """Return the totals of each step. The history goes with the first one of each day."""
     stops, members = feed.list_part_stops(), list_members(bank_ids)
     parts, timeline, results = (), None, []
@@ -35,7 +35,7 @@ def count_feed_totals(feed: Feed, graph: Graph, bank_ids: list[str]) -> list[Con
         parts += (TransferPart("", str(step), start, stop),)
         prefix = _Prefix(graph, parts, start)
         if (timeline := build_timeline(prefix, timeline)) is None:
-            return [None] * len(stops)
+            return []
         is_new_day = not step or results[-1].complete_days != timeline.end_slot // SLOTS_PER_DAY
         history = {"with_days": is_new_day, "with_half_hours": is_new_day}
         results.append(count_totals(prefix, timeline, feed.bank_id, members, **history))

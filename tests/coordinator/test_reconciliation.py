@@ -75,7 +75,7 @@ async def test_failover_changes_no_score_and_lost_totals_stop_no_round(tmp_path)
         await cluster.stop_replicas(1, 2)
         for index in (1, 2):
             shutil.rmtree(cluster.get_data_directory(index) / "totals")
-        await cluster.start_replicas(1, 2)
+        await cluster.start_replicas(0, 1, 2)
         network.scale_rows(4, 0.8, 20)
         await run_steps(cluster, network, manifests, 13)
         assert list_flagged(manifests[19]) == ["b02"]

@@ -48,10 +48,11 @@ def write_table(directory: Path, bank: str, table: str, frame: pl.DataFrame) -> 
     staged.replace(path)
 
 
-def create_client(directory: Path, bank: str) -> Client:
+def create_client(directory: Path, bank: str, **table_options) -> Client:
     source = BankSource(
         accounts=directory / "input" / bank / "accounts.parquet",
         transfers=directory / "input" / bank / "transfers.parquet",
+        **table_options,
     )
     return Client(
         ClientConfig(

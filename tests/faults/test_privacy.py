@@ -4,10 +4,13 @@ import struct
 import numpy as np
 import polars as pl
 import pytest
+import zstandard
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.graph.ids import compute_node_keys
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.tensors import get_encoded_length
+from fedspectra.protocol.wire import decode_update_suffix
 from tests.faults import real_banks
 from tests.faults.cluster import run_cluster
 from tests.faults.manual_rounds import ManualBank, create_banks, create_settings, run_round
@@ -48,7 +51,11 @@ def create_tables(account_count, planted_id):
             plant_value(is_selected, FEATURE_VALUE, "balance"),
         ),
         "transfers": snapshot.transfers.with_columns(
-            plant_value(is_selected, planted_id, "dst"), plant_value(is_selected, AMOUNT, "amount")
+            plant_value(is_selected, planted_id, "dst"),
+            plant_value(is_selected, AMOUNT, "amount"),
+            src_bank=pl.lit(TEXT_ID),
+            dst_bank=pl.lit("tiny"),
+            end_to_end_id=pl.lit(planted_id),
         ),
     }
 
@@ -61,7 +68,9 @@ def read_disks(cluster):
     for replica in cluster.replicas:
         yield replica.log_path.read_bytes()
         for path in replica.data_directory.rglob("*"):
-            if path.is_file():
+            if path.parent.name == "totals":
+                yield zstandard.decompress(path.read_bytes())
+            elif path.is_file():
                 yield path.read_bytes().rstrip(b"\0")
 
 
@@ -81,7 +90,8 @@ async def test_bank_data_reaches_neither_the_wire_nor_a_coordinator_disk(tmp_pat
     settings = real_banks.create_settings(accounts, round_deadline=1.0)
 
     async with run_cluster(tmp_path, settings) as cluster:
-        clients = [real_banks.create_client(tmp_path, bank) for bank in tables]
+        columns = {"src_bank": "src_bank", "dst_bank": "dst_bank"}
+        clients = [real_banks.create_client(tmp_path, bank, columns=columns) for bank in tables]
         async with real_banks.run_clients(cluster, clients) as tasks:
             with pytest.raises(InputError, match="not anonymous"):
                 await tasks["tiny"]
@@ -95,6 +105,8 @@ async def test_bank_data_reaches_neither_the_wire_nor_a_coordinator_disk(tmp_pat
     sizes = {
         each.client: len(record.read_content(body)) for body, each in record.submissions.items()
     }
+    bodies = map(record.read_content, record.submissions)
+    assert all(decode_update_suffix(body[get_encoded_length(body) :])[1] for body in bodies)
     assert sizes.keys() == {"small", "large"}
     # The graphs differ by a factor of 50. The scores' decimal digits differ a little.
     assert sizes["large"] == pytest.approx(sizes["small"], abs=256)

@@ -6,8 +6,10 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from fedspectra.detection.accumulator import Accumulator, add_score
+from fedspectra.detection.agreement import end_recovering_alarms, is_explained, record_agreement
 from fedspectra.detection.cursor import advance_cursor, find_first_uncounted
 from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
+from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES, SLOT_SOURCE
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import SOURCES, STATISTICS
 from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, Interval, Score
@@ -75,6 +77,8 @@ def add_interval(
             if accumulator and accumulator.is_alarmed:
                 continue
             score = Score(0.0)
+        elif is_explained(bank, statistic, interval):
+            score = Score(-statistic.max_deviation)
         elif statistic.has_common_mode:
             recent = bank.recent_deviations.get(name, 0.0)
             bank.recent_deviations[name] = round((recent + score.deviation) / 2, 3)
@@ -90,6 +94,10 @@ def add_interval(
         else:
             bank.accumulators.pop(name, None)
             recovered_at = accumulator.recovered_at if accumulator else recovered_at
+            if accumulator and source == SLOT_SOURCE:
+                end_recovering_alarms(bank, statistic)
+    if source == SLOT_SOURCE:
+        record_agreement(bank, interval)
 
     for name, level in _compute_levels(bank.accumulators, context).items():
         if level >= 1 and not STATISTICS[name].is_supporting:
@@ -136,6 +144,8 @@ def _compute_levels(
         if (statistic := STATISTICS[name]).is_supporting:
             support[statistic.kind] = max(support.get(statistic.kind, 0.0), min(level, 1.0))
     for name in levels:
-        if not (statistic := STATISTICS[name]).is_supporting:
+        statistic = STATISTICS[name]
+        # On a holiday, the support would last all day and turn noise in the counts into an alarm.
+        if not statistic.is_supporting and statistic.source not in RECONCILIATION_SOURCES:
             levels[name] /= 1 - SUPPORT_LIMIT * support.get(statistic.kind, 0.0)
     return levels

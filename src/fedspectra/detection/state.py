@@ -25,6 +25,8 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     """By statistic; only those with a positive total."""
     recent_deviations: dict[str, float] = {}
     """Moving averages, of the statistics that have a common mode."""
+    agrees_until: int | None = None
+    """The data time up to which reconciliation explains a fall in volume."""
     clock: FeedClock | None = None
     incidents: tuple[Incident, ...] = ()
     update_norm: float = 0.0

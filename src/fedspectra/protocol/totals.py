@@ -107,7 +107,7 @@ with np.errstate(invalid="ignore"):
 
 def decode_counts(encoded: NDArray[np.float16]) -> NDArray[np.float32]:
     """Return the row counts that `encode_counts` encoded. A table is faster than NumPy's cast."""
-    return _DECODED.take(encoded.view(np.uint16), mode="wrap")
+    return _DECODED[encoded.view(np.uint16)]
 
 
 def validate_totals(totals: ControlTotals) -> None:

@@ -1,6 +1,9 @@
+import re
+
 import numpy as np
 import pytest
 
+from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.detection.reconciliation.disagreements import list_disagreements
 from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.protocol.totals import CREDIT, DEBIT
@@ -100,13 +103,20 @@ def test_absent_and_slow_banks_are_no_evidence():
 def test_flagged_bank_alone_has_disagreements():
     network = Network(step_count=30)
     network.counts[START + 12 :, 3, CREDIT, 4:] //= 2
-    ((name, listed),) = list_disagreements(Rounds(network).run_steps().reconciler.state).items()
+    rounds = Rounds(network).run_steps()
+    ((name, listed),) = list_disagreements(rounds.reconciler.state).items()
     start_time = (FIRST_SLOT + START + 12) * 300
     assert name == "b03"
     assert {each.counterparty for each in listed} == set(network.ids[4:])
     assert {(each.direction, each.kind, each.start_time, each.end_time) for each in listed} == {
         ("credit", "missing", start_time, start_time + 7200)
     }
+    text = describe_disagreement(
+        rounds.incidents[name][0], rounds.entries[name].counterparty_counts
+    )
+    assert re.fullmatch(
+        r"lacks \d\d% of the credits that 8 of 11 counterparties report, since .* 10:00", text
+    )
 
 
 def test_full_window_is_flagged_in_its_first_round_and_released_by_a_corrected_export():

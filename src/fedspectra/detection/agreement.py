@@ -1,0 +1,44 @@
+"""What agreement with its counterparties means for a bank's other statistics."""
+
+from fedspectra.detection.state import BankState
+from fedspectra.detection.statistic import Statistic
+from fedspectra.detection.statistics import STATISTICS
+from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE, Interval
+
+MAX_STANDARD_ERROR = 0.25
+MAX_DEVIATION = 2.0
+MAX_TOTAL = 4.0
+AGREEMENT_SECONDS = 6 * SLOT_SECONDS
+"""Reconciliation is a few slots behind the stream, and abstains during a batch posting."""
+_DROP_NAMES = ("missing_rows", "missing_debits", "missing_credits")
+
+
+def record_agreement(bank: BankState, interval: Interval) -> None:
+    """Update `bank.agrees_until` from an `interval` of reconciliation that has just been added."""
+    totals = [bank.accumulators[name].total for name in _DROP_NAMES if name in bank.accumulators]
+    score = interval.scores.get("missing_rows")
+    if max(totals, default=0.0) >= MAX_TOTAL:
+        bank.agrees_until = None
+    elif score and score.standard_error <= MAX_STANDARD_ERROR and score.deviation < MAX_DEVIATION:
+        bank.agrees_until = (interval.end_time or 0) + AGREEMENT_SECONDS
+
+
+def is_explained(bank: BankState, statistic: Statistic, interval: Interval) -> bool:
+    """Return whether `statistic` shows a fall in business that the counterparties confirm."""
+    return (
+        statistic.is_supporting
+        and statistic.kind == "drop"
+        and bank.agrees_until is not None
+        and (interval.end_time or 0) <= bank.agrees_until
+    )
+
+
+def end_recovering_alarms(bank: BankState, ended: Statistic) -> None:
+    """End the stream's alarms of the kind of `ended`, whose counts agree again, if they recover."""
+    for name, accumulator in [*bank.accumulators.items()]:
+        statistic = STATISTICS[name]
+        if (statistic.source, statistic.kind) == (
+            STREAM_SOURCE,
+            ended.kind,
+        ) and accumulator.recovery:
+            del bank.accumulators[name]
