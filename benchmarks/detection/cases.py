@@ -9,6 +9,7 @@ from benchmarks.detection.baselines import compute_update
 from benchmarks.detection.generators.injection import inject_variant
 from fedspectra.graph.build import build_graph
 from fedspectra.signature import compute_signature
+from fedspectra.signature.compute import VolumeOrigin
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 
 RATES = (0.05, 0.1, 0.2, 0.5)
@@ -47,7 +48,7 @@ def measure_snapshots(snapshots, fault_rates, known=(), has_updates=False):
         if index < len(known):
             reports.append(known[index])
         else:
-            scores = compute_signature(graph, previous)
+            scores = compute_signature(graph, previous, volume_origin=VolumeOrigin(0.0, 0))
             counts = graph.account_count, snapshot.transfers.height
             update = compute_update(graph) if has_updates else None
             reports.append(Report(scores, *counts, fault_rates[index], snapshot.event, update))

@@ -67,6 +67,7 @@ def replay_trial(cases, corrupted, round_count):
                     "first_round_flagged": first.flagged,
                     "trust": last.trust,
                     "weight_ratio": last.weight * total / report.account_count,
+                    "evidence": diagnosis and " ".join(diagnosis.evidence),
                     "is_kind_correct": diagnosis is not None and diagnosis.kind in case.kinds,
                 }
             )

@@ -1,14 +1,14 @@
-"""Run `python -m benchmarks.detection.tuning [--quick] [--data DIRECTORY]` to fit the margins.
+"""Run `python -m benchmarks.detection.tuning [--quick]` to fit `detection.window.margins.MARGINS`.
 
-The coefficients of the allowances maximize recall less a multiple of the false flags, on the
-tuning generators. The histories come from the current coefficients, so repeat the fit after
-copying its result into `fedspectra.weighting`.
+A replay records each test's size and terms. Gradient descent then maximizes a smoothed recall less
+a multiple of the smoothed false flags. The histories depend on the margins, so the two alternate.
 """
 
 import argparse
 import json
+import math
 import operator
-from pathlib import Path
+from functools import partial
 
 import numpy as np
 import torch
@@ -20,128 +20,134 @@ from benchmarks.detection.consortia import (
     create_executor,
     list_jobs,
 )
-from benchmarks.detection.replay import POLICY, create_contribution, list_trials
-from fedspectra.protocol.signature import STATISTIC_NAMES
-from fedspectra.weighting.allowances import COEFFICIENTS
-from fedspectra.weighting.detector import PreparedRound, advance_state, decide_contributions
-from fedspectra.weighting.fault_tests import IS_HISTORY, TESTS
-from fedspectra.weighting.history import create_first_state
-from fedspectra.weighting.hypotheses import COMPARISONS, HYPOTHESES
-from fedspectra.weighting.scoring import score_signatures
+from benchmarks.detection.replay import CORRUPTED_SHARE, create_contribution
+from fedspectra.detection.state import BankState
+from fedspectra.detection.window.detector import WindowDetector
+from fedspectra.detection.window.margins import Margins
+from fedspectra.detection.window.record import add_window
+from fedspectra.detection.window.scoring import FLOOR_NAMES
 
-FALSE_FLAG_COST = 4.5
-"""Points of recall that one point of false flags is worth."""
-NEAR_FLAG_COST = 0.2
-"""The same for healthy scores just below the threshold, which other data would push over it."""
-BETWEEN_BANK_MULTIPLE = 7
-"""That cost is higher in tests against other banks, whose tails vary most between generators."""
-STEP_COST = 2e-4
-STEP_COUNT = 200
-ROUND_COUNT = 2
+PRIOR = Margins(
+    multiples={
+        "consortium_error": 6.0,
+        "history_error": 4.0,
+        "few_banks": 12.0,
+        "unreported_event": 8.0,
+        "merger": 1.5,
+        "growth": 0.3,
+        "own_variation": 1.5,
+    },
+    floors=dict.fromkeys(FLOOR_NAMES, 0.025),
+)
+"""The starting point, where a number stays unless the generators say otherwise."""
+PRIOR_WEIGHT = 5e-4
+FALSE_FLAG_COST = 8
+SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.25, 0.15)}
+"""By rounds per snapshot and banks per consortium: the weights of recall and of false flags."""
 
 
-def collect_trial(cases, corrupted, healthy):
-    """Yield `(healthy weight, fault weight, sizes, causes)` for the given banks in each round."""
-    histories = [
-        case.faulty if index in corrupted else case.healthy for index, case in enumerate(cases)
-    ]
-    state, version = None, 0
+def record_tests(cases, round_count, margins):
+    """Return the sizes (window, test), terms (window, test, term) and weights of `cases`.
+
+    Every bank is tested healthy and faulty, against one consortium in which 5% are faulty.
+    """
+    histories = [case.healthy for case in cases] + [case.faulty for case in cases]
+    banks = [BankState() for _ in histories]
+    start = math.ceil(CORRUPTED_SHARE * len(cases))
+    members, version, sizes, terms = slice(start, start + len(cases)), 0, [], []
     for snapshot, reports in enumerate(zip(*histories, strict=True)):
-        for round_index in range(ROUND_COUNT):
-            contributions = [
-                create_contribution(index, snapshot, report, version)
-                for index, report in enumerate(reports)
+        contributions = [create_contribution(0, snapshot, each, 0) for each in reports]
+        for _ in range(round_count):
+            records = [
+                bank.window if version else add_window(bank.window, contribution, 1)
+                for bank, contribution in zip(banks, contributions, strict=True)
             ]
-            version += 1
-            parent = state or create_first_state(contributions, version)
-            prepared = PreparedRound(parent, POLICY.weighting)
-            banks = decide_contributions(contributions, prepared, version, ())[1]
-            state = advance_state(prepared, banks, ())
-            evidence = score_signatures(prepared.reference, banks.latest, banks)
-            # The rules about peers and fixes only lower a score.
-            is_counted = evidence.scores >= evidence.sizes / evidence.allowances
-            causes = np.stack(np.broadcast_arrays(*evidence.causes), axis=2).astype(np.float32)
-            for index in (*corrupted, *healthy):
-                rates = [each.fault_rate for each in histories[index][: snapshot + 1]]
-                is_onset = rates[-1] > 0 and not any(rates[:-1]) and cases[index].timing != "ramp"
-                sizes = (evidence.sizes * is_counted)[:, index]
-                yield not any(rates), is_onset * (1 + round_index), sizes, causes[:, index]
+            detector, version = WindowDetector(records[members], margins), version + 1
+            detector.assess_banks(banks, contributions, version)
+        scores = detector.score_records([bank.window for bank in banks])
+        sizes.append(scores.sizes.T)
+        terms.append(np.stack([scores.terms[name] for name in margins.multiples]).T)
+    return np.concatenate(sizes), np.concatenate(terms), _weigh_windows(cases, histories)
 
 
-def collect_consortium(cases):
-    """Return the samples of `cases` as one consortium, and as several small ones."""
-    trials = list_trials(len(cases))
-    samples = []
-    for corrupted, healthy in zip(trials, [*trials[1:], trials[0]], strict=True):
-        samples += collect_trial(cases, corrupted, healthy)
-    for start in range(0, len(cases), SMALL_BANK_COUNT):
-        samples += collect_trial(cases[start : start + SMALL_BANK_COUNT], [0], [1, 2, 3])
-    return [np.array(column, np.float32) for column in zip(*samples, strict=True)]
+def _weigh_windows(cases, histories):
+    """Return a weight per window: positive if it should be flagged, negative if it should not."""
+    is_faulty = np.array([[report.fault_rate > 0 for report in each] for each in histories]).T
+    fault_counts = is_faulty.cumsum(axis=0)
+    is_step = [case.timing != "ramp" for case in cases] * 2
+    weights = np.where(
+        is_faulty, is_step * (1 + 2.0 * (fault_counts == 1)), -0.05 * (fault_counts > 0)
+    )
+    weights[:, : len(cases)] = -1
+    return weights.ravel()
 
 
-def index_parameters():
-    """Return, per test and cause, the index of the parameter that scales its coefficient."""
-    keys = []
-    for test in TESTS:
-        row = HYPOTHESES.index(test.hypothesis), test.comparison
-        keys += [(0, *row), (1, *row), (2, row[0])]
-        keys += [(cause, test.comparison) for cause in range(3, COEFFICIENTS.shape[1])]
-    indices = {key: index for index, key in enumerate(dict.fromkeys(keys))}
-    return torch.tensor([indices[key] for key in keys]).view(COEFFICIENTS.shape)
+def record_settings(consortia, margins, executor):
+    """Return the results of `record_tests` for all `SETTINGS`, with normalized weights."""
+    parts = []
+    for (round_count, size), (recall_weight, false_weight) in SETTINGS.items():
+        groups = consortia
+        if size:
+            groups = [each[start : start + size] for each in consortia for start in (0, size)]
+        record = partial(record_tests, round_count=round_count, margins=margins)
+        sizes, terms, weights = map(np.concatenate, zip(*executor.map(record, groups), strict=True))
+        weights[weights > 0] *= recall_weight / weights[weights > 0].sum()
+        weights[weights < 0] *= FALSE_FLAG_COST * false_weight / np.count_nonzero(weights == -1)
+        parts.append((sizes, terms, weights))
+    return [torch.tensor(np.concatenate(each)).float() for each in zip(*parts, strict=True)]
 
 
-def fit_coefficients(healthy_weights, fault_weights, sizes, causes):
-    """Return the fitted coefficients, and the false flags and recall before and after the fit."""
-    samples, tests = torch.nonzero(sizes > causes[:, :, 0], as_tuple=True)
-    sizes, squares = sizes[samples, tests], causes[samples, tests].square()
-    weights = torch.stack([each / each.sum() for each in (healthy_weights, fault_weights)])
-    initial, indices = torch.tensor(COEFFICIENTS, dtype=torch.float32), index_parameters()
-    # An allowance for an event that no generator has must not shrink.
-    lower_limits = initial * (torch.arange(initial.shape[1]) == 2)
-    multiples = torch.tensor(np.where(IS_HISTORY, 1, BETWEEN_BANK_MULTIPLE))
-    near_weights = weights[0, samples] * multiples[tests]
-    steps = torch.zeros(int(indices.max()) + 1, requires_grad=True)
-    optimizer = torch.optim.Adam([steps], 0.05)
-    threshold, rates = POLICY.weighting.flag_threshold, []
-    for temperature in np.linspace(0.6, 0.25, STEP_COUNT):
-        coefficients = torch.maximum(initial * steps[indices].exp(), lower_limits)
-        scores = sizes / (squares * coefficients.square()[tests]).sum(dim=1).sqrt()
-        passes = torch.nn.functional.logsigmoid((threshold - scores) / temperature)
-        flags = 1 - torch.zeros(weights.shape[1]).index_add(0, samples, passes).exp()
-        false_flags, recall = weights @ flags
-        near_flags = near_weights @ (scores / threshold).clamp(max=1) ** 5
-        loss = FALSE_FLAG_COST * false_flags + NEAR_FLAG_COST * near_flags - recall
+def fit_margins(margins, sizes, terms, weights):
+    """Return the margins that gradient descent reaches from `margins`."""
+    prior, logarithms = (
+        torch.tensor([*each.floors.values(), *each.multiples.values()]).log()
+        for each in (PRIOR, margins)
+    )
+    floor_indices, floor_count = (
+        [[*PRIOR.floors].index(each) for each in FLOOR_NAMES],
+        len(PRIOR.floors),
+    )
+
+    def compute_levels(sizes, terms):
+        squares = (2 * logarithms).exp()
+        thresholds = (squares[floor_indices] + terms.square() @ squares[floor_count:]).sqrt()
+        return (sizes / thresholds).amax(dim=1).clamp(min=1e-3)
+
+    is_close = compute_levels(sizes, terms).log().abs() < 1.5
+    sizes, terms, weights = sizes[is_close], terms[is_close], weights[is_close]
+    optimizer = torch.optim.Adam([logarithms.requires_grad_()], 0.03)
+    for _ in range(150):
+        gain = weights @ torch.sigmoid(10 * compute_levels(sizes, terms).log())
         optimizer.zero_grad()
-        (loss + STEP_COST * steps.square().sum()).backward()
+        (PRIOR_WEIGHT * (logarithms - prior).square().sum() - gain).backward()
         optimizer.step()
-        rates.append(weights[:, samples[scores >= threshold].unique()].sum(dim=1).tolist())
-    return coefficients.detach().numpy(), rates[0], rates[-1]
+    values = [float(f"{each:.2g}") for each in logarithms.exp().tolist()]
+    return Margins(
+        dict(zip(PRIOR.multiples, values[floor_count:], strict=True)),
+        dict(zip(PRIOR.floors, values[:floor_count], strict=True)),
+    )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--quick", action="store_true", help="40 banks per consortium")
-    parser.add_argument("--data", type=Path, help="directory of the public graphs")
-    parser.add_argument("--seed", type=int, default=100, help="the first seed")
-    parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--quick", action="store_true", help="20 banks of one generator")
+    parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
-    names = ("windows", "appends", *(["public"] if arguments.data else []))
-    futures = []
+    sources = [
+        Source(generator, mode, seed + index)
+        for seed in (100, 110, 120, 130)
+        for index, (generator, mode) in enumerate(FAMILIES["windows"])
+    ]
+    sources, bank_count = (sources[1:2], 20) if arguments.quick else (sources, 100)
+    margins = PRIOR
     with create_executor(arguments.processes) as executor:
-        for seed, each in enumerate(each for name in names for each in FAMILIES[name]):
-            source = Source(*each, arguments.seed + seed)
-            jobs = list_jobs(source, 40 if arguments.quick else 160, arguments.data, False)
-            cases = list(executor.map(operator.call, jobs))
-            futures.append(executor.submit(collect_consortium, cases))
-    columns = zip(*(future.result() for future in futures), strict=True)
-    coefficients, before, after = fit_coefficients(
-        *(torch.tensor(np.concatenate(column)) for column in columns)
-    )
-    shared = dict.fromkeys(COMPARISONS)
-    for test, row in zip(TESTS, coefficients.astype(float).round(3).tolist(), strict=True):
-        print(f"{STATISTIC_NAMES[test.indices[0]]:24} {test.comparison:11}", *row[:3])
-        shared[test.comparison] = row[3:]
-    print(json.dumps({"shared": shared, "false_flags_and_recall": [before, after]}))
+        consortia = [
+            list(executor.map(operator.call, list_jobs(source, bank_count, None, False)))
+            for source in sources
+        ]
+        for _ in range(3):
+            margins = fit_margins(margins, *record_settings(consortia, margins, executor))
+    print(json.dumps(margins._asdict()))
 
 
 if __name__ == "__main__":

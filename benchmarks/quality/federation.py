@@ -18,6 +18,7 @@ from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
 from fedspectra.signature import compute_signature
+from fedspectra.signature.compute import VolumeOrigin
 from fedspectra.weighting import create_initial_state, weigh_round
 
 
@@ -55,7 +56,10 @@ class Federation:
     def ingest_snapshots(self, graphs: Sequence[Graph]) -> None:
         """Give each bank its next snapshot."""
         previous = self._graphs or [None] * len(graphs)
-        self._signatures = list(map(compute_signature, graphs, previous))
+        self._signatures = [
+            compute_signature(graph, earlier, volume_origin=VolumeOrigin(0.0, 0))
+            for graph, earlier in zip(graphs, previous, strict=True)
+        ]
         self._graphs = graphs
 
     def run_rounds(self, round_count: int) -> None:

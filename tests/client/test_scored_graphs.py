@@ -78,9 +78,9 @@ def test_repaired_version_has_both_signatures_and_survives_a_restart(tmp_path, f
     assert restored.graph.transfer_count == files.row_count - 200
     assert restored.report.graph_version == restored.graph.version != snapshot.version
     assert restored.report.scores == compute_signature(snapshot, previous)
-    assert restored.report.repaired_scores == compute_signature(restored.graph, previous) | {
-        "unrepaired_share": 0.4
-    }
+    assert restored.report.repaired_scores == compute_signature(
+        restored.graph, includes_window=False
+    ) | {"unrepaired_share": 0.4}
 
 
 def test_derived_stores_see_every_snapshot_in_order_after_a_crash(

@@ -10,8 +10,11 @@ from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.signature import compute_signature
+from fedspectra.signature.compute import VolumeOrigin
+from fedspectra.signature.report import create_snapshot_report
 
 ROUNDS_PER_SNAPSHOT = 2
+ORIGIN = VolumeOrigin(0.0, 0)
 
 
 def create_rounds(settings: Settings) -> list[list[Contribution]]:
@@ -19,15 +22,16 @@ def create_rounds(settings: Settings) -> list[list[Contribution]]:
     random = Random(settings.seed)
     rounds = [[] for _ in range(ROUNDS_PER_SNAPSHOT * settings.snapshot_count)]
     for plan in plan_consortium(settings):
-        previous = None
+        previous = report = None
         for snapshot in generate_snapshots(plan):
             graph = build_graph(snapshot.accounts, snapshot.transfers, previous, snapshot.is_append)
-            scores, repaired_scores = compute_signature(graph, previous), None
+            report = create_snapshot_report(graph, previous, report, ORIGIN, None)
+            repaired_scores = None
             if snapshot.fault_kind:
                 repaired = build_graph(
                     snapshot.accounts, snapshot.clean_transfers, previous, snapshot.is_append
                 )
-                repaired_scores = compute_signature(repaired, previous)
+                repaired_scores = compute_signature(repaired, previous, volume_origin=ORIGIN)
             previous = graph
             for offset in range(ROUNDS_PER_SNAPSHOT):
                 base_version = ROUNDS_PER_SNAPSHOT * snapshot.index + offset
@@ -40,7 +44,8 @@ def create_rounds(settings: Settings) -> list[list[Contribution]]:
                     account_count=plan.account_count,
                     snapshot=snapshot.index + 1,
                     snapshot_id=f"{plan.bank_id}-{snapshot.index}",
-                    scores=scores,
+                    scores=report.scores,
+                    evidence=report.evidence,
                     repaired_scores=repaired_scores if offset else None,
                     update_norm=random.lognormvariate(0, 0.7),
                     validation=ValidationMetrics(),

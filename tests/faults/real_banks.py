@@ -33,8 +33,8 @@ def create_settings(accounts: dict[str, pl.DataFrame], **round_settings) -> Clus
             model=model,
             training=TrainingSpec(local_steps=1, batch_size=32),
             rounds=RoundPolicy(round_interval=0.0, **round_settings),
-            # Nearly every bank is flagged, so that repair runs whatever the detector's power.
-            weighting=WeightingPolicy(flag_threshold=0.02, release_threshold=0.01),
+            # The lowest thresholds flag healthy banks too, so that more repairs run.
+            weighting=WeightingPolicy(false_incident_rate=100),
         ),
         parameters=create_initial_parameters(model, 0),
     )

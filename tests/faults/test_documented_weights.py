@@ -1,3 +1,4 @@
+from collections import defaultdict
 from collections.abc import Iterator
 from random import Random
 
@@ -6,15 +7,16 @@ import pytest
 
 from benchmarks.detection.generators.economy import Settings
 from fedspectra import weighting
-from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.detection.statistics import SOURCES, STATISTICS
+from fedspectra.protocol.evidence import Evidence, FeedStatus, Interval, Score
 from tests.faults.checker.audit import compare_fields
-from tests.faults.checker.detector import scores
+from tests.faults.checker.detector.specification import MULTIPLES
 from tests.faults.checker.weights import WeightModel
-from tests.faults.cluster import create_policy
 from tests.faults.cohorts import create_rounds
+from tests.weighting.rounds import REPLAY, Consortium, create_policy
 
 
-def create_manifests(mode, bank_count, snapshot_count, **weighting_settings) -> Iterator[dict]:
+def create_manifests(mode, bank_count, snapshot_count) -> Iterator[dict]:
     """Banks are absent, join late, are revoked, and have their baselines accepted."""
     settings = Settings(
         bank_count=bank_count,
@@ -25,9 +27,7 @@ def create_manifests(mode, bank_count, snapshot_count, **weighting_settings) -> 
         corrupted_fraction=0.3,
         fault_rates=(0.2, 0.5),
     )
-    policy = msgspec.structs.replace(
-        create_policy(), weighting=WeightingPolicy(**weighting_settings)
-    )
+    policy = create_policy()
     random, state = Random(0), weighting.create_initial_state()
     for parent_version, contributions in enumerate(create_rounds(settings)):
         present = [each for each in contributions if random.random() < 0.9]
@@ -35,16 +35,21 @@ def create_manifests(mode, bank_count, snapshot_count, **weighting_settings) -> 
         accepted = [random.choice(present).client_id] if parent_version % 9 == 8 else []
         revoked = absent[:1] if parent_version % 7 == 6 else []
         weights = weighting.weigh_round(present, state, policy, parent_version, accepted, revoked)
-        yield msgspec.to_builtins(
-            {
-                "version": parent_version + 1,
-                "policy": policy,
-                "accepted_baselines": accepted,
-                "revoked_clients": revoked,
-                "contributors": weights.contributors,
-            }
-        )
+        yield encode_manifest(parent_version + 1, policy, accepted, revoked, weights.contributors)
         state = weights.state
+
+
+def encode_manifest(version, policy, accepted, revoked, contributors) -> dict:
+    return msgspec.to_builtins(
+        {
+            "version": version,
+            "policy": policy,
+            "accepted_baselines": accepted,
+            "revoked_clients": revoked,
+            "absent_account_counts": [],
+            "contributors": contributors,
+        }
+    )
 
 
 def find_mismatches(manifests) -> Iterator[str]:
@@ -61,10 +66,11 @@ def find_mismatches(manifests) -> Iterator[str]:
         ("sliding", 20, 12),
         ("disjoint", 20, 12),
         ("append", 20, 12),
-        pytest.param("append", 4, 6, id="no-center-and-too-few-peers"),
-        pytest.param("append", 5, 6, id="minimum-peer-count"),
-        pytest.param("sliding", 7, 16, id="few-banks-and-minimum-volatility-gain"),
-        pytest.param("append", 130, 2, id="maximum-peer-count"),
+        pytest.param("append", 4, 6, id="no-center"),
+        pytest.param("sliding", 4, 6, id="history-in-place-of-a-center"),
+        pytest.param("append", 5, 6, id="minimum-bank-count"),
+        pytest.param("sliding", 7, 16, id="few-banks-and-full-history"),
+        pytest.param("append", 130, 2, id="many-banks"),
     ],
 )
 def test_documentation_gives_the_weights_of_real_signatures(mode, bank_count, snapshot_count):
@@ -74,17 +80,69 @@ def test_documentation_gives_the_weights_of_real_signatures(mode, bank_count, sn
     assert flags == {False, True}
 
 
-def test_documentation_gives_the_weights_after_a_lasting_change():
-    manifests = create_manifests("sliding", 20, 8, rebaseline_snapshots=2)
-    assert list(find_mismatches(manifests)) == []
+def create_stream_manifests(seed) -> Iterator[dict]:
+    """Banks with bursts of every statistic, pauses, clock jumps, repeats and account faults."""
+    random, consortium = Random(seed), Consortium(8, seed)
+    consortium.policy = create_policy(false_incident_rate=random.choice([0.2, 1, 5]))
+    logs, phases = defaultdict(list), {}
+    for step in range(120):
+        consortium.ingest_snapshot({0: REPLAY} if step % 60 < 40 else {})
+        contributions = []
+        for each in consortium.list_contributions():
+            if step == 0 or random.random() < 0.04:
+                phases[each.client_id] = random.random()
+            contribution = add_stream_evidence(each, Random(phases[each.client_id]), random, logs)
+            contributions += [contribution] * (random.random() < 0.9)
+        accepted = [random.choice(consortium.client_ids)] * (step % 17 == 16)
+        contributors = consortium.run_round(contributions, accepted_baselines=accepted)
+        yield encode_manifest(step + 1, consortium.policy, accepted, [], contributors)
 
 
-def test_omitting_any_cause_of_the_allowance_is_a_mismatch(monkeypatch):
-    manifests = list(create_manifests("append", 10, 6))
+def add_stream_evidence(contribution, phase, random, logs):
+    """`phase` gives the same numbers for as long as the bank's present behaviour lasts."""
+    faulty_names = phase.sample(sorted(STATISTICS), phase.choice([0, 0, 1, 6]))
+    is_paused, jump = phase.random() < 0.2, phase.choice([0, 0, 0, 7200])
+    step, evidence = contribution.snapshot, {}
+    end_time = 10**6 + 300 * step
+    for source in sorted(SOURCES - {"clock"}):
+        scores = {
+            name: Score(random.gauss(3 * (name in faulty_names) + (40 < step < 50), 1), 1 / 16)
+            for name, statistic in STATISTICS.items()
+            if statistic.source == source and random.random() < 0.9
+        }
+        log = logs[contribution.client_id, source]
+        times = {"start_time": end_time - 300, "end_time": end_time}
+        log += [Interval(token=str(step), snapshot=step, scores=scores, **times)] * (not is_paused)
+        evidence[source] = Evidence(intervals=tuple(log[-random.randint(1, 3) :]))
+    scores = contribution.scores | {
+        "label_separation": phase.choice([0.8] * 9 + [0]),
+        "label_odds": phase.choice([-3] * 19 + [3]),
+        "sampled_labels": 64,
+        "zero_features": phase.choice([0] * 19 + [1]),
+    }
+    del scores["relative_volume"]
+    feed = FeedStatus(
+        window_start=end_time - 86_400, latest_time=end_time + jump, clock_jump=jump, max_pause=0
+    )
+    repaired_scores = phase.choice([None, {"unrepaired_share": 0.3}])
+    return msgspec.structs.replace(
+        contribution, scores=scores, evidence=evidence, feed=feed, repaired_scores=repaired_scores
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_documentation_gives_the_weights_of_streams(seed):
+    manifests = list(create_stream_manifests(seed))
     assert list(find_mismatches(manifests)) == []
-    documented = scores.COEFFICIENTS
-    for cause_index in range(len(documented)):
-        coefficients = documented.copy()
-        coefficients[cause_index] = 0
-        monkeypatch.setattr(scores, "COEFFICIENTS", coefficients)
-        assert any(find_mismatches(manifests)), f"cause {cause_index} never affects a suspicion"
+    entries = [entry for manifest in manifests for entry in manifest["contributors"]]
+    assert len({entry["diagnosis"]["kind"] for entry in entries if entry["flagged"]}) >= 5
+    assert any(0.01 < entry["trust"] < 1 and not entry["flagged"] for entry in entries)
+
+
+def test_omitting_any_term_of_the_threshold_is_a_mismatch(monkeypatch):
+    manifests = list(create_manifests("sliding", 10, 6))
+    assert list(find_mismatches(manifests)) == []
+    for name in MULTIPLES:
+        with monkeypatch.context() as patch:
+            patch.setitem(MULTIPLES, name, 0)
+            assert any(find_mismatches(manifests)), f"term {name} never affects a suspicion"

@@ -2,13 +2,13 @@ import threading
 from collections import Counter
 
 import numpy as np
-import pytest
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.client import updates
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.signature import compute_signature
+from fedspectra.signature.compute import create_volume_origin
 from tests.faults import real_banks
 from tests.faults.client_network import CURRENT_CLIENT
 from tests.faults.cluster import run_cluster
@@ -135,13 +135,12 @@ async def test_every_counted_score_describes_the_graph_that_was_trained_on(tmp_p
             previous = bank.snapshot_graphs.get(graph.snapshot - 1)
             scores = entry["repaired_scores"] or entry["scores"]
             assert (entry["graph_version"], entry["snapshot"]) == (graph.version, graph.snapshot)
-            assert scores == compute_signature(graph, previous)
+            origin = create_volume_origin(bank.snapshot_graphs[1])
+            assert scores == compute_signature(graph, previous, volume_origin=origin)
             assert entry["scores"] == compute_signature(
-                bank.snapshot_graphs[graph.snapshot], previous
+                bank.snapshot_graphs[graph.snapshot], previous, volume_origin=origin
             )
-            assert scores["degree_laplacian"] == pytest.approx(
-                compute_degree_laplacian(graph), 1e-5
-            )
+            assert scores["degree_laplacian"] == float(f"{compute_degree_laplacian(graph):.3g}")
             repaired_count += entry["repaired_scores"] is not None
     races = sum((bank.races for bank in banks.values()), Counter())
     assert races["ingest_snapshot"] >= len(banks)

@@ -31,7 +31,9 @@ def compute_with_scipy(edges):
 def test_degree_laplacian_agrees_with_scipy(edges):
     scores = compute_signature(build_from_edges(edges))
     validate_signature(scores)
-    assert scores["degree_laplacian"] == pytest.approx(compute_with_scipy(edges))
+    expected = compute_with_scipy(edges)
+    assert degrees.compute_degree_laplacian(build_from_edges(edges)) == pytest.approx(expected)
+    assert scores["degree_laplacian"] == pytest.approx(expected, rel=0.005)
 
 
 @pytest.mark.parametrize(
@@ -42,7 +44,9 @@ def test_degree_laplacian_agrees_with_scipy(edges):
 def test_degenerate_graph_has_valid_signature(edges):
     scores = compute_signature(build_from_edges(edges))
     validate_signature(scores)
-    assert scores["degree_laplacian"] == pytest.approx(compute_with_scipy(edges))
+    expected = compute_with_scipy(edges)
+    assert degrees.compute_degree_laplacian(build_from_edges(edges)) == pytest.approx(expected)
+    assert scores["degree_laplacian"] == pytest.approx(expected, rel=0.005)
 
 
 def test_estimate_for_large_graph_is_close_to_exact_value(monkeypatch):

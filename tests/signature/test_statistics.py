@@ -11,7 +11,8 @@ from fedspectra.graph.transfers import Overlay
 from fedspectra.protocol.errors import InputError, ProtocolError
 from fedspectra.protocol.signature import check_reportable, validate_signature
 from fedspectra.signature import compute_signature, find_suspect_rows, sampling
-from fedspectra.signature.grouping import compute_delays, find_members, group_rows
+from fedspectra.signature.appended import measure_appended
+from fedspectra.signature.grouping import find_members, group_rows
 
 ACCOUNT_COUNT, ROW_COUNT = 2000, 30_000
 SIZE = math.log(1.2)
@@ -65,6 +66,13 @@ def test_chance_repeats_on_one_date_are_not_copies(accounts, transfers):
     dates = transfers.select("src", "dst", pl.col("timestamp") // 86_400)
     assert dates.is_duplicated().mean() > 0.05
     assert abs(compute_signature(build_graph(accounts, dates))["identical_rows"]) < 0.01
+
+
+def test_standing_orders_that_reuse_their_id_are_not_repeated_ids(accounts, transfers):
+    later = transfers[::5].with_columns(pl.col("timestamp") + 7 * 86_400)
+    graph = build_graph(accounts, pl.concat([transfers, later]))
+    assert compute_signature(graph)["repeated_ids"] == 0
+    assert len(find_suspect_rows(graph)["repeated_ids"]) == 0
 
 
 def test_empty_transfer_ids_are_not_repeated_ids(accounts, transfers):
@@ -137,7 +145,6 @@ def test_graph_without_structure_has_no_partner_affinity(accounts, one_off_trans
     ("name", "is_kept"),
     [
         ("silent_sender_excess", pl.col("src") // 10 % 6 != 0),
-        ("silent_receiver_excess", pl.col("dst") // 10 % 6 != 0),
         ("silent_ids", pl.col("dst") % 12 > 1),
         ("silent_ids", pl.col("src") >= ACCOUNT_COUNT / 6),
         ("time_gaps", ~pl.col("timestamp").is_between(10 * 86_400, 15 * 86_400)),
@@ -177,10 +184,10 @@ def test_closed_accounts_in_their_own_id_range_are_no_dropped_partition(accounts
     assert compute_signature(build_graph(accounts, rows))["silent_ids"] == 0
 
 
-def test_append_of_few_senders_reports_only_its_size(accounts, transfers):
+def test_append_of_few_senders_is_not_described(accounts, transfers):
     previous = build_graph(accounts, transfers)
     graph = build_graph(accounts, transfers.filter(pl.col("src") < 19), previous, append=True)
-    assert [name for name in compute_signature(graph) if name.startswith("new.")] == ["new.growth"]
+    assert measure_appended(graph) == {}
 
 
 def test_nights_and_weekends_are_no_gap(accounts, transfers):
@@ -201,9 +208,9 @@ def test_sliding_window_reports_only_the_rows_lost_from_the_overlap(accounts, tr
 def test_fault_in_a_small_append_is_not_diluted(accounts, transfers):
     previous = build_graph(accounts, transfers[:-300])
     appended = pl.concat([transfers[-300:], transfers[-60:]])
-    scores = compute_signature(build_graph(accounts, appended, previous, append=True), previous)
-    assert scores["repeated_ids"] < 0.005
-    assert scores["new.repeated_ids"] == pytest.approx(SIZE, abs=0.005)
+    graph = build_graph(accounts, appended, previous, append=True)
+    assert compute_signature(graph)["repeated_ids"] < 0.005
+    assert measure_appended(graph)["new.repeated_ids"] == pytest.approx(SIZE, abs=0.005)
 
 
 @pytest.mark.parametrize("budget", [sampling.SAMPLE_ROW_COUNT, 4000], ids=["whole", "sampled"])
@@ -215,7 +222,7 @@ def test_append_gives_the_same_whole_graph_statistics_as_a_rebuild(
     previous = build_graph(accounts, transfers[:25_000])
     appended = compute_signature(build_graph(accounts, transfers[25_000:], previous, True))
     rebuilt = compute_signature(build_graph(accounts, transfers))
-    assert {name: appended[name] for name in appended if not name.startswith("new.")} == rebuilt
+    assert appended == rebuilt
 
 
 def test_sample_estimates_agree_with_the_whole_graph(accounts, transfers, monkeypatch):
@@ -223,7 +230,7 @@ def test_sample_estimates_agree_with_the_whole_graph(accounts, transfers, monkey
     exact = compute_signature(graph)
     monkeypatch.setattr(sampling, "SAMPLE_ROW_COUNT", 6000)
     sampled = compute_signature(graph)
-    assert sampled["sampled_rows"] == pytest.approx(6000, rel=0.2)
+    assert sampled["sampled_rows"] == 4096
     for name in ("pair_recurrence", "pair_collision", "feature_affinity", "partner_affinity"):
         assert sampled[name] == pytest.approx(exact[name], abs=3 * sampled[name + ".error"])
 
@@ -270,22 +277,13 @@ def test_any_graph_has_a_valid_signature(first_rows, second_rows, feature, appen
 
 
 @settings(derandomize=True, deadline=None)
-@given(st.lists(st.tuples(st.integers(0, 5), st.integers(0, 9))), st.lists(st.integers(0, 9)))
-def test_grouping_agrees_with_plain_python(rows, candidates):
-    keys = [key for key, _ in rows]
-    key_array, times = np.array(keys, np.uint64), np.array([time for _, time in rows], float)
+@given(st.lists(st.integers(0, 5)), st.lists(st.integers(0, 9)))
+def test_grouping_agrees_with_plain_python(keys, candidates):
+    key_array = np.array(keys, np.uint64)
     groups = group_rows(key_array)
     assert groups.get_row_sizes().tolist() == [keys.count(key) for key in keys]
-    assert groups.find_repeats().tolist() == [key in keys[:i] for i, key in enumerate(keys)]
     members = find_members(key_array, np.array(sorted(candidates), np.uint64))
     assert members.tolist() == [key in candidates for key in keys]
-    assert compute_delays(key_array, times).tolist() == [
-        min(
-            (time - t for j, (k, t) in enumerate(rows) if k == key and (t, j) < (time, i)),
-            default=math.inf,
-        )
-        for i, (key, time) in enumerate(rows)
-    ]
 
 
 @pytest.mark.parametrize(

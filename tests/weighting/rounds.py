@@ -6,18 +6,20 @@ from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.signature import AFFINITY_NAMES
+from fedspectra.signature.compute import create_volume_origin
+from fedspectra.signature.report import create_snapshot_report
 from fedspectra.weighting import create_initial_state, weigh_round
 
 PHANTOMS = {
-    "volume": 0.2,
+    "relative_volume": 0.2,
     "pair_recurrence": -0.2,
     "pair_collision": -0.4,
     "reciprocity": -0.2,
     "feature_affinity": -0.2,
     "partner_affinity": -0.26,
 }
-RANDOM_DROP = {"volume": -0.3}
-REPLAY = {"volume": 0.2, "repeated_ids": 0.2}
+RANDOM_DROP = {"relative_volume": -0.3}
+REPLAY = {"relative_volume": 0.2, "repeated_ids": 0.2}
 
 
 def create_contribution(client_id, scores=None, **fields):
@@ -47,7 +49,7 @@ class Consortium:
     def __init__(self, bank_count=30, seed=0):
         self.rng = np.random.default_rng(seed)
         self.client_ids = [f"bank-{index:02}" for index in range(bank_count)]
-        self.names = ("volume", *AFFINITY_NAMES)
+        self.names = ("relative_volume", *AFFINITY_NAMES)
         self.levels = self.rng.normal(0, 0.3, (bank_count, len(self.names)))
         self.policy = create_policy()
         self.state, self.version, self.snapshot = create_initial_state(), 0, 0
@@ -89,3 +91,11 @@ class Consortium:
 
 def list_flagged(contributors):
     return [index for index, contributor in enumerate(contributors) if contributor.flagged]
+
+
+def report_snapshots(graphs):
+    """Return the reports of a client that ingests `graphs` in order."""
+    reports, origin = [None], create_volume_origin(graphs[0])
+    for graph, previous in zip(graphs, [None, *graphs], strict=False):
+        reports.append(create_snapshot_report(graph, previous, reports[-1], origin, None))
+    return reports[1:]

@@ -1,25 +1,62 @@
+"""A failure prints the table that the page should have."""
+
+import re
+from collections import defaultdict
 from pathlib import Path
 
-from fedspectra.protocol.signature import ERROR_SUFFIX, NEW_PREFIX, SIGNATURE_NAMES
-from fedspectra.weighting.hypotheses import COMPARISONS, HYPOTHESES
+import pytest
+
+from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.window.hypotheses import HYPOTHESES
+from fedspectra.detection.window.margins import MARGINS
+from fedspectra.protocol.signature import CONTRAST_SUFFIX, ERROR_SUFFIX, SIGNATURE_NAMES
 
 DOCS = Path(__file__).parents[2] / "docs"
+NUMBER_FIELDS = ("threshold", "drift", "max_deviation", "closing_slots", "half_trust_level")
 
 
-def format_hypothesis(hypothesis):
-    loadings = ", ".join(f"`{name}` {value:g}" for name, value in hypothesis.loadings.items())
-    margins = [getattr(hypothesis, comparison) for comparison in COMPARISONS]
-    cells = [f"{margin.scale:g}, {margin.floor:g}" if margin else "" for margin in margins]
-    cells += [f"{hypothesis.unreported_shift:g}", hypothesis.fix_response]
-    return "| " + " | ".join([hypothesis.kind, loadings, *cells]) + " |"
+def format_marks(**marks):
+    return ", ".join(name for name, is_set in marks.items() if is_set)
 
 
-def test_documented_table_matches_the_hypotheses():
-    assert "\n".join(map(format_hypothesis, HYPOTHESES)) in (DOCS / "weighting.md").read_text()
+def format_statistics():
+    groups = defaultdict(list)
+    for name, each in STATISTICS.items():
+        numbers = [f"{getattr(each, field):g}" for field in NUMBER_FIELDS]
+        marks = format_marks(common=each.has_common_mode, supporting=each.is_supporting)
+        groups[" | ".join([each.kind, each.source, *numbers, marks])].append(f"`{name}`")
+    return "".join(f"| {', '.join(names)} | {cells} |\n" for cells, names in groups.items())
+
+
+def format_hypotheses():
+    table = ""
+    for each in HYPOTHESES:
+        loadings = ", ".join(f"`{name}` {value:g}" for name, value in each.loadings.items())
+        floors = [
+            f"{MARGINS.floors[key]:g}" if comparison in each.comparisons else ""
+            for comparison, key in (("consortium", each.name), ("history", "history"))
+        ]
+        marks = format_marks(seasonal=each.is_seasonal, difference=each.is_difference)
+        table += f"| {' | '.join([each.kind, loadings, *floors, marks])} |\n"
+    return table
+
+
+@pytest.mark.parametrize(
+    ("page", "format_table"),
+    [("weighting.md", format_statistics), ("window-tests.md", format_hypotheses)],
+)
+def test_documented_table_matches_the_declarations(page, format_table):
+    print(table := format_table())
+    assert f"-|\n{table}\n" in (DOCS / page).read_text()
+
+
+def test_documented_multiples_are_the_fitted_ones():
+    text = (DOCS / "window-tests.md").read_text()
+    rows = re.findall(r"^\| `(\w+)` \|.*\| ([\d.]+) \|$", text, re.MULTILINE)
+    assert {name: float(value) for name, value in rows} == MARGINS.multiples
 
 
 def test_every_statistic_is_documented():
-    text = (DOCS / "detection.md").read_text()
+    text = (DOCS / "windows.md").read_text()
     for name in SIGNATURE_NAMES:
-        base = name.removesuffix(ERROR_SUFFIX).removesuffix(".contrast").removeprefix(NEW_PREFIX)
-        assert f"`{base}`" in text or f"`{name}`" in text
+        assert f"`{name.removesuffix(ERROR_SUFFIX).removesuffix(CONTRAST_SUFFIX)}`" in text

@@ -102,7 +102,7 @@ def test_flagged_bank_with_most_of_the_data_keeps_under_a_tenth_of_its_share():
     contributions = [
         create_contribution(
             "large",
-            {"degree_laplacian": 1, "repeated_ids": 0.2, "sampled_rows": 1e4},
+            {"degree_laplacian": 1, "accounts": 9, "repeated_ids": 0.2, "sampled_rows": 1e4},
             account_count=8000,
         ),
         create_contribution("small", account_count=2000),
@@ -129,7 +129,9 @@ def test_clip_bound_comes_from_the_parent_and_ignores_zero_norms():
 
 def test_fedavg_weighs_by_accounts_alone():
     contributions = [
-        create_contribution("a", {"degree_laplacian": 1, "repeated_ids": 1}, account_count=300),
+        create_contribution(
+            "a", {"degree_laplacian": 1, "accounts": 9, "repeated_ids": 1}, account_count=300
+        ),
         create_contribution("b", account_count=100),
     ]
     result = weigh_round(contributions, b"", create_policy(aggregation="fedavg"), 0)

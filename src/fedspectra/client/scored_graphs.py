@@ -11,7 +11,6 @@ import msgspec
 from msgspec.structs import replace
 
 from fedspectra.client.derived_data import DerivedData, DerivedStores
-from fedspectra.detection.trust import UNREPAIRED_SHARE
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
@@ -22,14 +21,16 @@ from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import (
     MIN_ACCOUNT_COUNT,
+    UNREPAIRED_SHARE,
     ScoreReport,
-    Signature,
     check_reportable,
 )
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, extend_repair
 from fedspectra.repair.changes import Change
 from fedspectra.signature import compute_signature
+from fedspectra.signature.compute import VolumeOrigin, create_volume_origin
+from fedspectra.signature.report import create_snapshot_report
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +59,7 @@ class _Record(Message, frozen=True, kw_only=True):
     """The version, repaired or not, whose snapshot the signatures compare with."""
     trusted_snapshot_id: str | None
     """The latest snapshot that was counted without a flag. Repair restores rows from it."""
+    volume_origin: VolumeOrigin | None = None
 
 
 class ScoredGraphs:
@@ -76,6 +78,7 @@ class ScoredGraphs:
         self._lock = threading.Lock()
         self._derived_stores = DerivedStores(state_directory, example_settings)
         self._is_current_recorded = False
+        self._counted_window: int | None = None
         self._trusted_snapshot_id: str | None = None
         self._pinned_snapshot_ids: dict[str, str] = {}
         if self._record_path.exists():
@@ -142,6 +145,8 @@ class ScoredGraphs:
 
     def record_decision(self, entry: Contributor) -> None:
         """Make the pinned snapshot the trusted one, if `entry` counted it without a flag."""
+        if "accounts" in entry.scores and entry.graph_version in self._pinned_snapshot_ids:
+            self._counted_window = entry.snapshot
         if not entry.flagged and entry.graph_version in self._pinned_snapshot_ids:
             self._trusted_snapshot_id = self._pinned_snapshot_ids[entry.graph_version]
 
@@ -204,26 +209,26 @@ class ScoredGraphs:
 
     def _score_snapshot(self, snapshot: Graph) -> _Record:
         """Return the record of `snapshot`, which follows the current snapshot."""
-        evidence_id, previous_id = snapshot.snapshot_id, None
-        if (record := self._record) and (current := self.current):
+        record, previous_id = self._record, None
+        if record and self.current:
             previous_id = record.previous_snapshot_id
-            if 0 < snapshot.new_row_start == snapshot.transfer_count:
-                # It has no new rows, so as new evidence it would release a flagged bank.
-                evidence_id = record.report.snapshot_id
-            else:
+            if not 0 < snapshot.new_row_start == snapshot.transfer_count:
                 # The repair of a full export can build on that of the export before.
-                graph = current.graph
+                graph = self.current.graph
                 previous_id = graph.snapshot_id if snapshot.new_row_start else graph.version
-        report = ScoreReport(
-            graph_version=snapshot.version,
-            snapshot=snapshot.snapshot,
-            snapshot_id=evidence_id,
-            scores=self._compute_signature(snapshot, previous_id),
+        origin = (record.volume_origin if record else None) or create_volume_origin(snapshot)
+        report = create_snapshot_report(
+            snapshot,
+            self._open_ingested_snapshot(previous_id),
+            record.report if record else None,
+            origin,
+            self._counted_window,
         )
         return _Record(
             report=report,
             previous_snapshot_id=previous_id,
             trusted_snapshot_id=self._trusted_snapshot_id,
+            volume_origin=origin,
         )
 
     def _publish_version(
@@ -235,7 +240,12 @@ class ScoredGraphs:
             repair = extend_repair(repair, snapshot)
         if repair.graph.overlay:
             self.store.publish_graph(repair.graph)
-            repaired_scores = self._compute_signature(repair.graph, record.previous_snapshot_id)
+            repaired_scores = compute_signature(
+                repair.graph,
+                self._open_ingested_snapshot(record.previous_snapshot_id),
+                volume_origin=record.volume_origin,
+                includes_window=repair.unrepaired_share is None,
+            )
             if repair.unrepaired_share is not None:
                 repaired_scores[UNREPAIRED_SHARE] = repair.unrepaired_share
         version = repair.graph.version
@@ -244,9 +254,10 @@ class ScoredGraphs:
         write_atomically(self._record_path, msgspec.json.encode(record))
         self._record, self.current = record, ScoredGraph(repair, report, derived)
 
-    def _compute_signature(self, graph: Graph, previous_version: str | None) -> Signature:
-        previous = self._open_earlier_snapshot(previous_version)
-        return compute_signature(graph, previous and self.store.open_version(previous.snapshot_id))
+    def _open_ingested_snapshot(self, version: str | None) -> Graph | None:
+        """Return the snapshot of an earlier `version`, without its overlay."""
+        graph = self._open_earlier_snapshot(version)
+        return graph and self.store.open_version(graph.snapshot_id)
 
     def _open_earlier_snapshot(self, snapshot_id: str | None) -> Graph | None:
         """Return an earlier snapshot. Scoring and repair also work without it."""

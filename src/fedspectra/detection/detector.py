@@ -17,6 +17,7 @@ from fedspectra.detection.accumulation import (
 from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
 from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
 from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE
+from fedspectra.detection.signatures import SignatureDetector, create_first_banks
 from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.detection.stream_statistics import CLOCK_SOURCE
 from fedspectra.detection.trust import compute_trust
@@ -53,6 +54,7 @@ class Detector:
         # The backtests' peaks have a tail like the inverse fourth power.
         threshold_factor = 1 / math.sqrt(math.sqrt(policy.false_incident_rate))
         self._context = RoundContext(version, threshold_factor, _compute_common_modes(parent))
+        self._signatures = SignatureDetector(parent.banks.values(), threshold_factor)
 
     def decide_contributions(
         self, contributions: Sequence[Contribution], accepted_baselines: Collection[ClientId] = ()
@@ -66,10 +68,13 @@ class Detector:
             else each
             for each in contributions
         ]
-        return [
-            self._decide_contribution(contribution, bank, ())
-            for contribution, bank in zip(contributions, banks, strict=True)
-        ]
+        signatures, context = self._signatures, self._context
+        if not self.parent.banks:
+            first_banks = create_first_banks(contributions, context.version)
+            signatures = SignatureDetector(first_banks, context.threshold_factor)
+        findings = signatures.assess_banks(banks, contributions, context.version)
+        shares = map(signatures.estimate_unrepaired_share, banks, contributions)
+        return list(map(self._decide_contribution, contributions, banks, findings, shares))
 
     def advance_state(
         self, contributors: Mapping[ClientId, BankState], accepted_baselines: Collection[ClientId]
@@ -91,6 +96,7 @@ class Detector:
         bank = self.parent.banks.get(client_id, BankState()).copy()
         if client_id in accepted_baselines:
             bank.accumulators, bank.clock = {}, None
+            self._signatures.accept_bank(bank)
             if incident := get_open_incident(bank.incidents):
                 accepted = replace(
                     incident,
@@ -102,7 +108,11 @@ class Detector:
         return bank
 
     def _decide_contribution(
-        self, contribution: Contribution, bank: BankState, other_findings: Sequence[Finding]
+        self,
+        contribution: Contribution,
+        bank: BankState,
+        other_findings: Sequence[Finding],
+        unrepaired_share: float,
     ) -> Decision:
         """Add `contribution` to `bank`, and return the decision."""
         context, previous_time = self._context, bank.data_time
@@ -133,7 +143,7 @@ class Detector:
                 evidence=incident.evidence,
             )
         suspicion = INCIDENT_SUSPICION * max((finding.level for finding in findings), default=0.0)
-        trust = compute_trust(bank, findings, contribution, self._policy)
+        trust = compute_trust(bank, findings, contribution, unrepaired_share, self._policy)
         return Decision(suspicion, trust, diagnosis, bank)
 
 

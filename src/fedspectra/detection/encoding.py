@@ -3,7 +3,8 @@
 import msgspec
 import safetensors.numpy
 
-from fedspectra.detection.state import STATE_FORMAT_VERSION, BankState, DetectorState
+from fedspectra.detection.released_state import convert_released_bank
+from fedspectra.detection.state import STATE_FORMAT_VERSION, DetectorState
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError
@@ -15,6 +16,8 @@ _JSON_PREFIX = b'{"format_version":'
 class _Header(msgspec.Struct):
     format_version: int
     client_ids: list[ClientId] = []
+    names: list[str] = []
+    snapshot_ids: list[str] = []
 
 
 def create_initial_state() -> bytes:
@@ -47,9 +50,12 @@ def _convert_released_state(content: bytes) -> DetectorState:
     tensors = safetensors.numpy.load(content)
     header = msgspec.json.decode(tensors["header"].tobytes(), type=_Header)
     _check_format(header, _RELEASED_FORMAT_VERSION)
-    norms = zip(header.client_ids, tensors["update_norm"].tolist(), strict=True)
-    banks = {client_id: BankState(update_norm=norm) for client_id, norm in norms}
-    return DetectorState(banks=banks, windows=content)
+    del tensors["header"]
+    banks = {}
+    for index, client_id in enumerate(header.client_ids):
+        arrays = {key: tensor[..., index] for key, tensor in tensors.items()}
+        banks[client_id] = convert_released_bank(arrays, header.names, header.snapshot_ids[index])
+    return DetectorState(banks=banks)
 
 
 def _check_format(header: _Header, expected: int) -> None:

@@ -5,8 +5,10 @@ from typing import Self
 
 import msgspec
 
+from fedspectra.detection.accounts import AccountRecord
 from fedspectra.detection.accumulator import Accumulator
 from fedspectra.detection.clocks import FeedClock
+from fedspectra.detection.window.record import WindowRecord
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import Cursor
 from fedspectra.protocol.incident import Incident
@@ -28,6 +30,8 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     agrees_until: int | None = None
     """The data time up to which reconciliation explains a fall in volume."""
     clock: FeedClock | None = None
+    window: WindowRecord = WindowRecord()
+    accounts: AccountRecord = AccountRecord()
     incidents: tuple[Incident, ...] = ()
     update_norm: float = 0.0
 
@@ -47,5 +51,3 @@ class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     time: int = 0
     """The consortium's clock: the seconds by which the median feed has advanced."""
     banks: dict[ClientId, BankState] = {}
-    windows: bytes = b""
-    """The state of the tests of full windows."""

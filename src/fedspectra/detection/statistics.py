@@ -1,5 +1,6 @@
 """Every statistic that the detector accumulates. A score of any other name is ignored."""
 
+from fedspectra.detection.appends import APPEND_STATISTICS
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_STATISTICS
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import CLOCK_SOURCE, CLOCK_STATISTICS, STREAM_STATISTICS
@@ -10,6 +11,7 @@ STATISTICS: dict[str, Statistic] = {
         *STREAM_STATISTICS,
         *CLOCK_STATISTICS,
         *RECONCILIATION_STATISTICS,
+        *APPEND_STATISTICS,
     )
 }
 SOURCES = {statistic.source for statistic in STATISTICS.values()} - {CLOCK_SOURCE}

@@ -7,8 +7,6 @@ from fedspectra.detection.state import BankState
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
 
-UNREPAIRED_SHARE = "unrepaired_share"
-"""In `repaired_scores`: the share of the faulty rows that the bank's repair does not correct."""
 DISTRUSTED_SHARE = 0.1
 """A window with this share of faulty rows has the trust of an open incident."""
 
@@ -17,6 +15,7 @@ def compute_trust(
     bank: BankState,
     findings: Sequence[Finding],
     contribution: Contribution,
+    unrepaired_share: float,
     policy: WeightingPolicy,
 ) -> float:
     """Return the trust in `contribution`, given `bank` and its `findings` after it."""
@@ -28,7 +27,6 @@ def compute_trust(
         )
         trust = max(1 - share / DISTRUSTED_SHARE, policy.flagged_trust)
         max_trust = min((finding.trust for finding in findings), default=1.0)
-    unrepaired_share = (contribution.repaired_scores or {}).get(UNREPAIRED_SHARE, 1.0)
     repaired_share = 1 - min(max(unrepaired_share, 0.0), 1.0)
     return min(trust + repaired_share * max(policy.repaired_trust - trust, 0.0), max_trust)
 

@@ -14,6 +14,8 @@ MAX_DATA_TIME = 10**12
 
 STREAM_SOURCE = "stream"
 """The source of the evidence about appended transfers."""
+APPEND_SOURCE = "append"
+"""The same at a bank without time slots, where each append is one interval."""
 
 DataTime = Annotated[int, Meta(ge=-MAX_DATA_TIME, le=MAX_DATA_TIME)]
 """Unix seconds on the clock of the bank's timestamps."""

@@ -36,21 +36,10 @@ CONTRAST_SUFFIX = ".contrast"
 ERROR_SUFFIX = ".error"
 """Suffix of a statistic's standard error."""
 
-PROFILE_NAMES = (
-    "accounts",
-    "internal_share",
-    "inbound_share",
-    "repeat_depth",
-    "repeat_volume",
-    "time_resolution",
-)
-"""Statistics that describe the kind of bank, and that phantoms barely change."""
-CONTRASTED_NAMES = (
-    "reciprocity",
-    "feature_affinity",
-    "sender_activity",
-    "receiver_activity",
-)
+UNREPAIRED_SHARE = "unrepaired_share"
+"""In `repaired_scores`: the share of the faulty rows that the bank's repair does not correct."""
+
+CONTRASTED_NAMES = ("feature_affinity", "reciprocity")
 AFFINITY_NAMES = (
     *CONTRASTED_NAMES,
     "pair_recurrence",
@@ -58,67 +47,37 @@ AFFINITY_NAMES = (
     "partner_affinity",
     "account_affinity",
 )
-ROW_SHARE_NAMES = (
-    "repeated_ids",
-    "identical_rows",
-    "near_copies",
-    "far_copies",
-    "equal_amounts",
-    "foreign_rows",
-)
-APPENDED_NAMES = (
+_SAMPLED_NAMES = (
     *AFFINITY_NAMES,
-    *ROW_SHARE_NAMES,
-    "double_pairs",
-    "degree_cap",
-    "flat_hubs",
-    "silenced_senders",
-    "id_gaps",
-    "sampled_rows",
-)
-"""Statistics that are reported for the whole graph and, after an append, for its new rows."""
-STATISTIC_NAMES = (
-    "degree_laplacian",
-    *PROFILE_NAMES,
-    "volume",
-    "silent_senders",
-    "silent_sender_excess",
-    "silent_receiver_excess",
-    "silent_ids",
-    "isolated_accounts",
-    "time_span",
-    "time_gaps",
-    "time_coverage",
-    "lost_rows",
-    "late_rows",
-    "pair_retention",
-    "pair_persistence",
     *(name + CONTRAST_SUFFIX for name in CONTRASTED_NAMES),
-    *APPENDED_NAMES,
-    *(NEW_PREFIX + name for name in APPENDED_NAMES),
-    NEW_PREFIX + "growth",
-)
-_NOISY_NAMES = (
-    *AFFINITY_NAMES,
-    "identical_rows",
-    "near_copies",
-    "equal_amounts",
-    "far_copies",
     "double_pairs",
-    "silent_sender_excess",
-    "silent_receiver_excess",
-    "silenced_senders",
+)
+"""Statistics with a standard error that falls with `sampled_rows`."""
+ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "zero_features")
+STATISTIC_NAMES = (
+    *("degree_laplacian", "accounts", "relative_volume", "degree_cap", "flat_hubs"),
+    *("silent_sender_excess", "silent_ids", "foreign_rows"),
+    *("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts"),
+    *_SAMPLED_NAMES,
+    *("time_gaps", "time_coverage", "id_gaps", "lost_rows", "late_rows", "pair_retention"),
+    *ACCOUNT_NAMES,
 )
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,
+    *("sampled_rows", "sampled_labels", "volume_origin"),
     *(
         name + ERROR_SUFFIX
-        for name in STATISTIC_NAMES
-        if name.removeprefix(NEW_PREFIX).removesuffix(CONTRAST_SUFFIX) in _NOISY_NAMES
+        for name in (*_SAMPLED_NAMES, "silent_sender_excess", "constant_features")
     ),
 )
-"""Every name that a signature may contain. docs/detection.md defines them."""
-_KNOWN_NAMES = frozenset(SIGNATURE_NAMES)
+"""Every name of a published signature. docs/detection.md defines them."""
+_KNOWN_NAMES = frozenset((*SIGNATURE_NAMES, UNREPAIRED_SHARE))
+_ACCEPTED_NAMES = _KNOWN_NAMES.union(
+    ("volume", "growth", "internal_share", "inbound_share", "repeat_depth", "repeat_volume"),
+    ("silent_senders", "silenced_senders", "silent_receiver_excess", "isolated_accounts"),
+    ("sender_activity", "receiver_activity", "time_span", "time_resolution", "pair_persistence"),
+)
+"""With the statistics that only release 0.1 reports, without their prefixes and suffixes."""
 
 
 def validate_signature(scores: Signature) -> None:
@@ -126,15 +85,38 @@ def validate_signature(scores: Signature) -> None:
     if "degree_laplacian" not in scores:
         raise ProtocolError('scores: the required statistic "degree_laplacian" is missing')
     for name, value in scores.items():
-        if name not in _KNOWN_NAMES:
+        base_name = name.removeprefix(NEW_PREFIX).removesuffix(ERROR_SUFFIX)
+        if base_name.removesuffix(CONTRAST_SUFFIX) not in _ACCEPTED_NAMES:
             raise ProtocolError(
                 f"scores: unknown statistic {name[:64]!r}. "
-                "Run the same fedspectra version as the coordinators."
+                "Upgrade the coordinators before the banks."
             )
         if not math.isfinite(value) or abs(value) > MAX_SCORE:
             raise ProtocolError(
                 f"scores: {name} is {value}; expected a finite value within +-{MAX_SCORE:g}"
             )
+
+
+def select_known_scores(scores: Signature) -> Signature:
+    """Return `scores` without the statistics of other releases."""
+    return {name: value for name, value in scores.items() if name in _KNOWN_NAMES}
+
+
+def round_signature(scores: Signature) -> Signature:
+    """Return the `SIGNATURE_NAMES` of `scores`, too coarse to give away a number of rows.
+
+    `sampled_rows` becomes a power of 4, and standard errors become those of a sample of that size.
+    `degree_laplacian` keeps 3 significant digits, and every other value 3 decimals.
+    """
+    scores = {name: float(scores[name]) for name in SIGNATURE_NAMES if name in scores}
+    if (row_count := scores.get("sampled_rows", 0)) >= 1:
+        scores["sampled_rows"] = 4.0 ** round(math.log(row_count, 4))
+        for name in scores.keys() & {name + ERROR_SUFFIX for name in _SAMPLED_NAMES}:
+            scores[name] *= math.sqrt(row_count / scores["sampled_rows"])
+    return {
+        name: float(f"{value:.3g}") if name == "degree_laplacian" else round(value, 3) + 0.0
+        for name, value in scores.items()
+    }
 
 
 def check_reportable(account_count: int) -> None:

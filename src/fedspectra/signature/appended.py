@@ -1,69 +1,51 @@
-"""Statistics of the rows that a snapshot appended, which whole-graph figures would dilute."""
+"""Evidence about appended rows that have no timestamps, and so no time slots."""
 
 import math
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.detection.appends import create_append_interval
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import NEW_PREFIX, Signature
-from fedspectra.signature.continuity import measure_silenced
-from fedspectra.signature.coverage import measure_id_gaps
-from fedspectra.signature.degrees import measure_caps
-from fedspectra.signature.grouping import find_members
+from fedspectra.protocol.evidence import Evidence
+from fedspectra.protocol.signature import ERROR_SUFFIX, NEW_PREFIX, Signature
 from fedspectra.signature.redundancy import measure_double_pairs
-from fedspectra.signature.sampling import (
-    SAMPLE_ROW_COUNT,
-    choose_nodes,
-    draw_sender_sample,
-)
-from fedspectra.signature.summary import (
-    MIN_ROW_COUNT,
-    merge_concurrently,
-    score_rows,
-    summarize_rows,
-)
+from fedspectra.signature.sampling import draw_graph_sample, draw_sender_sample
+from fedspectra.signature.summary import MIN_ROW_COUNT, score_rows, summarize_rows
 
-COMPARED_NODE_COUNT = 1 << 19
+INTERVAL_COUNT = 8
+"""Appends that a report repeats, because a bank cannot know which of its reports counted."""
 
 
-def measure_appended(graph: Graph) -> Signature:
-    """Return the `new.` statistics; none if the snapshot changed only accounts or labels."""
-    chunks = [chunk for chunk in graph.iter_transfers(graph.new_row_start, ()) if len(chunk)]
-    if not chunks:
-        return {}
-    rows, src, dst = (
-        np.concatenate([getattr(chunk, name) for chunk in chunks]) for name in ("row", "src", "dst")
+def add_appended_rows(evidence: Evidence, snapshot: Graph) -> Evidence:
+    """Return `evidence` with an interval for the rows that `snapshot` has appended."""
+    interval = create_append_interval(
+        measure_appended(snapshot), snapshot.snapshot_id, snapshot.snapshot
     )
-    scores = {"growth": math.log(len(rows) / max(graph.transfer_count - len(rows), 1))}
-    senders, out_degrees = np.unique_counts(src)
+    if len(evidence.intervals) == INTERVAL_COUNT:
+        first, *rest = evidence.intervals
+        return Evidence(previous_token=first.token, intervals=(*rest, interval))
+    return Evidence(
+        previous_token=evidence.previous_token, intervals=(*evidence.intervals, interval)
+    )
+
+
+def measure_appended(snapshot: Graph) -> Signature:
+    """Return the `new.` statistics: the row means of the appended rows minus the older rows'."""
+    start = snapshot.new_row_start
+    senders = np.unique(snapshot.slice_transfers(start, snapshot.row_count, ()).src)
     # The rows of fewer senders describe individuals.
-    if len(senders) >= MIN_ROW_COUNT:
-        spaced_rows = rows[:: len(rows) // SAMPLE_ROW_COUNT + 1]
-        scores |= merge_concurrently(
-            lambda: _measure_new_rows(graph, senders),
-            lambda: _measure_silenced_senders(graph, senders, out_degrees),
-            lambda: measure_caps(len(rows), out_degrees, np.unique_counts(dst).counts),
-            lambda: measure_id_gaps(graph.read_transfers(spaced_rows, ["transfer_key"]), len(rows)),
-        )
-    return {NEW_PREFIX + name: value for name, value in scores.items()}
-
-
-def _measure_new_rows(graph: Graph, senders: NDArray[np.uint32]) -> Signature:
-    sample = draw_sender_sample(graph, senders)
-    is_new = sample.transfers.row >= graph.new_row_start
-    if np.count_nonzero(is_new) < MIN_ROW_COUNT:
+    if len(senders) < MIN_ROW_COUNT:
         return {}
-    scores = summarize_rows(sample, score_rows(sample, graph.new_row_start), is_new)
-    return scores | measure_double_pairs(np.bincount(sample.contents.index[is_new]))
-
-
-def _measure_silenced_senders(
-    graph: Graph, senders: NDArray[np.uint32], out_degrees: NDArray[np.intp]
-) -> Signature:
-    """Compare the appended `out_degrees` of `senders` with a sample of nodes' earlier degrees."""
-    nodes = choose_nodes(graph, COMPARED_NODE_COUNT / graph.node_count)
-    is_compared = find_members(senders, nodes)
-    degrees = np.zeros(len(nodes), np.intp)
-    degrees[nodes.searchsorted(senders[is_compared])] = out_degrees[is_compared]
-    return measure_silenced(degrees, graph.out_degree[nodes] - degrees)
+    sample, old_sample = draw_sender_sample(snapshot, senders), draw_graph_sample(snapshot)
+    is_new, is_old = sample.transfers.row >= start, old_sample.transfers.row < start
+    if min(np.count_nonzero(is_new), np.count_nonzero(is_old)) < MIN_ROW_COUNT:
+        return {}
+    new = summarize_rows(sample, score_rows(sample, start), is_new)
+    old = summarize_rows(old_sample, score_rows(old_sample, 0), is_old)
+    scores = measure_double_pairs(np.bincount(sample.contents.index[is_new]))
+    scores["sampled_rows"] = new["sampled_rows"]
+    for name in new.keys() & old.keys():
+        if (error_name := name + ERROR_SUFFIX) in new:
+            scores[name] = new[name] - old[name]
+            scores[error_name] = math.hypot(new[error_name], old[error_name])
+    return {NEW_PREFIX + name: value for name, value in scores.items()}

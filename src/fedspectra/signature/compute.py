@@ -3,28 +3,17 @@
 import math
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import (
-    AFFINITY_NAMES,
-    ERROR_SUFFIX,
-    NEW_PREFIX,
-    ROW_SHARE_NAMES,
-    SIGNATURE_NAMES,
-    Signature,
-)
-from fedspectra.signature.appended import measure_appended
+from fedspectra.protocol.signature import Signature, round_signature
+from fedspectra.signature.constant_features import measure_constant_features
 from fedspectra.signature.continuity import compare_windows
 from fedspectra.signature.coverage import measure_coverage
-from fedspectra.signature.degrees import (
-    compute_degree_laplacian,
-    measure_degrees,
-)
-from fedspectra.signature.profile import measure_profile
+from fedspectra.signature.degrees import compute_degree_laplacian, measure_caps
+from fedspectra.signature.labels import measure_labels
 from fedspectra.signature.redundancy import measure_double_pairs
-from fedspectra.signature.sampling import (
-    draw_graph_sample,
-)
+from fedspectra.signature.sampling import draw_graph_sample
 from fedspectra.signature.silence import measure_silence
 from fedspectra.signature.summary import (
     MIN_ROW_COUNT,
@@ -34,32 +23,54 @@ from fedspectra.signature.summary import (
     summarize_rows,
 )
 
-DECIMALS = 3
-_OLD_PREFIX = "old."
+
+class VolumeOrigin(NamedTuple):
+    """The volume of one of a bank's snapshots. Only differences from it are reported."""
+
+    volume: float
+    """The logarithm of the rows per account."""
+    identifier: int
 
 
-def compute_signature(graph: Graph, previous: Graph | None = None) -> Signature:
-    """Return the signature of `graph`. `previous` is the ingested snapshot before it, if any.
+def compute_signature(
+    graph: Graph,
+    previous: Graph | None = None,
+    *,
+    volume_origin: VolumeOrigin | None = None,
+    includes_window: bool = True,
+) -> Signature:
+    """Return the signature of `graph`. Apart from a few passes over the nodes, its cost is bounded.
 
-    Apart from a few passes over the degrees and the appended rows, the cost is bounded.
+    Args:
+        previous: The ingested snapshot before `graph`, which a full window is compared with.
+        volume_origin: What a full window's `relative_volume` is measured from. Without it, the
+            signature has no volume.
+        includes_window: False leaves only `degree_laplacian` and the statistics of the accounts.
     """
-    scores = {"accounts": math.log(graph.account_count + 1)}
-    scores["volume"] = math.log(graph.transfer_count + 1) - scores["accounts"]
+    scores: Signature = {}
     tasks: list[Callable[[], Signature]] = []
-    if graph.transfer_count >= MIN_ROW_COUNT:
-        tasks += [
-            partial(_measure_rows, graph),
-            partial(measure_degrees, graph),
-            partial(measure_silence, graph),
-        ]
-        if graph.new_row_start:
-            tasks.append(partial(measure_appended, graph))
-        elif previous is not None and previous.transfer_count:
+    if includes_window:
+        scores["accounts"] = math.log(graph.account_count + 1)
+        if volume_origin and not graph.new_row_start:
+            scores["relative_volume"] = create_volume_origin(graph).volume - volume_origin.volume
+            scores["volume_origin"] = volume_origin.identifier
+    if includes_window and graph.transfer_count >= MIN_ROW_COUNT:
+        tasks += [partial(each, graph) for each in (_measure_rows, measure_caps, measure_silence)]
+        if not graph.new_row_start and previous is not None and previous.transfer_count:
             tasks.append(partial(compare_windows, graph, previous))
-    tasks.append(lambda: {"degree_laplacian": compute_degree_laplacian(graph)})
-    scores |= merge_concurrently(*tasks)
-    _subtract_old_rows(scores)
-    return {name: _round_score(name, scores[name]) for name in SIGNATURE_NAMES if name in scores}
+    scores |= merge_concurrently(
+        *tasks,
+        partial(measure_labels, graph),
+        partial(measure_constant_features, graph),
+        lambda: {"degree_laplacian": compute_degree_laplacian(graph)},
+    )
+    return round_signature(scores)
+
+
+def create_volume_origin(graph: Graph) -> VolumeOrigin:
+    """Return the volume of `graph`, with an identifier that reveals nothing about it."""
+    volume = math.log((graph.transfer_count + 1) / (graph.account_count + 1))
+    return VolumeOrigin(volume, int(graph.snapshot_id[:6], 16))
 
 
 def _measure_rows(graph: Graph) -> Signature:
@@ -67,39 +78,9 @@ def _measure_rows(graph: Graph) -> Signature:
     if len(sample.transfers) < MIN_ROW_COUNT:
         return {}
     row_scores = score_rows(sample, 0)
-
-    def summarize_old_rows() -> Signature:
-        if not graph.new_row_start:
-            return {}
-        old = summarize_rows(sample, row_scores, sample.transfers.row < graph.new_row_start)
-        return {_OLD_PREFIX + name: value for name, value in old.items()}
-
     return merge_concurrently(
         lambda: summarize_rows(sample, row_scores, sample.multiplicity > 0),
-        summarize_old_rows,
         lambda: contrast_repeated_pairs(sample, row_scores),
         lambda: measure_coverage(sample.transfers, graph.transfer_count),
-        lambda: measure_profile(sample) | measure_double_pairs(sample.contents.sizes),
+        lambda: measure_double_pairs(sample.contents.sizes),
     )
-
-
-def _subtract_old_rows(scores: Signature) -> None:
-    """Turn the row means of the appended rows into differences from those of the older rows."""
-    for name in (*AFFINITY_NAMES, *ROW_SHARE_NAMES):
-        new, old = NEW_PREFIX + name, _OLD_PREFIX + name
-        if new in scores and old in scores:
-            scores[new] -= scores[old]
-            # Wrong rows raise the new rows' own error, which would hide them.
-            old_error = scores[old + ERROR_SUFFIX]
-            ratio = scores[_OLD_PREFIX + "sampled_rows"] / scores[NEW_PREFIX + "sampled_rows"]
-            error = scores[new + ERROR_SUFFIX]
-            error = (error + min(error, old_error * math.sqrt(ratio))) / 2
-            scores[new + ERROR_SUFFIX] = math.hypot(error, old_error)
-        else:
-            scores.pop(new, None)
-            scores.pop(new + ERROR_SUFFIX, None)
-
-
-def _round_score(name: str, value: float) -> float:
-    """Round far below the detector's floors, which keeps manifests small."""
-    return value if name == "degree_laplacian" else round(float(value), DECIMALS) + 0.0

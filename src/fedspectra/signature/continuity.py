@@ -1,10 +1,8 @@
 """What a snapshot has kept of the one before it."""
 
 import math
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
@@ -14,9 +12,6 @@ from fedspectra.signature.grouping import group_rows
 from fedspectra.signature.sampling import SAMPLE_ROW_COUNT, choose_nodes, hash_pairs
 from fedspectra.signature.summary import MIN_ROW_COUNT
 
-MIN_EXPECTED_ROWS = 1.0
-MAX_EXPECTED_ROWS = 3.5
-"""Real senders pause more often than Poisson counts do, so a busier one weighs no more."""
 MAX_SENDER_SHARE = 1 / 16
 """A sender with a larger share of the sample's budget is not compared."""
 
@@ -28,8 +23,6 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
     nodes, previous_nodes = graph.find_nodes(keys), previous.find_nodes(keys)
     degrees = np.where(nodes >= 0, graph.out_degree[nodes], 0)
     previous_degrees = np.where(previous_nodes >= 0, previous.out_degree[previous_nodes], 0)
-    scores = measure_silenced(degrees, previous_degrees)
-
     is_small = np.maximum(degrees, previous_degrees) <= SAMPLE_ROW_COUNT * MAX_SENDER_SHARE
     rows, previous_rows = (
         graph.gather_transfers(
@@ -42,7 +35,7 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
     overlap = _restrict_to_overlap(rows, previous_rows)
     rows, previous_rows = overlap or (rows, previous_rows)
     if min(len(rows), len(previous_rows)) < MIN_ROW_COUNT:
-        return scores
+        return {}
     pair_keys = hash_pairs(graph, rows.src, rows.dst)
     pairs = group_rows(
         np.append(pair_keys, hash_pairs(previous, previous_rows.src, previous_rows.dst))
@@ -52,24 +45,8 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
     retention = math.log((np.minimum(counts, previous_counts).sum() + 1) / (len(previous_rows) + 1))
     persistence = math.log((counts[previous_counts > 0].sum() + 1) / (len(rows) + 1))
     if overlap:
-        return scores | {"lost_rows": -retention, "late_rows": -persistence}
-    return scores | {"pair_retention": retention, "pair_persistence": persistence}
-
-
-def measure_silenced(degrees: NDArray[Any], earlier_degrees: NDArray[Any]) -> Signature:
-    """Return the share of formerly busy senders that are silent, beyond a uniform slowdown."""
-    expected = earlier_degrees * (degrees.sum() / max(earlier_degrees.sum(), 1))
-    is_busy = (expected >= MIN_EXPECTED_ROWS) & (earlier_degrees > 1)
-    if np.count_nonzero(is_busy) < MIN_ROW_COUNT:
-        return {}
-    chances = np.exp(-expected[is_busy])
-    weights = np.exp(np.minimum(expected[is_busy], MAX_EXPECTED_ROWS))
-    weights /= weights @ (1 - chances)
-    excesses = weights * ((degrees[is_busy] == 0) - chances)
-    return {
-        "silenced_senders": -math.log1p(-min(excesses.sum(), 0.99)),
-        "silenced_senders.error": math.sqrt(excesses @ excesses + 2 * weights.max() ** 2),
-    }
+        return {"lost_rows": -retention, "late_rows": -persistence}
+    return {"pair_retention": retention}
 
 
 def _restrict_to_overlap(

@@ -40,16 +40,14 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
         if len(gaps) >= 3:
             span = gaps.sum()
             bin_width = max(gaps[0], span / TIME_BIN_COUNT)
-            scores["time_resolution"] = gaps[0] / bin_width
             # Nights and weekends recur, so only the excess over the next gap is a hole.
             missing_share = max((gaps[-1] - gaps[-2]) / span, _measure_weekly_holes(times, gaps[0]))
             scores["time_gaps"] = -np.log1p(-min(missing_share, 0.99))
-            scores["time_span"] = np.log(span)
             scores["time_coverage"] = np.log(np.minimum(gaps, bin_width).sum())
-    return scores | measure_id_gaps(transfers, row_count)
+    return scores | _measure_id_gaps(transfers, row_count)
 
 
-def measure_id_gaps(transfers: Transfers, row_count: int) -> Signature:
+def _measure_id_gaps(transfers: Transfers, row_count: int) -> Signature:
     """Return the share of a counter's ids that `row_count` rows lack, given a sample of them."""
     if transfers.transfer_key is None or not transfers.transfer_key.any():
         return {}

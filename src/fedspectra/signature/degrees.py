@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel, run_in_parallel, view_read_only
 from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, Signature
+from fedspectra.protocol.signature import Signature
 
 EXACT_ROW_COUNT = 1 << 24
 SPACED_ROW_COUNT = 1 << 19
@@ -48,32 +48,17 @@ def compute_degree_laplacian(graph: Graph) -> float:
     return max(cubes - 2 * product * graph.transfer_count, 0) / squares
 
 
-def measure_degrees(graph: Graph) -> Signature:
-    """Return the traces that dropped partitions and truncated hubs leave in the degrees."""
+def measure_caps(graph: Graph) -> Signature:
+    """Return the strongest traces of a limit on the in-, out- or total degree."""
 
-    def summarize_accounts(start: int, stop: int) -> tuple[list[int], list[NDArray[np.uint32]]]:
+    def select_own_largest(start: int, stop: int) -> list[NDArray[np.uint32]]:
         nodes = graph.account_nodes[start:stop]
-        own_out, own_in = (
-            gather_values(each, nodes) for each in (graph.out_degree, graph.in_degree)
-        )
-        own_degrees = own_out + own_in
-        masks = own_out == 0, own_degrees == 0, own_degrees == 1
-        sequences = own_out, own_in, own_degrees
-        return list(map(np.count_nonzero, masks)), list(map(_select_largest, sequences))
+        sent, received = (gather_values(each, nodes) for each in degree_sequences)
+        return list(map(_select_largest, (sent, received, sent + received)))
 
-    chunks = run_in_parallel(summarize_accounts, graph.account_count, chunk_size=_CHUNK_SIZE)
-    counts, largest = zip(([0, 0, 0], [np.empty(0, np.uint32)] * 3), *chunks, strict=True)
-    silent_count, isolated_count, leaf_count = np.sum(counts, axis=0).tolist()
-    own_sequences = map(np.concatenate, zip(*largest, strict=True))
-    scores = measure_caps(graph.transfer_count, graph.out_degree, graph.in_degree, *own_sequences)
-    scores["silent_senders"] = -math.log1p(-silent_count / (graph.account_count + 1))
-    if leaf_count >= MIN_ACCOUNT_COUNT:
-        scores["isolated_accounts"] = math.log1p(isolated_count / leaf_count)
-    return scores
-
-
-def measure_caps(row_count: int, *degree_sequences: NDArray[Any]) -> Signature:
-    """Return the strongest traces of a common limit on any of `degree_sequences`."""
+    degree_sequences = [graph.out_degree, graph.in_degree]
+    chunks = run_in_parallel(select_own_largest, graph.account_count, chunk_size=_CHUNK_SIZE)
+    degree_sequences += map(np.concatenate, zip(*chunks, strict=True))
     capped_count, flatness = 0, 0.0
     for degrees in map(_select_largest, degree_sequences):
         largest = int(degrees.max(initial=0))
@@ -86,7 +71,7 @@ def measure_caps(row_count: int, *degree_sequences: NDArray[Any]) -> Signature:
         if len(shortfalls) >= FLAT_NODE_COUNT:
             spread = (int(shortfalls[FLAT_NODE_COUNT - 1]) + 0.5) / math.sqrt(largest)
             flatness = max(flatness, 1 - spread / USUAL_SPREAD)
-    return {"degree_cap": capped_count / row_count, "flat_hubs": flatness}
+    return {"degree_cap": capped_count / graph.transfer_count, "flat_hubs": flatness}
 
 
 def _select_largest(degrees: NDArray[Any]) -> NDArray[Any]:

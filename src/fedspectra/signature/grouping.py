@@ -30,10 +30,6 @@ class Groups:
         """Return the size of each row's group."""
         return self.sizes[self.index]
 
-    def find_repeats(self) -> Mask:
-        """Return whether each row has an earlier row in its group."""
-        return np.asarray(self.first_rows[self.index] != np.arange(len(self.index)))
-
 
 def hash_columns(*columns: NDArray[Any]) -> Keys:
     """Return a 64-bit hash of each row's bits. The order of `columns` matters."""
@@ -77,14 +73,3 @@ def find_members(keys: NDArray[Any], candidates: NDArray[Any]) -> Mask:
     if len(candidates) == 0:
         return np.zeros(len(keys), np.bool_)
     return np.asarray(candidates.take(candidates.searchsorted(keys), mode="clip") == keys)
-
-
-def compute_delays(keys: Keys, times: Floats) -> Floats:
-    """Return the time since the previous row with the same key; infinity if there is none."""
-    order = np.lexsort((times, keys))
-    ordered_keys = keys[order]
-    delays = np.full(len(order), np.inf)
-    delays[order[1:]] = np.where(
-        ordered_keys[1:] == ordered_keys[:-1], np.diff(times[order]), np.inf
-    )
-    return delays

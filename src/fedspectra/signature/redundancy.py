@@ -5,14 +5,12 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.copies import compare_rows
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature.coverage import find_plausible_times
 from fedspectra.signature.grouping import (
     Floats,
-    Keys,
-    compute_delays,
     group_rows,
-    hash_columns,
 )
 from fedspectra.signature.sampling import Sample
 
@@ -26,9 +24,9 @@ def score_redundancy(sample: Sample) -> dict[str, Floats]:
     """Return a score per row for each statistic that the columns allow. NaN excludes a row."""
     transfers = sample.transfers
     scores: dict[str, Floats] = {}
+    copies = compare_rows(transfers)
     if transfers.transfer_key is not None:
-        ids = group_rows(hash_columns(sample.pair_keys, transfers.transfer_key))
-        scores["repeated_ids"] = np.where(transfers.transfer_key == 0, np.nan, ids.find_repeats())
+        scores["repeated_ids"] = np.where(transfers.transfer_key == 0, np.nan, copies.is_repeated)
     equal_counts = sample.contents.get_row_sizes()
     if transfers.amount is not None:
         # Empty cells, or one placeholder in their stead, are equal without being copies.
@@ -38,8 +36,7 @@ def score_redundancy(sample: Sample) -> dict[str, Floats]:
         )
         scores["equal_amounts"] = np.where(is_informative, 1 - 1 / equal_counts, np.nan)
     if transfers.timestamp is not None:
-        content_keys = sample.contents.index.astype(np.uint64)
-        scores |= _score_delays(content_keys, equal_counts - 1, transfers.timestamp)
+        scores |= _score_delays(copies.delays, equal_counts - 1, transfers.timestamp)
     return scores
 
 
@@ -54,7 +51,7 @@ def measure_double_pairs(group_sizes: NDArray[np.intp]) -> Signature:
 
 
 def _score_delays(
-    content_keys: Keys, other_counts: NDArray[np.intp], timestamps: Floats
+    delays: Floats, other_counts: NDArray[np.intp], timestamps: Floats
 ) -> dict[str, Floats]:
     """Score the rows that follow an equal row sooner than the bank's own repeats do.
 
@@ -68,9 +65,7 @@ def _score_delays(
     resolution = float(np.diff(times).min())
     trim = len(times) // 100
     span = float(times[-1 - trim] - times[trim])
-    repeated = np.flatnonzero((other_counts > 0) & has_time)
-    delays = np.full(len(timestamps), np.inf)
-    delays[repeated] = compute_delays(content_keys[repeated], timestamps[repeated])
+    delays = np.where(has_time, delays, np.inf)
     scores = {}
     for name, share in COPY_WINDOWS.items():
         ticks = np.floor(share * span / resolution)

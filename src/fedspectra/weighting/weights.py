@@ -10,15 +10,13 @@ import msgspec
 from fedspectra.detection.detector import Decision, Detector
 from fedspectra.detection.encoding import decode_state, encode_state
 from fedspectra.detection.state import BankState
+from fedspectra.detection.window.detector import WindowDetector
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
-from fedspectra.weighting import state as window_state
+from fedspectra.protocol.signature import Signature
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.limits import compute_clip_bound, compute_size_cap
-from fedspectra.weighting.reference import Reference
-from fedspectra.weighting.window_bridge import WindowDetector
 
 
 @dataclass(frozen=True)
@@ -57,7 +55,7 @@ class RoundWeigher:
             parent = decode_state(parent_state)
             for client_id in revoked_clients:
                 parent.banks.pop(client_id, None)
-            self._detector = WindowDetector(parent, self._settings, self._version)
+            self._detector = Detector(parent, self._settings, self._version)
 
     def score_contributions(self, contributions: Sequence[Contribution]) -> None:
         """Run the detector on some of the round's contributions, at most one per client."""
@@ -162,18 +160,9 @@ def weigh_round(
 
 def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
     """Return the statistics that each known bank's history predicts; empty without history."""
-    decoded = window_state.decode_state(
-        decode_state(state).windows or window_state.create_initial_state()
-    )
-    expected = (decoded.baseline + Reference(decoded).shift).T.tolist()
-    return {
-        client_id: {
-            name: value
-            for name, value in zip(STATISTIC_NAMES, values, strict=True)
-            if not math.isnan(value)
-        }
-        for client_id, values in zip(decoded.client_ids, expected, strict=True)
-    }
+    records = {client_id: bank.window for client_id, bank in decode_state(state).banks.items()}
+    detector = WindowDetector(records.values())
+    return {client_id: detector.predict_signature(each) for client_id, each in records.items()}
 
 
 def _compute_state(

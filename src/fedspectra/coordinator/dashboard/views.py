@@ -17,6 +17,7 @@ from fedspectra.coordinator.dashboard.charts import (
     draw_suspicions,
     format_number,
 )
+from fedspectra.detection.detector import INCIDENT_SUSPICION
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import ValidationMetrics
@@ -145,7 +146,7 @@ def render_overview(
         loss=[(each.version, each.validation.loss) for each in history],
         contributor_counts=[(each.version, each.contributor_count) for each in history],
         flagged_counts=[(each.version, each.flagged_count) for each in history],
-        suspicion_chart=draw_suspicions(points, policy.weighting.flag_threshold),
+        suspicion_chart=draw_suspicions(points, INCIDENT_SUSPICION),
         banks=sorted(banks, key=_rank_bank),
         total_account_count=sum(bank.account_count for bank in banks if not bank.revoked) or 1,
         get_bank_url=get_bank_url,
@@ -195,5 +196,5 @@ def render_bank(
         },
         baseline=baseline,
         peer_bands=peer_bands,
-        threshold=policy.weighting.flag_threshold,
+        threshold=INCIDENT_SUSPICION,
     )

@@ -17,6 +17,7 @@ from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.weighing import messages
 from fedspectra.coordinator.weighing.reconciliation import ReconciliationCache
+from fedspectra.detection.appends import convert_report
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Contribution
@@ -101,7 +102,7 @@ class _Round:
 
 
 def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadata) -> Contribution:
-    stored = update.stored
+    stored, report = update.stored, convert_report(metadata.report)
     return Contribution(
         client_id=stored.client_id,
         update_id=format_update_id(stored.client_id, stored.base_version),
@@ -109,14 +110,14 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
         base_version=stored.base_version,
         graph_version=metadata.graph_version,
         account_count=update.account_count,
-        snapshot=metadata.report.snapshot,
-        snapshot_id=metadata.report.snapshot_id,
-        scores=metadata.report.scores,
-        repaired_scores=metadata.report.repaired_scores,
+        snapshot=report.snapshot,
+        snapshot_id=report.snapshot_id,
+        scores=report.scores,
+        repaired_scores=report.repaired_scores,
         update_norm=stored.norm,
         validation=metadata.validation,
-        evidence=metadata.report.evidence,
-        feed=metadata.report.feed,
+        evidence=report.evidence,
+        feed=report.feed,
     )
 
 

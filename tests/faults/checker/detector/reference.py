@@ -1,177 +1,147 @@
-"""The section "Reference": what the parent's banks say about a healthy signature."""
+"""The sections "Reference" and "Levels" of docs/window-tests.md. A matrix has a row per bank."""
 
 import math
-from types import SimpleNamespace
-from typing import NamedTuple
+import statistics
 
 import numpy as np
 
-from tests.faults.checker.detector.specification import (
-    COLUMNS,
-    CONSORTIUM,
-    HAS_ERROR,
-    HISTORY,
-    INDEX,
-    IS_NEW,
-    PROFILE,
-    TEST_GROUPS,
-    TESTS,
-    get_indices,
-)
+from tests.faults.checker.detector.specification import MULTIPLES, TESTS
 
-Banks = SimpleNamespace
-"""The state's tensors, with `errors` beside `latest`, and each bank's `index` in the parent."""
-
-_ZERO_IF_ABSENT = get_indices(
-    *("foreign_rows", "degree_cap", "new.repeated_ids", "new.identical_rows", "new.near_copies"),
-    *("new.foreign_rows", "new.degree_cap", "silent_ids"),
-)
-_COUNTS = get_indices("volume", "repeat_volume", "new.growth")
+NAMES = sorted({"accounts"}.union(*(test.loadings for test in TESTS)))
+ACCOUNTS, VOLUME = NAMES.index("accounts"), NAMES.index("relative_volume")
 
 
-class Residuals(NamedTuple):
-    """`values` and `variances` are indexed by comparison, bank and statistic."""
-
-    values: np.ndarray
-    variances: np.ndarray
-    peers: np.ndarray
+def sort_present(values) -> list[float]:
+    return sorted(float(value) for value in values if not math.isnan(value))
 
 
-def replace_absent(values: np.ndarray) -> np.ndarray:
-    return np.where(np.isnan(values), 0.0, values)
+def compute_center(values) -> float:
+    present = sort_present(values)
+    return statistics.median(present) if len(present) >= 5 else math.nan
 
 
-def count_present(values: np.ndarray) -> np.ndarray:
-    return (~np.isnan(values)).sum(axis=0)
+def compute_spread(values) -> float:
+    distances = sort_present(np.abs(np.array(values) - compute_center(values)))
+    return distances[7 * len(distances) // 10 - 1] if distances else 0.0
 
 
-def select_rank(values: np.ndarray, ranks: np.ndarray) -> np.ndarray:
-    """Return `sorted(values)[ranks]` along the first axis."""
-    return np.take_along_axis(np.sort(values, axis=0), np.maximum(ranks, 0)[None], axis=0)[0]
+def _stack_values(signatures, suffix="") -> np.ndarray:
+    return np.array([[each.get(name + suffix, np.nan) for name in NAMES] for each in signatures])
 
 
-def compute_median(values: np.ndarray) -> np.ndarray:
-    if len(values) == 0:
-        return np.full(values.shape[1:], np.nan)
-    count = count_present(values)
-    middle = np.stack([np.maximum(count - 1, 0) // 2, count // 2])
-    return np.take_along_axis(np.sort(values, axis=0), middle, axis=0).sum(axis=0) / 2
-
-
-def compute_center(values: np.ndarray) -> np.ndarray:
-    return np.where(count_present(values) >= 5, compute_median(values), np.nan)
-
-
-def compute_spread(values: np.ndarray) -> np.ndarray:
-    ranks = np.floor(0.7 * count_present(values)).astype(int) - 1
-    return replace_absent(select_rank(np.abs(values - compute_center(values)), ranks))
-
-
-def compute_sampling_variance(banks: Banks) -> np.ndarray:
-    sizes = banks.latest[:, np.where(IS_NEW, INDEX["new.sampled_rows"], INDEX["sampled_rows"])]
-    sizes = np.fmax(sizes, 1)
-    shares = np.minimum(np.abs(banks.latest), 1)
-    shares[:, _COUNTS] = 1
-    binomial = replace_absent(np.minimum(shares + 4 / sizes, 1) / sizes)
-    return np.where(HAS_ERROR, replace_absent(banks.errors) ** 2, binomial)
+class Matrices:
+    def __init__(self, windows) -> None:
+        self.windows = windows
+        latest = [window.latest for window in windows]
+        self.values = _stack_values(latest)
+        past = np.array([_stack_values([*window.history, *[{}] * 5][:5]) for window in windows])
+        self.baselines = np.ma.median(np.ma.masked_invalid(past), axis=1).filled(np.nan)
+        self.past_deviations = np.nan_to_num(past - self.baselines[:, None])
+        m = np.array([[max(each.get("sampled_rows", 1), 1)] for each in latest])
+        p = np.abs(np.nan_to_num(self.values))
+        p[:, VOLUME] = 1
+        errors = _stack_values(latest, ".error")
+        self.sampling = np.where(np.isnan(errors), np.minimum(p + 4 / m, 1) / m, errors**2)
 
 
 class Reference:
-    def __init__(self, parent: Banks) -> None:
-        x = self._latest = parent.latest
-        self.median_arrival = np.median(parent.arrival)
-        self.shift = replace_absent(compute_center(x - parent.baseline))
-        self._center, self._spread = compute_center(x), compute_spread(x)
-        self._middle = self._center.copy()
-        self._middle[INDEX["repeated_ids"]] = 0
-        self._middle[_ZERO_IF_ABSENT] = replace_absent(self._middle[_ZERO_IF_ABSENT])
-        self._profiles = self._compute_profiles(x)
+    def __init__(self, windows) -> None:
+        alarmed_count = sum(window.kind is not None for window in windows)
+        if alarmed_count <= len(windows) / 2:
+            windows = [window for window in windows if window.kind is None]
+        members = Matrices(windows)
+        self._middle = np.array([compute_center(column) for column in members.values.T])
+        self._middle[NAMES.index("repeated_ids")] = 0
+        changes = members.values - members.baselines
+        self.shift = np.nan_to_num([compute_center(column) for column in changes.T])
+        arrivals = [window.arrival for window in windows if window.export_count]
+        self._median_arrival = statistics.median(arrivals or [1])
+        self._covariances = {
+            comparison: _compute_covariance(self._compute_residuals(members, comparison))
+            for comparison in ("consortium", "history")
+        }
+        self._calibrations = []
+        for test in TESTS:
+            size, error, _ = self._estimate_fault(members, test)
+            n = len(z := sort_present(size / error))
+            self._calibrations.append((max(z[n - 3 - n // 10] / 1.2, 1) if n >= 5 else 1, n))
 
-        peers = self._find_peers(parent)
-        r = self._subtract_expectations(parent, peers).swapaxes(0, 1)
-        center = compute_center(r)
-        self._variance = compute_spread(r) ** 2 + 1e-6
-        self._count = np.where(np.isnan(center), 0, count_present(r))
-        sampling = np.where(
-            np.isnan(r - center), np.nan, compute_sampling_variance(parent)[:, None]
-        )
-        self._sampling = replace_absent(compute_median(sampling))
-        u = np.clip(replace_absent((r - center) / np.sqrt(self._variance)), -3, 3)
-        u *= np.sqrt(self._variance * self._count / (self._count + 20) / ((u**2).sum(0) + 1e-6))
-        self._covariance = u.transpose(1, 2, 0) @ u.swapaxes(0, 1)
-
-        residuals = Residuals(r.swapaxes(0, 1), self._compute_variances(parent), peers)
-        size, variance = self.estimate_tests(residuals)
-        self._sizes = replace_absent(size)
-        z = size / np.sqrt(variance)
-        n = self.z_count = count_present(z)
-        self.tail = np.where(n >= 5, np.maximum(select_rank(z, n - 3 - n // 10) / 1.2, 1), 1)
-
-    def compute_residuals(self, banks: Banks) -> Residuals:
-        peers = self._find_peers(banks)
-        return Residuals(
-            self._subtract_expectations(banks, peers), self._compute_variances(banks), peers
-        )
-
-    def compute_expected(self, baseline: np.ndarray) -> np.ndarray:
-        return np.where(IS_NEW & np.isnan(baseline), self._middle - self.shift, baseline)
-
-    def compute_peer_sizes(self, peers: np.ndarray) -> np.ndarray:
-        """Return the value of "The same size at peers" by bank and test."""
-        k = peers.shape[1]
-        if k < 4:
-            return np.zeros((len(peers), len(TESTS)))
-        return np.maximum(np.sort(self._sizes[peers], axis=1)[:, k - 2 - k // 6], 0)
-
-    def estimate_tests(self, residuals: Residuals) -> tuple[np.ndarray, np.ndarray]:
-        """Return `size` and `variance` by bank and test."""
-        size, variance = np.empty((2, residuals.values.shape[1], len(TESTS)))
-        for tests, statistics, loadings in TEST_GROUPS:
-            comparisons = COLUMNS.comparison[tests, None]
-            r = residuals.values.swapaxes(0, 1)[:, comparisons, statistics]
-            v = residuals.variances.swapaxes(0, 1)[:, comparisons, statistics]
-            is_present = ~np.isnan(r)
-            a, r = loadings * is_present, replace_absent(r)
-            matrix = self._covariance[
-                comparisons[..., None], statistics[..., None], statistics[:, None]
-            ]
-            matrix = matrix * (is_present[..., None] & is_present[..., None, :])
-            diagonal = np.arange(statistics.shape[1])
-            matrix[..., diagonal, diagonal] = v
-            vectors = np.stack([a, r], axis=-1)
-            products = vectors.swapaxes(-1, -2) @ np.linalg.solve(matrix, vectors)
-            precision = np.where(a.any(axis=-1), products[..., 0, 0], np.nan)
-            size[:, tests] = products[..., 0, 1] / precision
-            misfit = np.maximum(products[..., 1, 1] - size[:, tests] ** 2 * precision, 0)
-            variance[:, tests] = (8 + misfit) / (7 + is_present.sum(axis=-1)) / precision
-        return size, variance
-
-    def _compute_profiles(self, x: np.ndarray) -> np.ndarray:
-        scaled = replace_absent((x - self._center) / (self._spread + 0.05))[
-            :, get_indices(*PROFILE)
+    def compute_levels(self, windows, factor: float) -> tuple[np.ndarray, np.ndarray]:
+        """Return the levels and the sizes, with a column per test."""
+        banks = Matrices(windows)
+        changes = np.nan_to_num(self._compute_residuals(banks, "history"))
+        is_first = [
+            w.export_count > 0 and w.previous_arrival >= self._median_arrival for w in windows
         ]
-        is_absent = np.isnan(x[:, get_indices("equal_amounts", "time_resolution")])
-        return np.hstack([np.rint(64 * np.clip(scaled, -4, 4)), 128 * is_absent])
+        sizes, thresholds = np.empty((2, len(TESTS), len(windows)))
+        for index, (test, (tail, n)) in enumerate(zip(TESTS, self._calibrations, strict=True)):
+            size, error, own = np.nan_to_num(self._estimate_fault(banks, test))
+            error, is_history = tail * error, test.comparison == "history"
+            is_early = (
+                np.array([window.previous_kind != test.kind for window in windows]) & is_first
+            )
+            terms = {
+                f"{test.comparison}_error": error,
+                "few_banks": error / math.sqrt(max(n, 8)),
+                "unreported_event": error * is_early * ("seasonal" in test.marks),
+                "merger": changes[:, ACCOUNTS] * (is_history or "difference" in test.marks),
+                "growth": np.maximum(changes[:, VOLUME] - size, 0) * bool(is_history or test.marks),
+                "own_variation": own * is_history,
+            }
+            squares = sum((MULTIPLES[name] * value) ** 2 for name, value in terms.items())
+            thresholds[index] = factor * np.sqrt(test.floor**2 + squares)
+            if "relative_volume" in test.loadings:
+                size = size * ~is_early
+            if "difference" in test.marks:
+                size = size * [window.previous_kind in (None, test.kind) for window in windows]
+            sizes[index] = size
+        fixed = np.zeros(len(windows))
+        for test, size, threshold in zip(TESTS, sizes, thresholds, strict=True):
+            if test.comparison == "history" and test.kind != "drop":
+                fixed = np.maximum(fixed, -size * (size <= -threshold / 2))
+        for test, size in zip(TESTS, sizes, strict=True):
+            if "relative_volume" in test.loadings or "difference" in test.marks:
+                size[size < 2 * fixed] = 0
+        return (sizes / thresholds).T, sizes.T
 
-    def _find_peers(self, banks: Banks) -> np.ndarray:
-        count = len(self._profiles)
-        offsets = self._compute_profiles(banks.latest)[:, None] - self._profiles
-        distances = np.where(banks.index[:, None] == np.arange(count), np.inf, (offsets**2).sum(-1))
-        peer_count = min(math.isqrt(count) + 3, 13, count - 1)
-        return np.argsort(distances, axis=1, kind="stable")[:, :peer_count]
+    def _compute_residuals(self, banks: Matrices, comparison: str) -> np.ndarray:
+        expected = banks.baselines + self.shift
+        if comparison == "consortium":
+            for row, window in zip(expected, banks.windows, strict=True):
+                if not window.is_accepted:
+                    np.copyto(row, self._middle, where=~np.isnan(self._middle))
+        return banks.values - expected
 
-    def _subtract_expectations(self, banks: Banks, peers: np.ndarray) -> np.ndarray:
-        x = banks.latest
-        unaccepted = np.where(banks.accepted[:, None], np.nan, x)
-        peer_median = compute_median(self._latest[peers.T])
-        peer_median[:, np.isnan(self._middle)] = np.nan
-        change = x - self.compute_expected(banks.baseline) - self.shift
-        return np.stack([change, unaccepted - self._middle, unaccepted - peer_median])
+    def _estimate_fault(self, banks: Matrices, test) -> np.ndarray:
+        """Return the rows `size`, `error` and `own`. Absent statistics are left out exactly."""
+        indices = np.array([NAMES.index(name) for name in test.loadings])
+        residuals = self._compute_residuals(banks, test.comparison)
+        presence = ~np.isnan(residuals[:, indices])
+        results = np.full((3, len(residuals)), np.nan)
+        for is_present in np.unique(presence[presence.any(axis=1)], axis=0):
+            rows, kept = (presence == is_present).all(axis=1), indices[is_present]
+            a, r = np.array([*test.loadings.values()])[is_present], residuals[rows][:, kept]
+            sampling = banks.sampling[rows][:, kept, None] * np.eye(len(kept))
+            inverse = np.linalg.inv(
+                self._covariances[test.comparison][np.ix_(kept, kept)] + sampling / 4
+            )
+            precision = inverse @ a @ a
+            weights = inverse @ a / precision[:, None]
+            size = (weights * r).sum(axis=1)
+            misfit = np.maximum(np.einsum("bi,bij,bj->b", r, inverse, r) - size**2 * precision, 0)
+            own = np.einsum("bwi,bi->bw", banks.past_deviations[rows][:, :, kept], weights)
+            error = np.sqrt((8 + misfit) / (7 + len(kept)) / precision)
+            results[:, rows] = size, error, np.abs(own).max(axis=1)
+        return results
 
-    def _compute_variances(self, banks: Banks) -> np.ndarray:
-        s, population, typical = compute_sampling_variance(banks), self._variance, self._sampling
-        slope = (population / np.maximum(typical, population))[:, None]
-        v = np.maximum(population[:, None] + slope * np.maximum(s - typical[:, None], 0), s / 4)
-        v[HISTORY] += (2 * s + 0.03 * population[CONSORTIUM]) / (1 + self._count[HISTORY])
-        v[HISTORY] = np.maximum(v[HISTORY], v[CONSORTIUM] * np.isnan(banks.baseline))
-        return v
+
+def _compute_covariance(residuals: np.ndarray) -> np.ndarray:
+    variances, factors = [], []
+    for column in residuals.T:
+        variances.append(variance := compute_spread(column) ** 2 + 1e-6)
+        u = (column - compute_center(column)) / math.sqrt(variance)
+        count, u = np.count_nonzero(~np.isnan(u)), np.clip(np.nan_to_num(u), -3, 3)
+        factors.append(u * math.sqrt(variance * count / (count + 20) / (u @ u + 1e-6)))
+    covariance = np.inner(factors, factors)
+    np.fill_diagonal(covariance, variances)
+    return covariance

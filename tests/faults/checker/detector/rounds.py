@@ -1,63 +1,22 @@
-"""The sections "A round" and "Archiving a snapshot": the detector's state across versions."""
+"""The sections "A round" and "Trust" of docs/weighting.md: the detector's state across versions."""
 
-from dataclasses import dataclass, field, fields, replace
+import statistics
+from dataclasses import dataclass, field, replace
 
-import numpy as np
+from tests.faults.checker.detector.clocks import Clock
+from tests.faults.checker.detector.evidence import EvidenceRecord, Round, clip_value
+from tests.faults.checker.detector.reference import Reference, compute_center, compute_spread
+from tests.faults.checker.detector.specification import STATISTICS
+from tests.faults.checker.detector.windows import ACCOUNT_KINDS, Accounts, Window
 
-from tests.faults.checker.detector.reference import Banks, Reference, replace_absent
-from tests.faults.checker.detector.scores import Assessment, assess_banks
-from tests.faults.checker.detector.specification import INDEX, NAMES, TESTS
-
-
-def _create_absent() -> np.ndarray:
-    return np.full(len(NAMES), np.nan)
-
-
-def _round_values(values) -> np.ndarray:
-    return np.asarray(values, np.float32).astype(np.float64)
-
-
-def _convert_scores(scores: dict[str, float]) -> dict[str, np.ndarray]:
-    return {
-        "latest": _round_values([scores.get(name, np.nan) for name in NAMES]),
-        "errors": _round_values([scores.get(f"{name}.error", np.nan) for name in NAMES]),
-    }
+SOURCES = sorted({statistic.source for statistic in STATISTICS.values()})
 
 
 @dataclass
-class Bank:
-    snapshot_id: str = ""
-    index: int = -1
-    latest: np.ndarray = field(default_factory=_create_absent)
-    errors: np.ndarray = field(default_factory=_create_absent)
-    baseline: np.ndarray = field(default_factory=_create_absent)
-    previous: np.ndarray = field(default_factory=_create_absent)
-    volatility: np.ndarray = field(default_factory=lambda: np.zeros(len(TESTS)))
-    """By test. The coefficient is 0 outside the history tests."""
-    baseline_count: int = 0
-    flag_count: int = 0
-    flag_kind: int = 0
-    arrival: int = 0
-    previous_arrival: int = 0
-    accepted: bool = False
-
-    def record_snapshot(self, entry: dict, version: int) -> None:
-        vars(self).update(_convert_scores(entry["scores"]), snapshot_id=entry["snapshot_id"])
-        self.previous_arrival, self.arrival = self.arrival, version
-
-    def get_threshold(self, settings: dict) -> float:
-        return settings["release_threshold" if self.flag_count else "flag_threshold"]
-
-
-def _stack_banks(banks: list[Bank]) -> Banks:
-    return Banks(**{f.name: np.array([getattr(b, f.name) for b in banks]) for f in fields(Bank)})
-
-
-def _assess_each(reference: Reference, banks: list[Bank]) -> list[Assessment]:
-    if not banks:
-        return []
-    columns = assess_banks(reference, _stack_banks(banks))
-    return [Assessment(*row) for row in zip(*columns, strict=True)]
+class Bank(EvidenceRecord):
+    window: Window = field(default_factory=Window)
+    accounts: Accounts = field(default_factory=Accounts)
+    clock: Clock | None = None
 
 
 class Detector:
@@ -65,87 +24,126 @@ class Detector:
 
     def __init__(self) -> None:
         self._banks: dict[str, Bank] = {}
+        self._time = 0
 
     def assess_round(self, manifest: dict) -> list[dict[str, float]]:
         """Return each contributor's `suspicion`, `flagged` and `trust`."""
         settings, entries = manifest["policy"]["weighting"], manifest["contributors"]
-        banks, version = self._banks, manifest["version"]
         for client in manifest["revoked_clients"]:
-            banks.pop(client, None)
-        for entry in [] if banks else entries:
-            banks.setdefault(entry["client_id"], Bank()).record_snapshot(entry, version)
-        parent = [banks[client] for client in sorted(banks)]
-        for index, bank in enumerate(parent):
-            bank.index = index
-        reference = Reference(_stack_banks(parent))
+            self._banks.pop(client, None)
+        parent = [*self._banks.values()] or [_create_stand_in(each, manifest) for each in entries]
+        reference = Reference([bank.window for bank in parent])
+        account_references = {}
+        for name in ACCOUNT_KINDS:
+            values = [b.accounts.baseline[name] for b in parent if name in b.accounts.baseline]
+            account_references[name] = compute_center(values), compute_spread(values)
+        current = Round(settings["false_incident_rate"] ** -0.25, _compute_common_modes(parent))
 
-        contributors = [banks.setdefault(entry["client_id"], Bank()) for entry in entries]
-        for client in manifest["accepted_baselines"]:
-            bank = banks[client]
-            bank.baseline = bank.previous = bank.latest - reference.shift
-            bank.baseline_count, bank.flag_count, bank.accepted = 1, 0, True
-        changed = [
-            (bank, entry)
-            for bank, entry in zip(contributors, entries, strict=True)
-            if bank.snapshot_id != entry["snapshot_id"]
-        ]
-        archived = [
-            bank
-            for bank, entry in changed
-            if bank.index >= 0 and entry["client_id"] not in manifest["accepted_baselines"]
-        ]
-        for bank, assessment in zip(archived, _assess_each(reference, archived), strict=True):
-            _archive_snapshot(bank, assessment, reference, settings)
-        for bank, entry in changed:
-            bank.record_snapshot(entry, version)
-
-        repaired = [
-            replace(bank, **_convert_scores(entry["repaired_scores"]))
-            for bank, entry in zip(contributors, entries, strict=True)
-            if entry["repaired_scores"] is not None
-        ]
-        suspicions = [each.suspicion for each in _assess_each(reference, contributors + repaired)]
-        repaired_suspicions = iter(suspicions[len(contributors) :])
+        banks = [self._banks.setdefault(entry["client_id"], Bank()) for entry in entries]
+        for client in self._banks.keys() & manifest["accepted_baselines"]:
+            _accept_bank(self._banks[client], reference)
         results = []
-        for bank, entry, suspicion in zip(contributors, entries, suspicions, strict=False):
-            is_flagged = suspicion >= bank.get_threshold(settings)
-            remaining = np.inf if entry["repaired_scores"] is None else next(repaired_suspicions)
-            is_repaired = remaining < settings["release_threshold"]
-            trust = (
-                settings["repaired_trust" if is_repaired else "flagged_trust"] if is_flagged else 1
-            )
-            results.append({"suspicion": suspicion, "flagged": is_flagged, "trust": trust})
+        window_findings = _assess_windows(banks, manifest, reference, current.factor)
+        for bank, entry, finding in zip(banks, entries, window_findings, strict=True):
+            findings = [finding, *bank.accounts.assess_scores(entry["scores"], account_references)]
+            evidence = dict(entry.get("evidence", {}))
+            if entry["client_id"] in manifest["accepted_baselines"]:
+                evidence.pop("daily_reconciliation", None)
+            self._add_evidence(bank, entry | {"evidence": evidence}, current, findings)
+            findings = bank.list_findings(current) + findings
+            bank.update_incident(findings, bank.data_time)
+            unrepaired = _compute_unrepaired_share(bank, entry, reference, current.factor)
+            trust = _compute_trust(bank, entry, findings, unrepaired, settings)
+            suspicion = 4 * max(each.level for each in findings)
+            results.append({"suspicion": suspicion, "flagged": bank.is_flagged, "trust": trust})
 
-        drift = 0.3 * reference.shift * len(changed) / len(banks)
-        for bank in banks.values():
-            bank.baseline = _round_values(bank.baseline + drift)
-            bank.previous = _round_values(bank.previous + drift)
-            bank.volatility = _round_values(bank.volatility)
+        clocks = [bank.clock for bank in banks if bank.clock]
+        if times := [time for clock in clocks if (time := clock.read_time()) is not None]:
+            self._time = max(self._time, statistics.median_high(times))
+        for clock in clocks:
+            clock.align_offset(self._time)
         return results
 
+    def _add_evidence(self, bank: Bank, entry: dict, current: Round, findings: list) -> None:
+        start_time, has_delivered = bank.data_time, False
+        for source in SOURCES:
+            if entry["evidence"].get(source, {}).get("intervals"):
+                for interval in bank.count_intervals(source, entry["evidence"][source]):
+                    has_delivered |= source == "stream"
+                    if source == "stream" or "stream" not in bank.cursors:
+                        bank.data_time = interval.get("end_time") or bank.data_time
+                    bank.add_interval(source, interval, current, findings)
+        if feed := entry.get("feed"):
+            bank.clock = bank.clock or Clock(self._time, self._time)
+            times = {"start_time": start_time, "end_time": bank.data_time}
+            interval = {"snapshot": entry["snapshot"], **times}
+            if interval := bank.clock.observe_feed(feed, has_delivered, self._time, interval):
+                bank.add_interval("clock", interval, current, findings)
 
-def _archive_snapshot(
-    bank: Bank, assessment: Assessment, reference: Reference, settings: dict
-) -> None:
-    is_lasting = (
-        bank.flag_count + 1 >= settings["rebaseline_snapshots"]
-        and assessment.highest_without_history < settings["release_threshold"]
-    )
-    if assessment.suspicion >= bank.get_threshold(settings) and not is_lasting:
-        bank.flag_count, bank.flag_kind = bank.flag_count + 1, assessment.kind
-        return
-    bank.flag_count = bank.flag_kind = 0
-    y, expected = bank.latest - reference.shift, reference.compute_expected(bank.baseline)
-    d = y - expected
-    restarts = is_lasting or abs(d[INDEX["accounts"]]) > 0.1
-    bank.baseline_count = 1 if restarts else bank.baseline_count + 1
-    is_outlier = np.abs(assessment.deviations) > 3
-    is_repeated = np.abs(y - bank.previous) < np.abs(d) / 2
-    is_trusted = assessment.suspicion < 3
-    gain = is_trusted * np.where(is_outlier, is_repeated, max(1 / bank.baseline_count, 0.2))
-    bank.baseline = np.where(restarts | np.isnan(expected), y, expected + gain * replace_absent(d))
-    bank.previous = y
-    if restarts or is_trusted:
-        square = np.minimum(np.abs(assessment.sizes), 3 * assessment.allowances) ** 2
-        gain = max(1 / max(bank.baseline_count - 1, 1), 0.1)
-        bank.volatility = bank.volatility + gain * (square - bank.volatility)
+
+def _create_stand_in(entry: dict, manifest: dict) -> Bank:
+    bank = Bank(accounts=Accounts(entry["scores"]))
+    bank.window.record_entry(entry, manifest["version"])
+    return bank
+
+
+def _compute_common_modes(parent: list[Bank]) -> dict[str, float]:
+    modes = {}
+    for name in STATISTICS:
+        values = [b.recent[name] for b in parent if name in b.recent and not b.is_flagged]
+        if len(values) >= 3:
+            excess = statistics.median_low(values) - 0.5 / len(values) ** 0.5 - 0.1
+            modes[name] = clip_value(excess / 0.4, 0, 1)
+    return modes
+
+
+def _accept_bank(bank: Bank, reference: Reference) -> None:
+    bank.accumulators, bank.clock = {}, None
+    bank.window.accept_latest(reference.shift)
+    bank.accounts.accept_alarms()
+    if bank.is_flagged:
+        bank.incidents[-1].is_accepted, bank.is_flagged = True, False
+
+
+def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, factor: float):
+    def test_windows(windows):
+        return zip(*reference.compute_levels(windows, factor), strict=True) if windows else ()
+
+    version, entries = manifest["version"], manifest["contributors"]
+    changed = [
+        (bank.window, entry)
+        for bank, entry in zip(banks, entries, strict=True)
+        if "accounts" in entry["scores"] and entry["snapshot_id"] != bank.window.snapshot_id
+    ]
+    archived = [window for window, _ in changed if window.export_count]
+    for window, results in zip(archived, test_windows(archived), strict=True):
+        window.archive_latest(*results, reference.shift)
+    for window, entry in changed:
+        window.record_entry(entry, version)
+    all_results = test_windows([bank.window for bank in banks])
+    for bank, entry, results in zip(banks, entries, all_results, strict=True):
+        snapshots = [each.first_snapshot for each in bank.accumulators.values() if each.is_alarmed]
+        finding = bank.window.create_finding(*results)
+        yield bank.window.conclude_round(finding, snapshots if entry.get("feed") else [], version)
+
+
+def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, factor: float):
+    if not (scores := entry["repaired_scores"]) or bank.accounts.alarms:
+        return 1
+    if "unrepaired_share" in scores:
+        return clip_value(scores["unrepaired_share"], 0, 1)
+    repaired = replace(bank.window, latest=bank.window.latest | scores)
+    return not bank.window.kind or reference.compute_levels([repaired], factor)[0].max() >= 0.7
+
+
+def _compute_trust(bank: Bank, entry: dict, findings: list, unrepaired, settings: dict) -> float:
+    faulty_share = 0
+    start = entry["feed"]["window_start"] if entry.get("feed") else None
+    if None not in (start, bank.data_time) and bank.data_time > start:
+        for each in bank.incidents:
+            if each.ended_at is not None and not each.is_accepted and each.kind != "stale":
+                seconds = max(each.ended_at - max(each.started_at or each.ended_at, start), 0)
+                faulty_share += each.rate * seconds / (bank.data_time - start)
+    trust = max(0 if bank.is_flagged else 1 - 10 * faulty_share, settings["flagged_trust"])
+    trust += (1 - float(unrepaired)) * max(settings["repaired_trust"] - trust, 0)
+    return trust if bank.is_flagged else min(trust, *(each.trust for each in findings))

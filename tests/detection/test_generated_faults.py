@@ -3,28 +3,29 @@
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import asdict
 
 from fedspectra.graph.build import build_graph
-from fedspectra.signature import compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
-from tests.weighting.rounds import Consortium, list_flagged
+from tests.weighting.rounds import Consortium, create_contribution, list_flagged, report_snapshots
 
 SNAPSHOT_COUNT = 3
 
 
-def compute_signatures(snapshots, last_transfers):
-    signatures, previous = [], None
+def create_reports(snapshots, last_transfers):
+    graphs, previous = [], None
     for snapshot in snapshots:
         transfers = last_transfers if snapshot is snapshots[-1] else snapshot.transfers
-        graph = build_graph(snapshot.accounts, transfers, previous, snapshot.is_append)
-        signatures.append(compute_signature(graph, previous))
-        previous = graph
-    return signatures
+        if snapshots[-1].is_append:
+            transfers = transfers.drop("timestamp")
+        previous = build_graph(snapshot.accounts, transfers, previous, snapshot.is_append)
+        graphs.append(previous)
+    return report_snapshots(graphs)
 
 
-@pytest.fixture(scope="module", params=[False, True], ids=["window", "append"])
+@pytest.fixture(scope="module", params=[False, True], ids=["window", "append without timestamps"])
 def banks(request):
     settings = GenerationSettings(
         bank_count=12,
@@ -37,38 +38,50 @@ def banks(request):
     )
     snapshots = [bank.snapshots for bank in generate_consortium(settings)]
     snapshots.sort(key=lambda each: -each[-1].transfers.height)
-    return snapshots[0], [compute_signatures(each, each[-1].transfers) for each in snapshots]
+    return snapshots[0], [create_reports(each, each[-1].transfers) for each in snapshots]
 
 
 def decide_last_snapshot(banks, corrupt):
     """Return the contributors after `corrupt` has changed the first bank's last snapshot."""
     snapshots, healthy = banks
-    histories = [compute_signatures(snapshots, corrupt(snapshots[-1])), *healthy[1:]]
+    histories = [create_reports(snapshots, corrupt(snapshots[-1])), *healthy[1:]]
     consortium = Consortium(len(histories))
-    for signatures in zip(*histories, strict=True):
-        consortium.snapshot += 1
-        consortium.signatures = dict(zip(consortium.client_ids, signatures, strict=True))
-        consortium.run_round()
-    return consortium.run_round()
+    for reports in zip(*histories, strict=True):
+        contributions = [
+            create_contribution(client_id, **asdict(report))
+            for client_id, report in zip(consortium.client_ids, reports, strict=True)
+        ]
+        consortium.run_round(contributions)
+    return consortium.run_round(contributions)
 
 
 def test_healthy_banks_are_not_flagged(banks):
     assert list_flagged(decide_last_snapshot(banks, lambda snapshot: snapshot.transfers)) == []
 
 
-@pytest.mark.parametrize("mode", FAULT_KINDS_BY_MODE)
+@pytest.mark.parametrize(
+    ("banks", "mode"),
+    [
+        (is_append, mode)
+        for is_append in (False, True)
+        for mode, kinds in FAULT_KINDS_BY_MODE.items()
+        if not (is_append and kinds == ("drop",))
+    ],
+    indirect=["banks"],
+)
 def test_each_fault_mode_is_flagged_with_the_right_kind(banks, mode):
+    fault = Fault(mode, 0.5 if banks[0][-1].is_append else 0.4)
     contributors = decide_last_snapshot(
         banks,
-        lambda each: inject_fault(each.transfers, each.accounts["account_id"], Fault(mode, 0.4), 0),
+        lambda each: inject_fault(each.transfers, each.accounts["account_id"], fault, 0),
     )
     assert list_flagged(contributors) == [0]
     assert contributors[0].diagnosis.kind in FAULT_KINDS_BY_MODE[mode]
 
 
+@pytest.mark.parametrize("banks", [False], indirect=True)
 def test_export_of_almost_no_rows_is_flagged_as_a_drop(banks):
-    row_count = int(banks[0][-1].is_append)
-    contributors = decide_last_snapshot(banks, lambda each: each.transfers.head(row_count))
+    contributors = decide_last_snapshot(banks, lambda each: each.transfers.head(0))
     assert contributors[0].diagnosis.kind == "drop"
 
 

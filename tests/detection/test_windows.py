@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, FeedStatus, Interval, Score
 from tests.weighting.rounds import PHANTOMS, RANDOM_DROP, REPLAY, Consortium, list_flagged
 
 
@@ -19,7 +20,7 @@ def test_fault_is_diagnosed_in_its_first_round_and_keeps_its_first_snapshot(cons
         assert list_flagged(contributors) == [4]
         assert (diagnosis.kind, diagnosis.first_snapshot) == ("phantom", 4)
         assert diagnosis.rate == pytest.approx(0.22, abs=0.03)
-        assert diagnosis.evidence["feature_affinity"] < -5
+        assert diagnosis.evidence["partner_affinity"] > 5
 
 
 def test_trust_returns_with_the_first_fixed_snapshot(consortium):
@@ -39,7 +40,7 @@ def test_repeated_ids_are_flagged_without_history_or_healthy_peers(bank_count):
 def test_consortium_wide_event_and_its_end_flag_nobody(volume, history_length):
     consortium = Consortium()
     consortium.run_snapshots(history_length)
-    event = {"volume": volume, "pair_recurrence": volume / 3}
+    event = {"relative_volume": volume, "pair_recurrence": volume / 3}
     assert consortium.run_snapshots(2, common=event) + consortium.run_snapshots(3) == [[]] * 5
 
 
@@ -58,26 +59,27 @@ def test_early_reporters_of_a_holiday_are_not_flagged_while_the_others_lag(conso
 
 
 def test_spike_of_one_bank_does_not_become_its_baseline(consortium):
-    flagged = consortium.run_snapshots(1, {4: {"volume": 0.7}}) + consortium.run_snapshots(3)
+    flagged = consortium.run_snapshots(1, {4: {"relative_volume": 0.7}}) + consortium.run_snapshots(
+        3
+    )
     assert flagged == [[]] * 4
 
 
 def test_erratic_bank_is_not_flagged_for_a_drop_that_flags_a_steady_one(consortium):
     for volume in (0.05, -0.03) * 8:
-        consortium.run_snapshots(1, {4: {"volume": volume}})
-    consortium.run_snapshots(1, {index: {"volume": -0.1} for index in (4, 5)})
+        consortium.run_snapshots(1, {4: {"relative_volume": volume}})
+    consortium.run_snapshots(1, {index: {"relative_volume": -0.1} for index in (4, 5)})
     assert list_flagged(consortium.run_round()) == [5]
 
 
-def test_bank_with_smaller_appends_than_all_others_is_not_locked_out(consortium):
-    append = {"new.growth": -4, "new.sampled_rows": 1000}
-    flagged = consortium.run_snapshots(11, {4: {"new.growth": -2}}, append)
-    assert flagged == [[]] + [[4]] * 7 + [[]] * 3
-
-
 def test_merger_is_not_flagged_and_starts_a_new_baseline(consortium):
-    merger = {"accounts": 0.6, "volume": -0.3, "feature_affinity": -0.2, "pair_recurrence": -0.2}
-    assert consortium.run_snapshots(3, {4: merger}) == [[]] * 3
+    merger = {
+        "accounts": 0.6,
+        "relative_volume": -0.3,
+        "feature_affinity": -0.2,
+        "pair_recurrence": -0.2,
+    }
+    assert consortium.run_snapshots(5, {4: merger}) == [[]] * 5
     corrupted = merger | {name: merger.get(name, 0) + offset for name, offset in PHANTOMS.items()}
     assert consortium.run_snapshots(1, {4: corrupted}) == [[4]]
 
@@ -88,9 +90,55 @@ def test_fix_of_an_undetected_fault_is_not_flagged():
     assert consortium.run_snapshots(5) == [[]] * 5
 
 
-def test_lasting_shift_that_is_normal_among_peers_becomes_the_baseline(consortium):
-    flagged = consortium.run_snapshots(11, {4: RANDOM_DROP})
-    assert flagged == [[]] + [[4]] * 7 + [[]] * 3
+@pytest.mark.parametrize(("fault", "bank_count"), [(RANDOM_DROP, 5), (PHANTOMS, 12)])
+def test_lasting_fault_at_several_banks_stays_one_incident_each(consortium, fault, bank_count):
+    changes = dict.fromkeys(range(bank_count), fault)
+    consortium.run_snapshots(1, changes)
+    assert consortium.run_snapshots(30, changes) == [[*changes]] * 30
+    assert [len(each.incidents) for each in consortium.run_round()[:5]] == [1] * 5
+
+
+def test_lost_volume_origin_is_no_drop_and_no_fix(consortium):
+    consortium.run_snapshots(2, {5: RANDOM_DROP})
+    origins = {4: {"relative_volume": -1, "volume_origin": 7}, 5: {"volume_origin": 7}}
+    assert consortium.run_snapshots(3, origins) == [[5]] * 3
+
+
+def run_stream_round(consortium, changes, slot_deviation=0.0):
+    """Return the contributors of a round of appends. Bank 4's slots have `slot_deviation`."""
+    consortium.ingest_snapshot(changes)
+    contributions = []
+    for index, each in enumerate(consortium.list_contributions()):
+        scores = {"repeated_ids": Score(slot_deviation * (index == 4))}
+        interval = Interval(
+            token=each.snapshot_id, snapshot=each.snapshot, weight=12, scores=scores
+        )
+        del each.scores["relative_volume"]
+        evidence = {STREAM_SOURCE: Evidence(intervals=(interval,))}
+        contributions.append(replace(each, evidence=evidence, feed=FeedStatus(window_start=0)))
+    return consortium.run_round(contributions)
+
+
+def test_window_of_a_stream_does_not_add_up_over_rounds(consortium):
+    changes = {4: {"repeated_ids": 0.015}}
+    suspicions = [run_stream_round(consortium, changes)[4].suspicion for _ in range(20)]
+    assert 0.5 < min(suspicions) <= max(suspicions) < 4
+
+
+def test_fault_that_spans_the_history_of_a_stream_lasts_until_the_window_is_clean():
+    consortium = Consortium()
+    assert consortium.run_snapshots(1, {4: REPLAY}) == [[4]]
+    for slot_deviation in (0, 0, 6, 6, 0, 0, 0):
+        assert list_flagged(run_stream_round(consortium, {4: REPLAY}, slot_deviation)) == [4]
+    assert list_flagged(run_stream_round(consortium, {})) == []
+
+
+def test_rows_of_a_fault_that_slots_have_closed_do_not_keep_the_incident_open(consortium):
+    for slot_deviation, changes in ((6, {}), (6, {4: REPLAY}), (0, {4: REPLAY}), (0, {4: REPLAY})):
+        contributor = run_stream_round(consortium, changes, slot_deviation)[4]
+        assert contributor.flagged == (slot_deviation > 0)
+    assert not run_stream_round(consortium, {})[4].flagged
+    assert run_stream_round(consortium, {4: REPLAY})[4].flagged
 
 
 def test_evidence_advances_per_snapshot_and_not_per_round(consortium):

@@ -1,0 +1,144 @@
+"""Tests of a bank's labels and features against its own past and against the other banks.
+
+Each result describes the bank's present accounts table, so it is never added to an earlier one.
+"""
+
+import math
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fedspectra.detection.incidents import Finding
+from fedspectra.detection.window.matrices import compute_center, compute_spread, stack_signatures
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.signature import ACCOUNT_NAMES, FaultKind, Signature
+
+SPREAD_MULTIPLE = 4
+RELEASE_LEVEL = 0.5
+"""A value below this level ends an alarm, and becomes the bank's baseline."""
+
+
+class AccountRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """What the detector remembers of one bank's accounts table."""
+
+    baseline: Signature = {}
+    """The last healthy value of each statistic."""
+    alarms: dict[str, int] = {}
+    """By statistic: the snapshot that raised its alarm."""
+    accepted_names: tuple[str, ...] = ()
+    """The statistics in which an operator has accepted a difference from the other banks."""
+
+
+@dataclass(frozen=True)
+class AccountTest:
+    """One fault of the accounts table."""
+
+    name: str
+    meaning: str
+    kind: FaultKind
+    compare: Callable[[Signature, float], tuple[float, float]]
+    """From the scores and the expected value to the change, and the change that is a fault."""
+    uses_consortium: bool = True
+
+
+def _compare_separation(scores: Signature, expected: float) -> tuple[float, float]:
+    """Shuffled labels are significantly below `expected`, and within chance of 0."""
+    error = 0.85 / math.sqrt(max(scores.get("sampled_labels", 1), 1))
+    change = expected - max(scores["label_separation"], 0)
+    return change, max(3.5 * error, expected - 0.1 - 2 * error)
+
+
+def _compare_odds(scores: Signature, expected: float) -> tuple[float, float]:
+    """Inverted labels have the log odds `-expected`."""
+    change = math.copysign(1, expected) * (expected - scores["label_odds"])
+    return min(change, 2 * abs(expected)), max(1.5 * abs(expected), 2)
+
+
+def _compare_count(name: str) -> Callable[[Signature, float], tuple[float, float]]:
+    """Return the comparison of a number of features, of which one more is a fault."""
+    return lambda scores, expected: (
+        scores[name] - expected,
+        max(0.9, 4 * scores.get("constant_features.error", 0)),
+    )
+
+
+ACCOUNT_TESTS = (
+    AccountTest(
+        "label_separation",
+        "The labels are unrelated to the features and the transfers of their accounts.",
+        "labels",
+        _compare_separation,
+    ),
+    AccountTest("label_odds", "The rare label has become the common one.", "labels", _compare_odds),
+    AccountTest(
+        "zero_features",
+        "A feature is 0 for every account.",
+        "features",
+        _compare_count("zero_features"),
+    ),
+    AccountTest(
+        "constant_features",
+        "A feature that used to vary is empty, or the same for every account.",
+        "features",
+        _compare_count("constant_features"),
+        uses_consortium=False,
+    ),
+)
+
+
+class AccountDetector:
+    """Tests accounts tables against the `baselines` of the parent version's banks."""
+
+    def __init__(self, baselines: Collection[Signature]) -> None:
+        values = stack_signatures([*baselines, {}], ACCOUNT_NAMES)
+        centers, spreads = compute_center(values).ravel(), compute_spread(values).ravel()
+        self._references = {
+            name: (float(center), float(spread))
+            for name, center, spread in zip(ACCOUNT_NAMES, centers, spreads, strict=True)
+            if not math.isnan(center)
+        }
+
+    def assess_bank(
+        self, record: AccountRecord, scores: Signature, snapshot: int
+    ) -> tuple[AccountRecord, list[Finding]]:
+        """Return `record` after the `scores` of `snapshot`, and the findings that are alarmed."""
+        baseline, alarms, findings = dict(record.baseline), {}, []
+        for test in ACCOUNT_TESTS:
+            name = test.name
+            # A missing score ends no alarm.
+            level = self._compute_level(test, record, scores) if name in scores else RELEASE_LEVEL
+            if level < RELEASE_LEVEL:
+                baseline[name] = scores[name]
+            elif level >= 1 or name in record.alarms:
+                alarms[name] = first_snapshot = record.alarms.get(name, snapshot)
+                finding = Finding(
+                    kind=test.kind,
+                    level=max(level, 1.0),
+                    trust=1.0,
+                    is_alarmed=True,
+                    is_recovering=False,
+                    rate=1.0,
+                    evidence={name: round(4 * level, 1)},
+                    first_snapshot=first_snapshot,
+                )
+                findings.append(finding)
+        return replace(record, baseline=baseline, alarms=alarms), findings
+
+    def _compute_level(self, test: AccountTest, record: AccountRecord, scores: Signature) -> float:
+        references = [(record.baseline[test.name], 0.0)] if test.name in record.baseline else []
+        is_compared = test.uses_consortium and test.name not in record.accepted_names
+        if is_compared and test.name in self._references:
+            references.append(self._references[test.name])
+        level = 0.0
+        for expected, spread in references:
+            change, threshold = test.compare(scores, expected)
+            level = max(level, change / max(threshold, SPREAD_MULTIPLE * spread))
+        return level
+
+
+def accept_accounts(record: AccountRecord) -> AccountRecord:
+    """Return `record` such that the next values of its alarmed statistics become the baseline."""
+    baseline = {name: value for name, value in record.baseline.items() if name not in record.alarms}
+    names = tuple(sorted({*record.accepted_names, *record.alarms}))
+    return AccountRecord(baseline=baseline, accepted_names=names)

@@ -1,0 +1,59 @@
+"""The findings that come from a contribution's signature: its window, labels and features."""
+
+from collections.abc import Collection, Sequence
+
+from fedspectra.detection.accounts import AccountDetector, AccountRecord, accept_accounts
+from fedspectra.detection.incidents import Finding
+from fedspectra.detection.state import BankState
+from fedspectra.detection.window.detector import WindowDetector
+from fedspectra.detection.window.margins import MARGINS
+from fedspectra.detection.window.record import WindowRecord, add_window
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.signature import UNREPAIRED_SHARE
+
+
+class SignatureDetector:
+    """Tests signatures against `banks`, the records of the parent version."""
+
+    def __init__(self, banks: Collection[BankState], threshold_factor: float) -> None:
+        self._windows = WindowDetector(
+            [bank.window for bank in banks], MARGINS.scale_thresholds(threshold_factor)
+        )
+        self._accounts = AccountDetector([bank.accounts.baseline for bank in banks])
+
+    def assess_banks(
+        self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
+    ) -> list[list[Finding]]:
+        """Add each of `contributions` to its element of `banks`, and return the findings."""
+        findings = [[each] for each in self._windows.assess_banks(banks, contributions, version)]
+        for bank, contribution, own_findings in zip(banks, contributions, findings, strict=True):
+            bank.accounts, account_findings = self._accounts.assess_bank(
+                bank.accounts, contribution.scores, contribution.snapshot
+            )
+            own_findings += account_findings
+        return findings
+
+    def estimate_unrepaired_share(self, bank: BankState, contribution: Contribution) -> float:
+        """Return the share of its fault that the assessed `bank` has not repaired."""
+        scores = contribution.repaired_scores
+        if not scores or bank.accounts.alarms:
+            return 1.0
+        if UNREPAIRED_SHARE in scores:
+            return scores[UNREPAIRED_SHARE]
+        return 0.0 if bank.window.kind and self._windows.is_repaired(bank.window, scores) else 1.0
+
+    def accept_bank(self, bank: BankState) -> None:
+        """Make the latest signature of `bank` its baseline."""
+        bank.window = self._windows.accept_window(bank.window)
+        bank.accounts = accept_accounts(bank.accounts)
+
+
+def create_first_banks(contributions: Sequence[Contribution], version: int) -> list[BankState]:
+    """Return the records that stand in for a parent without banks: the contributors' own."""
+    return [
+        BankState(
+            window=add_window(WindowRecord(), each, version),
+            accounts=AccountRecord(baseline=each.scores),
+        )
+        for each in sorted(contributions, key=lambda each: each.client_id)
+    ]

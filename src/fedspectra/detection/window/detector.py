@@ -1,0 +1,149 @@
+"""From the tests of a bank's window to its finding and its next record.
+
+A finding's level describes the latest window. It is never added to that of an earlier window,
+which has many of the same rows and the same peculiarities.
+"""
+
+import math
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
+
+from fedspectra.detection.accumulation import MIN_DIP_TRUST
+from fedspectra.detection.incidents import Finding
+from fedspectra.detection.state import BankState
+from fedspectra.detection.window.hypotheses import TESTS
+from fedspectra.detection.window.margins import MARGINS, Margins
+from fedspectra.detection.window.matrices import NAMES, Floats
+from fedspectra.detection.window.record import (
+    HISTORY_LENGTH,
+    WindowRecord,
+    add_window,
+    has_new_window,
+)
+from fedspectra.detection.window.reference import Reference, Windows
+from fedspectra.detection.window.scoring import KINDS, WindowScores, score_windows
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.signature import Signature
+
+RELEASE_LEVEL = 0.7
+"""A window below this level ends an alarm, and enters the bank's history."""
+STREAM_LEVEL = 1.5
+"""The level that raises an alarm at a bank that is, or may yet be, a stream. Otherwise it is 1."""
+MAIN_FAULT_SHARE = 0.75
+"""Wrong rows name the fault if they explain this share of the size of the strongest test."""
+
+
+class WindowDetector:
+    """Tests windows against the banks whose `records` the parent version has."""
+
+    def __init__(self, records: Collection[WindowRecord], margins: Margins = MARGINS) -> None:
+        self._reference, self._margins = Reference(records), margins
+
+    def assess_banks(
+        self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
+    ) -> list[Finding]:
+        """Add each of `contributions` to the `window` of its bank, and return the findings."""
+        pairs = list(zip(banks, contributions, strict=True))
+        changed = [(bank, each) for bank, each in pairs if has_new_window(bank.window, each)]
+        self._archive_windows([bank for bank, _ in changed if bank.window.export_count])
+        for bank, contribution in changed:
+            bank.window = add_window(bank.window, contribution, version)
+        findings = self._create_findings([bank.window for bank in banks])
+        for index, (bank, contribution) in enumerate(pairs):
+            record, finding = bank.window, findings[index]
+            is_superseded = (
+                record.is_superseded and (finding.is_alarmed or record.arrival < version)
+            ) or (contribution.feed is not None and _has_slot_alarm(bank))
+            if is_superseded:
+                findings[index] = finding = finding._replace(level=0.0, trust=1.0, is_alarmed=False)
+            kind = finding.kind if finding.is_alarmed else None
+            previous_kind = record.previous_kind if record.export_count else kind
+            bank.window = replace(
+                record, kind=kind, previous_kind=previous_kind, is_superseded=is_superseded
+            )
+        return findings
+
+    def score_records(self, records: Sequence[WindowRecord]) -> WindowScores:
+        """Run every test on the latest windows of one or more `records`."""
+        return score_windows(self._reference, Windows(records), self._margins)
+
+    def is_repaired(self, record: WindowRecord, repaired_scores: Signature) -> bool:
+        """Return whether the latest window of `record` is healthy with `repaired_scores`."""
+        repaired = replace(record, latest=record.latest | repaired_scores)
+        return bool(self.score_records([repaired]).levels.max() < RELEASE_LEVEL)
+
+    def accept_window(self, record: WindowRecord) -> WindowRecord:
+        """Return `record` with its latest window as its only baseline."""
+        history = (self._remove_shift(record.latest),) if record.export_count else ()
+        return replace(record, history=history, kind=None, previous_kind=None, is_accepted=True)
+
+    def predict_signature(self, record: WindowRecord) -> Signature:
+        """Return the statistics that the history of `record` predicts."""
+        values = (Windows([record]).baselines + self._reference.shift).ravel().tolist()
+        return {
+            name: each for name, each in zip(NAMES, values, strict=True) if not math.isnan(each)
+        }
+
+    def _archive_windows(self, banks: Sequence[BankState]) -> None:
+        """Test the latest windows of `banks` for the last time, now that the others' are known."""
+        records = [bank.window for bank in banks]
+        for bank, record, finding in zip(
+            banks, records, self._create_findings(records), strict=True
+        ):
+            history = record.history
+            is_healthy = finding.level * _get_alarm_level(record) < RELEASE_LEVEL
+            if is_healthy or not (history or finding.trust < 1):
+                history = (*history[1 - HISTORY_LENGTH :], self._remove_shift(record.latest))
+            kind = finding.kind if finding.is_alarmed else None
+            bank.window = replace(record, history=history, previous_kind=kind)
+
+    def _create_findings(self, records: Sequence[WindowRecord]) -> list[Finding]:
+        if not records:
+            return []
+        scores = self.score_records(records)
+        return list(map(_create_finding, records, scores.levels.T, scores.sizes.T))
+
+    def _remove_shift(self, scores: Signature) -> Signature:
+        shifts = zip(NAMES, self._reference.shift.ravel().tolist(), strict=True)
+        return {name: round(scores[name] - shift, 4) for name, shift in shifts if name in scores}
+
+
+def _has_slot_alarm(bank: BankState) -> bool:
+    """Return whether time slots show a fault, other than one that began after the window's own."""
+    record = bank.window
+    return any(
+        each.is_alarmed and (record.kind is None or each.first_snapshot <= record.first_snapshot)
+        for each in bank.accumulators.values()
+    )
+
+
+def _get_alarm_level(record: WindowRecord) -> float:
+    if record.previous_kind or record.is_superseded:
+        return RELEASE_LEVEL
+    # The first export with timestamps can be the history of a stream.
+    min_export_count = 2 if "time_coverage" in record.latest else 1
+    return 1.0 if record.export_count >= min_export_count else STREAM_LEVEL
+
+
+def _create_finding(record: WindowRecord, levels: Floats, sizes: Floats) -> Finding:
+    """Return the finding of the bank of `record`, given the level and the size of each test."""
+    index = levels.argmax()
+    level, alarm_level = max(float(levels[index]), 0.0), _get_alarm_level(record)
+    if level >= 1:
+        is_main = (
+            (KINDS[:, 0] != "drop") & (levels >= 1) & (sizes >= MAIN_FAULT_SHARE * sizes[index])
+        )
+        index = (levels * is_main).argmax() if is_main.any() else index
+    hypothesis, size = TESTS[index].hypothesis, max(float(sizes[index]), 0.0)
+    rate = -math.expm1(-size) if hypothesis.kind == "drop" else math.expm1(min(size, 1.0))
+    return Finding(
+        kind=hypothesis.kind,
+        level=level / alarm_level,
+        trust=MIN_DIP_TRUST if level >= 1 else 1.0,
+        is_alarmed=level >= alarm_level,
+        is_recovering=False,
+        rate=round(min(rate, 1.0), 3),
+        evidence={hypothesis.name: round(4 * float(levels[index]), 1)},
+        first_snapshot=record.first_snapshot,
+    )

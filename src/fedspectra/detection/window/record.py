@@ -1,0 +1,65 @@
+"""What the detector remembers of one bank's windows."""
+
+from msgspec.structs import replace
+
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.evidence import APPEND_SOURCE, STREAM_SOURCE
+from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.signature import FaultKind, Signature
+
+HISTORY_LENGTH = 5
+VOLUME = "relative_volume"
+
+
+class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """One bank's latest window, its healthy earlier ones, and its alarm."""
+
+    latest: Signature = {}
+    snapshot_id: str = ""
+    history: tuple[Signature, ...] = ()
+    """The last healthy full windows, less the consortium's shift at the time."""
+    export_count: int = 0
+    """Consecutive full-window exports up to `latest`, at most 2. It is 0 for a bank that appends
+    rows, whose window is not compared with its history."""
+    arrival: int = 0
+    previous_arrival: int = 0
+    """The versions that first counted `latest` and the window before it."""
+    kind: FaultKind | None = None
+    """The fault that `latest` has raised an alarm for."""
+    previous_kind: FaultKind | None = None
+    """The same for the window before it."""
+    first_snapshot: int = 0
+    """The snapshot of the first of the consecutive alarmed windows, or else that of `latest`."""
+    is_accepted: bool = False
+    """An operator has accepted the bank's difference from the others."""
+    is_superseded: bool = False
+    """The window has rows of a fault that time slots have shown, and whose end they decide."""
+
+
+def has_new_window(record: WindowRecord, contribution: Contribution) -> bool:
+    """Return whether `contribution` describes a window that `record` does not have yet."""
+    return "accounts" in contribution.scores and contribution.snapshot_id != record.snapshot_id
+
+
+def add_window(record: WindowRecord, contribution: Contribution, version: int) -> WindowRecord:
+    """Return `record` with the window of `contribution`, first counted in `version`."""
+    scores, history = contribution.scores, record.history
+    has_appends = contribution.evidence.keys() & {STREAM_SOURCE, APPEND_SOURCE}
+    is_export = VOLUME in scores or not has_appends
+    origins = {each.get("volume_origin") for each in (scores, record.latest) if VOLUME in each}
+    if len(origins) > 1:
+        # The bank has lost its state, so the volume is taken to be unchanged.
+        offset = scores[VOLUME] - record.latest[VOLUME]
+        history = tuple(
+            each | {VOLUME: each[VOLUME] + offset} if VOLUME in each else each for each in history
+        )
+    return replace(
+        record,
+        latest=scores,
+        snapshot_id=contribution.snapshot_id,
+        history=history if is_export else (),
+        export_count=min(record.export_count + 1, 2) if is_export else 0,
+        arrival=version,
+        previous_arrival=record.arrival,
+        first_snapshot=record.first_snapshot if record.previous_kind else contribution.snapshot,
+    )

@@ -1,0 +1,97 @@
+"""What the banks of a parent version expect of a window, and how precisely."""
+
+from collections.abc import Collection, Sequence
+from statistics import median
+
+import numpy as np
+
+from fedspectra.detection.window.hypotheses import TESTS, Comparison
+from fedspectra.detection.window.matrices import (
+    NAMES,
+    Floats,
+    compute_center,
+    compute_median,
+    compute_sampling_variances,
+    compute_tail_factors,
+    count_present,
+    replace_absent,
+    stack_signatures,
+)
+from fedspectra.detection.window.record import WindowRecord
+from fedspectra.detection.window.variation import Estimate, Variation
+
+
+class Windows:
+    """The latest windows of one or more `records`, as matrices of shape (statistic, bank)."""
+
+    def __init__(self, records: Sequence[WindowRecord]) -> None:
+        self.records = records
+        signatures = [record.latest for record in records]
+        self.values = stack_signatures(signatures)
+        self.sampling_variances = compute_sampling_variances(signatures, self.values)
+        length = max(1, *(len(record.history) for record in records))
+        padded = [(*record.history, *[{}] * length)[:length] for record in records]
+        past = np.stack([stack_signatures(each) for each in zip(*padded, strict=True)], axis=2)
+        self.baselines = compute_median(past)
+        self.past_deviations = replace_absent(past - self.baselines[..., None]).swapaxes(1, 2)
+
+
+class Reference:
+    """How the banks of `records` differ from each other and from their own baselines.
+
+    Banks with an alarm are left out, so that banks with one defect do not clear each other. If they
+    are the majority, an event at all banks is the likelier cause, and they stay.
+    """
+
+    def __init__(self, records: Collection[WindowRecord]) -> None:
+        healthy = [record for record in records if record.kind is None]
+        members = healthy if 2 * len(healthy) >= len(records) else [*records]
+        windows = Windows(members or [WindowRecord()])
+        self._center = compute_center(windows.values)
+        self._center[NAMES.index("repeated_ids")] = 0
+        self.shift = replace_absent(compute_center(windows.values - windows.baselines))
+        """The median change from the baseline: what the whole consortium has in common."""
+        self._median_arrival = median(
+            [each.arrival for each in members if each.export_count] or [1]
+        )
+        self._variations = {
+            comparison: Variation(residuals)
+            for comparison, residuals in self.compute_residuals(windows).items()
+        }
+        self._tail_factors = np.ones((len(TESTS), 1))
+        estimate = self.estimate_faults(windows)
+        self._tail_factors = compute_tail_factors(estimate.size / estimate.standard_error)
+        self.bank_counts = count_present(estimate.size)[:, None]
+        """Per test, the number of banks that it applies to."""
+
+    def is_early(self, record: WindowRecord) -> bool:
+        """Return whether most banks have exported nothing since `record`'s previous window.
+
+        The reference then cannot show an event that is common to all.
+        """
+        return record.export_count > 0 and record.previous_arrival >= self._median_arrival
+
+    def compute_residuals(self, windows: Windows) -> dict[Comparison, Floats]:
+        """Return the statistics of `windows` minus their expected values.
+
+        A bank's history stands in for the consortium if it is accepted, or the others are too few.
+        """
+        history = windows.values - windows.baselines - self.shift
+        uses_history = np.isnan(self._center) | [each.is_accepted for each in windows.records]
+        consortium = np.where(uses_history, history, windows.values - self._center)
+        return {"consortium": consortium, "history": history}
+
+    def estimate_faults(self, windows: Windows) -> Estimate:
+        """Return the estimates of all `TESTS`, as matrices of shape (test, bank)."""
+        residuals = self.compute_residuals(windows)
+        estimates = [
+            self._variations[comparison].estimate_fault(
+                hypothesis.loadings,
+                residuals[comparison],
+                windows.sampling_variances,
+                windows.past_deviations,
+            )
+            for hypothesis, comparison in TESTS
+        ]
+        sizes, errors, own_variations = np.stack(estimates, axis=1)
+        return Estimate(sizes, errors * self._tail_factors, own_variations)

@@ -1,0 +1,69 @@
+"""The level of each test: a fault's size over all that could explain it without a fault."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedspectra.detection.window.hypotheses import TESTS
+from fedspectra.detection.window.margins import Margins
+from fedspectra.detection.window.matrices import NAMES, Floats, replace_absent
+from fedspectra.detection.window.reference import Reference, Windows
+from fedspectra.detection.window.variation import Estimate
+
+FIX_LEVEL = -0.5
+"""A history test for wrong rows at or below this level shows that some have been removed."""
+FIX_MULTIPLE = 2.0
+"""Such a fix explains a drop of up to this multiple of its roughly estimated size."""
+FLOOR_NAMES = [each.name if comparison == "consortium" else "history" for each, comparison in TESTS]
+KINDS = np.array([[test.hypothesis.kind] for test in TESTS])
+_IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
+_IS_SEASONAL = np.array([[test.hypothesis.is_seasonal] for test in TESTS])
+_IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
+_IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
+
+
+class WindowScores(NamedTuple):
+    """The results of all `TESTS`, as matrices of shape (test, bank)."""
+
+    levels: Floats
+    sizes: Floats
+    """0 where a test does not apply."""
+    terms: dict[str, Floats]
+
+
+def score_windows(reference: Reference, windows: Windows, margins: Margins) -> WindowScores:
+    """Run every test on `windows`."""
+    estimate = Estimate(*map(replace_absent, reference.estimate_faults(windows)))
+    previous_kinds = np.array([record.previous_kind or "" for record in windows.records])
+    is_early = (previous_kinds != KINDS) & list(map(reference.is_early, windows.records))
+    terms = compute_terms(reference, windows, estimate)
+    terms["unreported_event"] = estimate.standard_error * (_IS_SEASONAL & is_early)
+    variances = np.square([[margins.floors[name]] for name in FLOOR_NAMES])
+    for name, multiple in margins.multiples.items():
+        variances = variances + np.square(multiple * terms[name])
+    thresholds, sizes = np.sqrt(variances), estimate.size
+
+    # Until the other banks have reported, a lower volume can be a holiday.
+    sizes[_IS_VOLUME & is_early] = 0
+    # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.
+    sizes[_IS_DIFFERENCE & (previous_kinds != "") & (previous_kinds != KINDS)] = 0
+    # The fix of duplicates or phantoms that were never detected also removes rows.
+    shows_fix = _IS_HISTORY & (KINDS != "drop") & (sizes / thresholds <= FIX_LEVEL)
+    fixed_sizes = np.where(shows_fix, -sizes, 0).max(axis=0)
+    sizes[(_IS_VOLUME | _IS_DIFFERENCE) & (sizes < FIX_MULTIPLE * fixed_sizes)] = 0
+    return WindowScores(sizes / thresholds, sizes, terms)
+
+
+def compute_terms(reference: Reference, windows: Windows, estimate: Estimate) -> dict[str, Floats]:
+    """Return, by name, what can move a test's size without a fault."""
+    changes = replace_absent(reference.compute_residuals(windows)["history"])
+    errors, compares_past = estimate.standard_error, _IS_HISTORY | _IS_DIFFERENCE
+    unexplained_growth = np.maximum(changes[NAMES.index("relative_volume")] - estimate.size, 0)
+    return {
+        "consortium_error": errors * ~_IS_HISTORY,
+        "history_error": errors * _IS_HISTORY,
+        "few_banks": errors / np.sqrt(np.maximum(reference.bank_counts, 8)),
+        "merger": np.abs(changes[NAMES.index("accounts")]) * compares_past,
+        "growth": unexplained_growth * (compares_past | _IS_SEASONAL),
+        "own_variation": estimate.own_variation * _IS_HISTORY,
+    }

@@ -1,0 +1,33 @@
+"""Features that have stopped telling accounts apart."""
+
+import numpy as np
+
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.signature import Signature
+from fedspectra.signature.sampling import choose_accounts
+
+SAMPLE_VALUE_COUNT = 1 << 20
+MIN_SAMPLE_SIZE = 1024
+MIN_VARYING_COUNT = 20
+"""A feature that differs at fewer sampled accounts counts as partly constant, so that a rare
+flag does not change the statistic when its last account closes."""
+
+
+def measure_constant_features(graph: Graph) -> Signature:
+    """Return how many features have one value or none, and how many have only the value 0."""
+    if not graph.feature_names or not graph.account_count:
+        return {}
+    sample_size = max(SAMPLE_VALUE_COUNT // len(graph.feature_names), MIN_SAMPLE_SIZE)
+    values = np.sort(graph.features[graph.account_rows[choose_accounts(graph, sample_size)]].T)
+    is_known = ~np.isnan(values)
+    known_counts = is_known.sum(axis=1)
+    # NaN sorts last, and the value of a nearly constant feature is its median.
+    medians = np.take_along_axis(values, known_counts[:, None] // 2, axis=1)
+    varying_counts = (is_known & (values != medians)).sum(axis=1)
+    constancies = np.maximum(1 - varying_counts / MIN_VARYING_COUNT, 0)
+    rare_count = varying_counts[varying_counts < 2 * MIN_VARYING_COUNT].sum()
+    return {
+        "constant_features": constancies.sum(),
+        "constant_features.error": np.sqrt(rare_count) / MIN_VARYING_COUNT,
+        "zero_features": constancies[medians[:, 0] == 0].sum(),
+    }

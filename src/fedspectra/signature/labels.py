@@ -1,0 +1,91 @@
+"""Whether a bank's labels belong to their accounts.
+
+A small classifier is fitted to the bank's own labels, without the global model. So it separates a
+fraud pattern that no other bank has seen, and it cannot separate shuffled labels.
+"""
+
+import math
+
+import numpy as np
+
+from fedspectra.graph.transfers import Direction
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.signature import Signature
+from fedspectra.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
+from fedspectra.signature.grouping import Floats, Indices, Mask
+
+CLASS_SAMPLE_SIZE = 1024
+MIN_CLASS_SIZE = 16
+MAX_PROBED_SHARE = 0.01
+"""Random probes find the sample of a large class sooner than a list of its members does."""
+MAX_LOG_ODDS = 3
+"""Every fraud rate below 8% is reported alike."""
+FOLD_COUNT = 4
+DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
+
+
+def measure_labels(graph: Graph) -> Signature:
+    """Return the statistics of class 0 against the other classes; none if either is too small.
+
+    As in training, empty labels count as class 0 at a bank that has no label 0.
+    """
+    labels = graph.labels
+    is_positive, is_negative = labels > 0, labels == 0
+    if not is_negative.any():
+        is_negative = ~is_positive
+    counts = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
+    if min(counts) < MIN_CLASS_SIZE:
+        return {}
+    positives, negatives = (_sample_rows(mask) for mask in (is_positive, is_negative))
+    rows = np.append(positives, negatives)
+    is_rare = is_positive if counts[0] < counts[1] else is_negative
+    covariates = _describe_accounts(graph, rows, is_rare)
+    log_odds = round(math.log(counts[0] / counts[1]))
+    return {
+        "label_separation": _measure_separation(covariates, is_rare[rows]),
+        "label_odds": max(min(log_odds, MAX_LOG_ODDS), -MAX_LOG_ODDS),
+        "sampled_labels": 2 ** int(math.log2(min(len(positives), len(negatives)))),
+    }
+
+
+def _sample_rows(is_member: Mask) -> Indices:
+    """Return the account rows of at most `CLASS_SAMPLE_SIZE` members, in random order."""
+    generator = np.random.default_rng(0)
+    share = min(2 * CLASS_SAMPLE_SIZE / np.count_nonzero(is_member), 1)
+    if share < MAX_PROBED_SHARE:
+        rows = generator.choice(len(is_member), int(share * len(is_member)), replace=False)
+        return rows[is_member[rows]][:CLASS_SAMPLE_SIZE]
+    return generator.permutation(np.flatnonzero(is_member))[:CLASS_SAMPLE_SIZE]
+
+
+def _describe_accounts(graph: Graph, rows: Indices, is_rare: Mask) -> Floats:
+    """Return one row of standardized covariates for each of the account `rows`.
+
+    `is_rare` marks the accounts of the smaller class, whose share among the partners is one.
+    """
+    nodes, columns = graph.account_nodes[rows], []
+    for direction in DIRECTIONS:
+        columns.append(describe_endpoints(graph, nodes, np.full_like(nodes, NO_ROW), direction))
+        found = graph.sample_transfers(nodes, direction, 4 * FANOUT, 0, ())
+        src, dst = found.transfers.src, found.transfers.dst
+        partner_rows = graph.account_rows[dst if direction == "outgoing" else src]
+        is_counted = (partner_rows >= 0) & is_rare[partner_rows] & (src != dst)
+        counts = np.diff(np.append(0, is_counted.cumsum())[found.offsets])
+        columns.append(np.sqrt(counts / (np.diff(found.offsets) + 1)))
+    covariates = np.column_stack(columns)
+    return np.asarray((covariates - covariates.mean(axis=0)) / (covariates.std(axis=0) + 1e-6))
+
+
+def _measure_separation(covariates: Floats, is_rare: Mask) -> float:
+    """Return 2 AUROC - 1 of a cross-validated ridge regression: 0 by chance, 1 at best."""
+    folds = np.arange(len(is_rare)) % FOLD_COUNT
+    penalty = len(is_rare) * np.eye(covariates.shape[1])
+    separations = []
+    for fold in range(FOLD_COUNT):
+        training, targets = covariates[folds != fold], is_rare[folds != fold]
+        weights = np.linalg.solve(
+            training.T @ training + penalty, (targets - targets.mean()) @ training
+        )
+        scores, is_tested_rare = covariates[folds == fold] @ weights, is_rare[folds == fold]
+        separations.append(np.sign(scores[is_tested_rare, None] - scores[~is_tested_rare]).mean())
+    return float(np.mean(separations))

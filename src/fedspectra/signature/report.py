@@ -1,0 +1,58 @@
+"""The report of a snapshot, which continues the report of the snapshot before it."""
+
+from msgspec.structs import replace
+
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import APPEND_SOURCE, Evidence
+from fedspectra.protocol.signature import ScoreReport
+from fedspectra.signature.appended import add_appended_rows
+from fedspectra.signature.compute import VolumeOrigin, compute_signature
+
+WINDOW_INTERVAL = 12
+"""Snapshots between two signatures of a stream's window: an hour, at one part every 5 minutes."""
+LARGE_APPEND_SHARE = 0.02
+"""An append with this share of the rows changes the window enough to describe it at once."""
+
+
+def create_snapshot_report(
+    snapshot: Graph,
+    previous: Graph | None,
+    earlier: ScoreReport | None,
+    volume_origin: VolumeOrigin,
+    counted_window: int | None,
+) -> ScoreReport:
+    """Return the report of `snapshot`.
+
+    Args:
+        previous: The snapshot that a full window is compared with.
+        earlier: The report of the snapshot before, if there is one.
+        counted_window: The number of the last snapshot whose window statistics are known to have
+            counted in a round. Until the next ones are due, an append leaves them out.
+    """
+    new_row_count = snapshot.transfer_count - snapshot.new_row_start
+    includes_window = (
+        counted_window is None
+        or snapshot.snapshot >= counted_window + WINDOW_INTERVAL
+        or new_row_count >= LARGE_APPEND_SHARE * snapshot.transfer_count
+    )
+    report = ScoreReport(
+        graph_version=snapshot.version,
+        snapshot=snapshot.snapshot,
+        snapshot_id=snapshot.snapshot_id,
+        scores=compute_signature(
+            snapshot, previous, volume_origin=volume_origin, includes_window=includes_window
+        ),
+    )
+    if earlier is None or not snapshot.new_row_start:
+        return report
+    if not new_row_count:
+        # It changed only accounts or labels, so its window must not count as a new one.
+        is_export = "relative_volume" in earlier.scores
+        scores = earlier.scores | report.scores if is_export else report.scores
+        return replace(
+            earlier, graph_version=snapshot.version, snapshot=snapshot.snapshot, scores=scores
+        )
+    if snapshot.time_kind in ("instant", "date"):
+        return report
+    evidence = add_appended_rows(earlier.evidence.get(APPEND_SOURCE, Evidence()), snapshot)
+    return replace(report, evidence={APPEND_SOURCE: evidence})

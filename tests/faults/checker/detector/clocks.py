@@ -1,0 +1,62 @@
+"""The section "Clocks" of docs/weighting.md."""
+
+import statistics
+from dataclasses import dataclass, field
+
+from tests.faults.checker.detector.evidence import clip_value
+
+FAULTY, HEALTHY = [2, 0, 1], [-6, 0, 0]
+
+
+@dataclass
+class Clock:
+    reported_at: int
+    delivered_at: int
+    pauses: list[int] = field(default_factory=list)
+    longest_pause: int = 0
+    feed: dict = field(default_factory=dict)
+    has_delivered: bool = False
+    offset: int | None = None
+    is_shifted: bool = False
+
+    def observe_feed(
+        self, feed: dict, has_delivered: bool, now: int, interval: dict
+    ) -> dict | None:
+        """Return `interval` with the report's weight and scores, or None if it is no evidence."""
+        pause, absence = now - self.delivered_at, now - self.reported_at
+        self.feed, self.has_delivered, self.reported_at = feed, has_delivered, now
+        period = statistics.median_low(self.pauses) if len(self.pauses) >= 2 else 3600
+        if has_delivered or feed.get("max_pause") is None:
+            self.delivered_at = now
+            self.pauses = [each for each in (*self.pauses, pause) if each][-5:]
+            self.longest_pause = max(self.longest_pause - pause // 24, pause)
+            if self.is_shifted:
+                return interval | {"scores": {"feed_age": HEALTHY, "clock_offset": FAULTY}}
+            scores = {"feed_age": HEALTHY, "clock_offset": HEALTHY}
+            return interval | {"scores": scores, "weight": max(min(pause, period) / 300, 1)}
+        routine = max(feed["max_pause"], self.longest_pause * (feed.get("latest_time") is None))
+        if (overdue := min(pause - period - routine, absence, 3600)) <= 0:
+            return None
+        end_time = interval["end_time"] and interval["end_time"] + pause
+        return interval | {
+            "scores": {"feed_age": FAULTY},
+            "weight": overdue / 300,
+            "end_time": end_time,
+        }
+
+    def read_time(self) -> int | None:
+        if self.is_shifted or None in (self.feed.get("latest_time"), self.offset):
+            return None
+        return self.feed["latest_time"] - self.offset
+
+    def align_offset(self, now: int) -> None:
+        if not self.has_delivered or self.feed.get("latest_time") is None:
+            return
+        if self.offset is None:
+            self.offset = self.feed["latest_time"] - now
+            return
+        shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
+        is_explained = abs(jump) >= 5400 and abs(shift - jump) < 2700
+        self.is_shifted = abs(shift) >= 5400 and (self.is_shifted or is_explained)
+        if not self.is_shifted and abs(shift) > 900:
+            self.offset += clip_value(shift, -60, 60)

@@ -1,0 +1,178 @@
+"""The sections "Evidence" and "Incidents" of docs/weighting.md."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from tests.faults.checker.detector.specification import STATISTICS
+
+KINDS = "swapped amount_scale time_shift duplicate phantom drop stale features labels"
+
+
+class Finding(NamedTuple):
+    name: str
+    kind: str
+    level: float
+    trust: float
+    is_alarmed: bool
+    rate: float
+    is_recovering: bool = False
+    started_at: int | None = None
+
+
+class Round(NamedTuple):
+    factor: float
+    common_modes: dict[str, float]
+
+
+@dataclass
+class Accumulator:
+    first_snapshot: int
+    started_at: int | None
+    total: float = 0
+    rate_sum: float = 0
+    rate_weight: float = 0
+    rate: float = 0
+    is_alarmed: bool = False
+    recovery: float = 0
+    recovered_at: int | None = None
+
+
+@dataclass
+class Incident:
+    kind: str
+    rate: float
+    names: set[str]
+    started_at: int | None
+    ended_at: int | None = None
+    is_accepted: bool = False
+
+
+def clip_value(value: float, low: float, high: float) -> float:
+    return min(max(value, low), high)
+
+
+@dataclass
+class EvidenceRecord:
+    """One bank's cursors, accumulators and incidents."""
+
+    cursors: dict[str, tuple] = field(default_factory=dict)
+    data_time: int | None = None
+    accumulators: dict[str, Accumulator] = field(default_factory=dict)
+    recent: dict[str, float] = field(default_factory=dict)
+    incidents: list[Incident] = field(default_factory=list)
+    is_flagged: bool = False
+
+    def count_intervals(self, source: str, evidence: dict) -> list[dict]:
+        """Return the intervals that follow the cursor, and move it."""
+        intervals, start = evidence["intervals"], 0
+        token, time = self.cursors.get(source, (None, None))
+        if source in self.cursors:
+            tokens = [evidence.get("previous_token")] + [each["token"] for each in intervals]
+            start = tokens.index(token) if token in tokens else _find_by_time(intervals, time)
+        end_time = intervals[-1].get("end_time")
+        if intervals[start:] or (end_time or 0) >= (time or 0):
+            self.cursors[source] = intervals[-1]["token"], end_time
+        return intervals[start:]
+
+    def add_interval(self, source: str, interval: dict, current: Round, others: list) -> None:
+        ended_at, scores = None, interval.get("scores", {})
+        for name, statistic in sorted(STATISTICS.items()):
+            accumulator = self.accumulators.get(name)
+            is_alarmed = accumulator and accumulator.is_alarmed
+            if statistic.source != source or (name not in scores and is_alarmed is not False):
+                continue
+            z, error, rate = [*scores.get(name, ()), 0, 0, 0][:3]
+            if name in scores and "common" in statistic.marks:
+                self.recent[name] = round((self.recent.get(name, 0) + z) / 2, 3)
+                if current.common_modes.get(name) and not is_alarmed:
+                    z = (1 - current.common_modes[name]) * min(z, statistic.max_deviation)
+            accumulator = accumulator or Accumulator(
+                interval["snapshot"], interval.get("start_time")
+            )
+            self.accumulators[name] = accumulator
+            _add_score(accumulator, statistic, current.factor, interval, (z, error, rate))
+            if accumulator.total <= 0:
+                del self.accumulators[name]
+            elif accumulator.recovery >= statistic.closing_slots:
+                ended_at = self.accumulators.pop(name).recovered_at
+        for finding in self.list_findings(current):
+            self.accumulators[finding.name].is_alarmed |= finding.level >= 1
+        ended_at = interval.get("end_time") if ended_at is None else ended_at
+        self.update_incident(self.list_findings(current) + others, ended_at)
+
+    def list_findings(self, current: Round) -> list[Finding]:
+        ratios = {
+            name: each.total / (STATISTICS[name].threshold * current.factor)
+            for name, each in self.accumulators.items()
+        }
+        findings = []
+        for name, each in sorted(self.accumulators.items()):
+            statistic, level = STATISTICS[name], ratios[name]
+            if "supporting" in statistic.marks:
+                trust, level = (
+                    clip_value(1.5 - level / statistic.half_trust_level, 0.5, 1),
+                    level / 2,
+                )
+            else:
+                supports = [
+                    min(ratio, 1)
+                    for other, ratio in ratios.items()
+                    if "supporting" in STATISTICS[other].marks
+                    and STATISTICS[other].kind == statistic.kind
+                ]
+                level /= 1 - max(supports, default=0) / 2
+                trust = clip_value(1.5 - level / statistic.half_trust_level, 0.25, 1)
+            details = each.is_alarmed, round(each.rate, 3), each.recovery > 0, each.started_at
+            findings.append(Finding(name, statistic.kind, level, trust, *details))
+        return findings
+
+    def update_incident(self, findings: list[Finding], ended_at: int | None) -> None:
+        alarms = [finding for finding in findings if finding.is_alarmed]
+        was_flagged, self.is_flagged = self.is_flagged, bool(alarms)
+        if not alarms:
+            if was_flagged:
+                self.incidents[-1].ended_at = ended_at
+            return
+        largest_rate = max(alarm.rate for alarm in alarms)
+        causes = [alarm for alarm in alarms if alarm.rate >= 0.4 * largest_rate]
+        cause = min(causes, key=lambda alarm: (KINDS.index(alarm.kind), -alarm.rate))
+        if not was_flagged:
+            names = {alarm.name for alarm in alarms}
+            opened = Incident(cause.kind, cause.rate, names, cause.started_at)
+            self.incidents = [*self.incidents, opened][-16:]
+            return
+        incident = self.incidents[-1]
+        if (
+            new_names := {alarm.name for alarm in alarms if not alarm.is_recovering}
+            - incident.names
+        ):
+            incident.kind, incident.names = cause.kind, incident.names | new_names
+        if cause.kind == incident.kind and not cause.is_recovering:
+            incident.rate = cause.rate
+
+
+def _find_by_time(intervals: list[dict], time: int | None) -> int:
+    for index, interval in enumerate(intervals):
+        if None in (time, interval.get("end_time")):
+            return len(intervals) - 1
+        if interval["end_time"] > time:
+            return index
+    return len(intervals)
+
+
+def _add_score(accumulator: Accumulator, statistic, factor: float, interval: dict, score) -> None:
+    (z, error, rate), weight = score, interval.get("weight", 1)
+    limit = statistic.max_deviation
+    step = weight * (clip_value(z, -limit, limit) - statistic.drift)
+    if not accumulator.recovery:
+        accumulator.recovered_at = interval.get("start_time")
+    if accumulator.is_alarmed:
+        expected = min(accumulator.rate / error, 4) if error and accumulator.rate else 4
+        gain = clip_value(expected * (expected / 2 - z) / 2, -3, 1)
+        step, accumulator.recovery = max(step, 0), max(accumulator.recovery + weight * gain, 0)
+    ceiling = statistic.threshold * factor * (1 if "supporting" in statistic.marks else 4)
+    accumulator.total = min(accumulator.total + step, ceiling)
+    accumulator.rate_sum += weight / (error or 1) * (rate or min(z * error, 1))
+    accumulator.rate_weight += weight / (error or 1)
+    if accumulator.total > 0 and not accumulator.recovery:
+        accumulator.rate = max(accumulator.rate_sum / accumulator.rate_weight, 0)

@@ -1,0 +1,141 @@
+"""The sections "A window's finding" and "Labels and features" of docs/window-tests.md."""
+
+import math
+from dataclasses import dataclass, field
+
+from tests.faults.checker.detector.evidence import Finding
+from tests.faults.checker.detector.reference import NAMES
+from tests.faults.checker.detector.specification import TESTS
+
+ACCOUNT_KINDS = {
+    "label_separation": "labels",
+    "label_odds": "labels",
+    "zero_features": "features",
+    "constant_features": "features",
+}
+
+
+@dataclass
+class Window:
+    latest: dict = field(default_factory=dict)
+    snapshot_id: str = ""
+    history: list[dict] = field(default_factory=list)
+    export_count: int = 0
+    arrival: int = 0
+    previous_arrival: int = 0
+    kind: str | None = None
+    previous_kind: str | None = None
+    first_snapshot: int = 0
+    is_accepted: bool = False
+    is_superseded: bool = False
+
+    def remove_shift(self, shift) -> dict:
+        pairs = zip(NAMES, shift.tolist(), strict=True)
+        return {
+            name: round(self.latest[name] - each, 4) for name, each in pairs if name in self.latest
+        }
+
+    def accept_latest(self, shift) -> None:
+        self.history = [self.remove_shift(shift)] * (self.export_count > 0)
+        self.kind = self.previous_kind = None
+        self.is_accepted = True
+
+    def archive_latest(self, levels, sizes, shift) -> None:
+        finding = self.create_finding(levels, sizes)
+        if max(levels) < (0.7 if self.history else 1):
+            self.history = [*self.history, self.remove_shift(shift)][-5:]
+        self.previous_kind = finding.kind if finding.is_alarmed else None
+
+    def record_entry(self, entry: dict, version: int) -> None:
+        scores, old = entry["scores"], self.latest
+        if "relative_volume" in scores or not {"stream", "append"} & {*entry.get("evidence", ())}:
+            self.export_count = min(self.export_count + 1, 2)
+        else:
+            self.export_count, self.history = 0, []
+        has_volumes = "relative_volume" in scores.keys() & old.keys()
+        if has_volumes and scores.get("volume_origin") != old.get("volume_origin"):
+            for each in self.history:
+                if "relative_volume" in each:
+                    each["relative_volume"] += scores["relative_volume"] - old["relative_volume"]
+        self.latest, self.snapshot_id = scores, entry["snapshot_id"]
+        self.previous_arrival, self.arrival = self.arrival, version
+        if self.previous_kind is None:
+            self.first_snapshot = entry["snapshot"]
+
+    def create_finding(self, levels, sizes) -> Finding:
+        best = max(range(len(TESTS)), key=levels.__getitem__)
+        top = max(levels[best], 0)
+        candidates = [
+            index
+            for index, test in enumerate(TESTS)
+            if test.kind != "drop" and levels[index] >= 1 and sizes[index] >= 0.75 * sizes[best]
+        ]
+        best = max(candidates, key=levels.__getitem__, default=best)
+        if self.previous_kind or self.is_superseded:
+            limit = 0.7
+        else:
+            limit = 1 if self.export_count > ("time_coverage" in self.latest) else 1.5
+        test, size = TESTS[best], min(max(sizes[best], 0), 100)
+        rate = 1 - math.exp(-size) if test.kind == "drop" else min(math.exp(size) - 1, 1)
+        name, trust = next(iter(test.loadings)), 0.25 if top >= 1 else 1
+        return Finding(name, test.kind, top / limit, trust, top >= limit, round(rate, 3))
+
+    def conclude_round(
+        self, finding: Finding, alarmed_snapshots: list[int], version: int
+    ) -> Finding:
+        """`alarmed_snapshots` has the first snapshot of each alarm of the bank's time slots."""
+        if self.arrival == version and not finding.is_alarmed:
+            self.is_superseded = False
+        if any(not self.kind or each <= self.first_snapshot for each in alarmed_snapshots):
+            self.is_superseded = True
+        if self.is_superseded:
+            finding = finding._replace(level=0, trust=1, is_alarmed=False)
+        self.kind = finding.kind if finding.is_alarmed else None
+        if not self.export_count:
+            self.previous_kind = self.kind
+        return finding
+
+
+@dataclass
+class Accounts:
+    baseline: dict = field(default_factory=dict)
+    alarms: set[str] = field(default_factory=set)
+    accepted: set[str] = field(default_factory=set)
+
+    def accept_alarms(self) -> None:
+        for name in self.alarms:
+            self.baseline.pop(name, None)
+        self.accepted, self.alarms = self.accepted | self.alarms, set()
+
+    def assess_scores(self, scores: dict, references: dict) -> list[Finding]:
+        """`references` has the center and the spread of each statistic."""
+        findings = []
+        for name, kind in ACCOUNT_KINDS.items():
+            level = 0.5
+            if name in scores:
+                pairs = [(self.baseline.get(name, math.nan), 0)]
+                if name != "constant_features" and name not in self.accepted:
+                    pairs.append(references[name])
+                levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
+                level = max(levels, default=0)
+            if level < 0.5:
+                self.baseline[name] = scores[name]
+                self.alarms.discard(name)
+            elif level >= 1:
+                self.alarms.add(name)
+            if name in self.alarms:
+                findings.append(Finding(name, kind, max(level, 1), 1, True, 1.0))
+        return findings
+
+
+def _compute_level(name: str, scores: dict, expected: float, spread: float) -> float:
+    x = scores[name]
+    if name == "label_separation":
+        error = 0.85 / math.sqrt(max(scores.get("sampled_labels", 1), 1))
+        change, limit = expected - max(x, 0), max(3.5 * error, expected - 0.1 - 2 * error)
+    elif name == "label_odds":
+        change = min(expected - x if expected > 0 else x - expected, 2 * abs(expected))
+        limit = max(1.5 * abs(expected), 2)
+    else:
+        change, limit = x - expected, max(0.9, 4 * scores.get("constant_features.error", 0))
+    return change / max(limit, 4 * spread)
