@@ -1,15 +1,19 @@
 import numpy as np
+import polars as pl
 import pytest
+from scipy.special import softmax
 
-from fedspectra.learning.intercept import fit_intercept
+from fedspectra.graph.build import build_graph
+from fedspectra.learning.bank_labels import read_bank_labels
+from fedspectra.learning.intercept import estimate_intercept, fit_intercept
+from tests.learning.small_banks import create_frames
 
 
 def fit_shift(account_count, labelled_count):
     """Return the fitted log-odds shift of a bank with 20% fraud whose logits say 2%."""
     logits = np.tile(np.log([0.98, 0.02], dtype=np.float32), (account_count, 1))
-    labels = (np.arange(account_count) % 5 == 0).astype(np.int16)
-    labels[labelled_count:] = -1
-    return float(fit_intercept(logits, labels, np.zeros(2)).diff())
+    counts = labelled_count * np.array([0.8, 0.2])
+    return np.diff(fit_intercept(logits, np.arange(labelled_count), counts)[0])[0]
 
 
 def test_many_labels_correct_the_rate_fully():
@@ -19,3 +23,25 @@ def test_many_labels_correct_the_rate_fully():
 def test_few_labels_correct_it_little_and_none_not_at_all():
     assert 0 < fit_shift(100, 5) < 0.3
     assert fit_shift(100, 0) == 0
+
+
+def compute_unlabelled_scores(training_score, held_out_score, unlabelled_score):
+    """Return calibrated scores at a bank with 10% fraud among the labelled half of its accounts."""
+    accounts, transfers = create_frames(0, account_count=40_000)
+    labels = pl.when(pl.col("account_id") % 2 == 0).then("label")
+    graph = build_graph(accounts.with_columns(label=labels), transfers)
+    is_held_out = graph.node_keys[graph.account_nodes] % 100 < 10
+    scores = np.select(
+        [graph.labels < 0, is_held_out], [unlabelled_score, held_out_score], training_score
+    )
+    logits = np.log(np.stack([1 - scores, scores], axis=1), dtype=np.float32)
+    intercept = estimate_intercept(graph, logits, read_bank_labels(graph, 2))
+    return softmax(logits + intercept, axis=1)[graph.labels < 0, 1]
+
+
+def test_memorized_training_labels_do_not_hide_low_scores():
+    assert compute_unlabelled_scores(0.1, 0.06, 0.06).mean() == pytest.approx(0.1, rel=0.1)
+
+
+def test_unlabelled_accounts_that_differ_from_the_labelled_ones_keep_their_low_scores():
+    assert compute_unlabelled_scores(0.1, 0.1, 0.001).mean() < 0.0015

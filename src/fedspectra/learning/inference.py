@@ -20,7 +20,7 @@ from fedspectra.learning.fused import FusedStages
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.sampling import FANOUT, Nodes
 from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraph
-from fedspectra.learning.intercept import fit_intercept
+from fedspectra.learning.intercept import estimate_intercept
 from fedspectra.learning.labels import AccountRows, count_other_labels
 from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.network import DefaultNetwork, NetworkShape
@@ -103,7 +103,7 @@ def predict_scores(
             f"accounts, first to {graph.read_account_ids()[int(rows[0])]!r}. Check the network for "
             "a division by 0 or an overflow."
         )
-    intercept = fit_intercept(scores, labels.targets, labels.pending_counts).numpy()
+    intercept = estimate_intercept(graph, scores, labels)
     run_in_parallel(_convert_logits, len(scores), intercept, scores)
     return scores
 

@@ -7,29 +7,57 @@ The bank's labels measure that residual, and a Gaussian prior shrinks it where t
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
+
+from fedspectra.graph.version import Graph
+from fedspectra.learning.bank_labels import BankLabels
+from fedspectra.learning.labels import AccountRows, group_labelled_accounts
 
 _PRIOR_PRECISION = 8.0
 """Per class. With two classes, the log-odds get a standard deviation of 0.5."""
-_MAX_SAMPLE_SIZE = 1 << 17
+_MAX_STANDARD_ERROR_COUNT = 2.0
+_MAX_SAMPLE_SIZE = 1 << 18
 _NEWTON_STEP_COUNT = 12
+
+Floats = NDArray[np.float32]
+
+
+def estimate_intercept(graph: Graph, logits: Floats, labels: BankLabels) -> Floats:
+    """Return the shift of each column of [account, class] `logits` that calibrates them.
+
+    The model has memorized static training labels, so those accounts are left out. The unlabelled
+    ones are assumed to have the class shares of the labelled ones, as far as the held-out labels
+    do not contradict that.
+    """
+    total = max(labels.target_counts.sum(), 1)
+    shares, pending_shares = labels.target_counts / total, labels.pending_counts / total
+    if pending_shares[1:].sum() >= shares[1:].sum():
+        rows = np.flatnonzero(labels.targets >= 0)
+        return fit_intercept(logits, rows, len(rows) * (shares + pending_shares))[0]
+    _, class_rows = group_labelled_accounts(graph, labels.targets, len(shares))
+    rows, unlabelled = np.concatenate(class_rows), np.flatnonzero(labels.inputs < 0)
+    counts = [len(each) for each in class_rows] + len(rows) * pending_shares
+    held_out, errors = fit_intercept(logits, rows, counts)
+    counts += len(unlabelled) * (shares + pending_shares)
+    assumed, _ = fit_intercept(logits, np.append(rows, unlabelled), counts)
+    margins = _MAX_STANDARD_ERROR_COUNT * errors
+    return np.asarray(assumed.clip(held_out - margins, held_out + margins), np.float32)
 
 
 def fit_intercept(
-    logits: NDArray[np.float32], labels: NDArray[np.int16], pending_counts: NDArray[np.float64]
-) -> Tensor:
-    """Return the most probable shift of each column of [account, class] `logits`.
+    logits: Floats, rows: AccountRows, class_counts: NDArray[np.float64]
+) -> tuple[Floats, Floats]:
+    """Return the most probable shift of each class and its standard error.
 
-    The accounts with `labels` from 0 up are expected to have the class counts of those labels plus
-    `pending_counts`.
+    The evidence is that the accounts `rows` of [account, class] `logits` have `class_counts`.
     """
-    rows, class_count = np.flatnonzero(labels >= 0), logits.shape[1]
-    if len(rows) > _MAX_SAMPLE_SIZE:
-        pending_counts = pending_counts * _MAX_SAMPLE_SIZE / len(rows)
+    weight = max(len(rows) / _MAX_SAMPLE_SIZE, 1)
+    if weight > 1:
         rows = np.random.default_rng(0).choice(rows, _MAX_SAMPLE_SIZE)
-    sample = torch.from_numpy(logits[rows]).double()
-    counts = torch.from_numpy(np.bincount(labels[rows], minlength=class_count) + pending_counts)
-    intercept = sample.new_zeros(class_count)
+    sample, counts = (
+        torch.from_numpy(logits[rows]).double(),
+        torch.from_numpy(class_counts / weight),
+    )
+    intercept = sample.new_zeros(len(counts))
     for _ in range(_NEWTON_STEP_COUNT):
         probabilities = torch.softmax(sample + intercept, dim=1)
         expected_counts = probabilities.sum(dim=0)
@@ -37,4 +65,6 @@ def fit_intercept(
         gradient = expected_counts - counts + _PRIOR_PRECISION * intercept
         # A full Newton step overshoots where the probabilities are near 0.
         intercept -= torch.linalg.solve(hessian, gradient).clamp(-0.5, 0.5)
-    return intercept.float()
+    # A shift of all classes alike changes no score, so its variance does not count.
+    variances = hessian.inverse().diagonal() - 1 / (_PRIOR_PRECISION * len(counts))
+    return intercept.float().numpy(), variances.clamp(min=0).sqrt().float().numpy()
