@@ -8,6 +8,7 @@ from typing import Any
 
 import polars as pl
 
+from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.client.bank import Client, run_client
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.prediction import fetch_model, score_accounts
@@ -79,12 +80,17 @@ def load_model(run_directory: Path | str, version: int | None = None) -> ModelVe
     layout = RunLayout(Path(run_directory))
     if version is None:
         version = max(layout.list_versions(), default=0)
-    manifest = _read_manifest(layout, version)
-    model_path = layout.get_model_path(version)
-    content = model_path.read_bytes()
-    if compute_digest(content) != manifest.model_digest:
-        raise VerificationError(f"{model_path} does not match its manifest's model_digest.")
-    return ModelVersion(version, manifest.policy, decode_tensors(content), entry=None)
+    policy, recent = _read_manifest(layout, version).policy, []
+    for number in list_averaged_versions(version):
+        manifest, model_path = _read_manifest(layout, number), layout.get_model_path(number)
+        content = model_path.read_bytes()
+        if compute_digest(content) != manifest.model_digest:
+            raise VerificationError(f"{model_path} does not match its manifest's model_digest.")
+        recent.append(decode_tensors(content))
+        if manifest.origin != "training" or not layout.get_model_path(number - 1).exists():
+            break
+    average = average_parameters(recent)
+    return ModelVersion(version, policy, recent[0], entry=None, averaged_parameters=average)
 
 
 def verify_manifest(run_directory: Path | str, version: int) -> Manifest:

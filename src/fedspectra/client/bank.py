@@ -82,7 +82,9 @@ class Client:
                 )
             if self.config.metrics_port is not None:
                 stack.enter_context(self.metrics.serve_metrics(self.config.metrics_port))
-            participant = Participant(self.config.kit_directory, self.config.state_directory)
+            participant = Participant(
+                self.config.kit_directory, self.config.state_directory, averages_versions=True
+            )
             self.metrics.last_contact.set_function(lambda: participant.last_contact_at or 0)
             self._model_version = load_model_version(self.config.state_directory)
             with unwrap_exception_group():

@@ -22,15 +22,17 @@ class _Record(Message, frozen=True, kw_only=True):
     metadata: bytes
     """The `ModelVersion` without its parameters."""
     parameters: bytes
+    averaged: bytes
     checksum: Digest
 
 
 def save_model_version(state_directory: Path, model_version: ModelVersion) -> None:
     """Replace the saved version durably with `model_version`, which the caller has verified."""
-    metadata = msgspec.msgpack.encode(replace(model_version, parameters={}))
+    metadata = msgspec.msgpack.encode(replace(model_version, parameters={}, averaged_parameters={}))
     parameters = encode_tensors(model_version.parameters)
-    checksum = compute_digest(metadata + parameters)
-    record = _Record(metadata=metadata, parameters=parameters, checksum=checksum)
+    averaged = encode_tensors(model_version.averaged_parameters)
+    checksum = compute_digest(metadata + parameters + averaged)
+    record = _Record(metadata=metadata, parameters=parameters, averaged=averaged, checksum=checksum)
     write_atomically(state_directory / _FILE_NAME, msgspec.msgpack.encode(record))
 
 
@@ -39,7 +41,7 @@ def load_model_version(state_directory: Path) -> ModelVersion | None:
     path = state_directory / _FILE_NAME
     try:
         record = msgspec.msgpack.decode(path.read_bytes(), type=_Record)
-        if record.checksum != compute_digest(record.metadata + record.parameters):
+        if record.checksum != compute_digest(record.metadata + record.parameters + record.averaged):
             raise msgspec.DecodeError("checksum mismatch")
         model_version = msgspec.msgpack.decode(record.metadata, type=ModelVersion)
     except FileNotFoundError:
@@ -47,4 +49,8 @@ def load_model_version(state_directory: Path) -> ModelVersion | None:
     except msgspec.DecodeError as error:
         logger.warning("%s is damaged (%s); continuing without the saved model", path, error)
         return None
-    return replace(model_version, parameters=decode_tensors(record.parameters))
+    return replace(
+        model_version,
+        parameters=decode_tensors(record.parameters),
+        averaged_parameters=decode_tensors(record.averaged),
+    )

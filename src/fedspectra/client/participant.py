@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NoReturn, Self
 
+from fedspectra.client.averaging import VersionAverager
 from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
 from fedspectra.protocol.base import ClientId, compute_digest
@@ -35,9 +36,13 @@ class Participant:
             await participant.run(produce_update)
     """
 
-    def __init__(self, kit_directory: Path, state_directory: Path) -> None:
+    def __init__(
+        self, kit_directory: Path, state_directory: Path, *, averages_versions: bool = False
+    ) -> None:
+        """With `averages_versions`, each version that it returns has `averaged_parameters`."""
         self._transport = Transport(kit_directory)
         self._versions = VersionClient(self._transport, kit_directory)
+        self._averager = VersionAverager(self._versions) if averages_versions else None
         self._outbox = Outbox(state_directory)
         self.client_id: ClientId = self._transport.kit.name
 
@@ -60,7 +65,7 @@ class Participant:
         self, version: int | None = None, timeout: float | None = _FETCH_TIMEOUT
     ) -> ModelVersion:
         """Return `version`, or the latest version if it is None."""
-        return (await self._versions.download_version(version, timeout)).model_version
+        return await self._add_average(await self._versions.download_version(version, timeout))
 
     async def run(
         self,
@@ -83,17 +88,23 @@ class Participant:
                         "only the first update. Stop all clients but one.",
                         self.client_id,
                     )
+                model_version = await self._add_average(download)
                 if observe_version:
-                    observe_version(download.model_version)
+                    observe_version(model_version)
                 if (start_delay := download.round_starts_at - time.monotonic()) > 0:
                     await asyncio.sleep(start_delay)
-                record = self._create_record(download, await produce_update(download.model_version))
+                record = self._create_record(download, await produce_update(model_version))
                 try:
                     await asyncio.to_thread(self._outbox.save, record)
                 except StorageError as error:
                     # After a restart the bank would train again, and only one update would count.
                     logger.warning("%s: %s; sending it unsaved", self.client_id, error)
                 download = await self._deliver_update(record, download.needs_admission)
+
+    async def _add_average(self, download: Download) -> ModelVersion:
+        if self._averager is None:
+            return download.model_version
+        return await self._averager.add_average(download)
 
     async def _resume(self) -> Download:
         """Deliver the saved update, if there is one, and return the version to train on."""

@@ -25,7 +25,9 @@ def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersio
     """Download and verify `version`, or the latest version if it is None."""
 
     async def fetch_version() -> ModelVersion:
-        async with Participant(config.kit_directory, config.state_directory) as participant:
+        async with Participant(
+            config.kit_directory, config.state_directory, averages_versions=True
+        ) as participant:
             return await participant.fetch_version(version, _FETCH_TIMEOUT)
 
     return asyncio.run(fetch_version())
@@ -44,7 +46,8 @@ def score_accounts(
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
         stored = open_example_store(state_directory).load_examples() if state_directory else None
         examples = exclude_incidents(stored, model_version)
-        parameters = adapt_parameters(graph, model_version.parameters, model, training, examples)
+        shared = model_version.averaged_parameters or model_version.parameters
+        parameters = adapt_parameters(graph, shared, model, training, examples)
         probabilities = predict_scores(graph, parameters, model, state_directory, examples)
     scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
     columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}

@@ -22,6 +22,8 @@ class ModelVersion:
     members: Members = field(default_factory=dict)
     disagreements: tuple[Disagreement, ...] = ()
     """Where the bank's counts differ from its counterparties', while it is flagged."""
+    averaged_parameters: Tensors = field(default_factory=dict)
+    """The mean of `parameters` and those of the versions just before. Scores use it, if present."""
 
 
 @dataclass(frozen=True)

@@ -138,6 +138,8 @@ async def _train_clients(
     final_version = int(final_version_path.read_text())
     model_versions = []
     for config in (client.config for client in clients):
-        async with Participant(config.kit_directory, config.state_directory) as participant:
+        async with Participant(
+            config.kit_directory, config.state_directory, averages_versions=True
+        ) as participant:
             model_versions.append(await participant.fetch_version(final_version, timeout=None))
     return model_versions

@@ -1,0 +1,59 @@
+"""The mean of recent model versions, which scores use so that alerts do not change every round."""
+
+import logging
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from fedspectra.client.downloads import Download, VersionClient
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.tensors import Tensors
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.protocol.wire import RejectedError
+
+logger = logging.getLogger(__name__)
+
+_MAX_VERSION_COUNT = 8
+_FETCH_TIMEOUT = 5.0
+
+
+def list_averaged_versions(version: int) -> range:
+    """Return the versions that the scores of `version` average, newest first.
+
+    They are at most the latest fifth, since early versions improve quickly. The caller stops after
+    a version whose origin is not `training`, so that a rollback takes full effect at once.
+    """
+    return range(version, version - min(max(version // 5, 1), _MAX_VERSION_COUNT), -1)
+
+
+def average_parameters(versions: Sequence[Tensors]) -> Tensors:
+    """Return the mean of each tensor over one or more `versions`."""
+    return {
+        name: np.asarray(np.mean([each[name] for each in versions], axis=0)) for name in versions[0]
+    }
+
+
+class VersionAverager:
+    """Keeps the recent versions that a bank has received, and downloads those that it missed."""
+
+    def __init__(self, versions: VersionClient) -> None:
+        self._versions = versions
+        self._downloads: dict[int, Download] = {}
+
+    async def add_average(self, latest: Download) -> ModelVersion:
+        """Return the version of `latest` with its `averaged_parameters`."""
+        known, recent = self._downloads | {latest.model_version.version: latest}, {}
+        for version in list_averaged_versions(latest.model_version.version):
+            try:
+                recent[version] = known.get(version) or await self._versions.download_version(
+                    version, _FETCH_TIMEOUT
+                )
+            except (RejectedError, UnavailableError) as error:
+                logger.warning("Scores average only the versions after %d: %s", version, error)
+                break
+            if recent[version].known.header.origin != "training":
+                break
+        self._downloads = recent
+        average = average_parameters([each.model_version.parameters for each in recent.values()])
+        return replace(latest.model_version, averaged_parameters=average)
