@@ -21,6 +21,7 @@ ODD_PARTS = {
     "steps": ROWS.with_columns(timestamp=pl.col("src")),
     "compact_dates": ROWS.with_columns(timestamp=pl.col("src") + 20240101),
     "padded_ids": ROWS.with_columns(pl.col("dst").cast(pl.String).str.zfill(5)),
+    "total": ROWS.with_columns(pl.col("src").cast(pl.String).replace("9", "Total")),
     "statement": pl.concat([ROWS, ROWS.with_columns(-pl.col("amount"), src="dst", dst="src")]),
 }
 

@@ -168,3 +168,11 @@ def test_statement_rows_with_external_counterparties_are_refused(bank):
     rows.write_parquet(min(bank.source.transfers.iterdir()))
     with pytest.raises(InputError, match=r"50% of the amounts are negative.*--negative-amounts"):
         bank.ingest()
+
+
+def test_empty_endpoint_column_is_not_cash(bank):
+    pl.DataFrame({"src": range(40), "dst": None}).write_parquet(
+        min(bank.source.transfers.iterdir())
+    )
+    with pytest.raises(InputError, match="the dst column is empty"):
+        bank.ingest()

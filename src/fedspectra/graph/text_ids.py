@@ -7,6 +7,7 @@ from fedspectra.graph.compute import compile_inline_kernel, compile_kernel, mix_
 
 _MINUS = ord("-")
 _ZERO = ord("0")
+_UPPER_Z = ord("Z")
 _POINT = ord(".")
 _MAX_DIGIT_COUNT = 19
 
@@ -41,13 +42,16 @@ def encode_text_range(
 ) -> None:
     """Fill `codes[start:stop]`. Id i is the UTF-8 `characters[offsets[i]:offsets[i + 1]]`."""
     folded = np.empty(_MAX_PRINTED_IBAN_LENGTH, np.uint8)
+    text, may_fold = characters[offsets[start] : offsets[stop]], False
+    for index in range(len(text)):
+        may_fold |= (text[index] < _ZERO) | (text[index] > _UPPER_Z)
     for index in range(start, stop):
         first, end = offsets[index], offsets[index + 1]
         is_integer, code = _parse_integer(characters, first, end)
         if is_integer:
             codes[index] = code
             continue
-        length = _fold_iban_or_uuid(characters, first, end, folded)
+        length = _fold_iban_or_uuid(characters, first, end, folded) if may_fold else 0
         if length:
             codes[index] = _hash_text(folded, 0, length)
         else:

@@ -102,6 +102,7 @@ def test_other_encoding_is_refused_until_it_is_named(tmp_path, encoding):
         ("src,dst,timestamp\n1,2,01/02/2024\n", r"'01/02/2024' is ambiguous.*--date-order"),
         ("src,dst,timestamp\n1,2,2024-02-30\n", r"'2024-02-30' is not a valid date"),
         ("src,dst,timestamp\n1,2,13/01/2024\n1,2,01/13/2024\n", r"is not a valid date"),
+        ("src,dst,amount\n1,2,3\nTotal,,3\n", r"'Total' is a total row"),
         ("", r"the file is empty"),
     ],
 )

@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.problems import EndpointError
-from fedspectra.graph.tables import TableOptions
+from fedspectra.graph.tables.conversion import CASH_PREFIX
 from fedspectra.graph.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
+from fedspectra.graph.tables.table import Table
 
 _SAMPLE_SIZE = 128
 _SAMPLE_SIZE_IN_GROUP = 8
@@ -25,13 +26,19 @@ _SHAPE_LIMIT = 4
 class EndpointChecker:
     """Refuses transfers that load but would give a wrong graph with the accounts of `builder`."""
 
-    def __init__(self, builder: SnapshotBuilder, options: TableOptions) -> None:
-        self._builder, self._options = builder, options
+    def __init__(self, builder: SnapshotBuilder, table: Table) -> None:
+        self._builder, self._options = builder, table.options
+        self._is_one_file = len(table.parts) == 1
 
     def check_transfers(self, transfers: pl.DataFrame, origin: str) -> None:
         """Raise `EndpointError` for misspelled account ids, or for rows of statements."""
         sample = _sample_rows(transfers, [len(transfers)], _SAMPLE_SIZE)
         for role in ("src", "dst"):
+            is_cash = sample[role].cast(pl.String).str.starts_with(CASH_PREFIX)
+            if self._is_one_file and len(sample) >= _MIN_ROW_COUNT and is_cash.all():
+                raise EndpointError(
+                    f"{origin}: the {role} column is empty. Map another with --column."
+                )
             misspelled = self._find_misspelled(sample[role])
             if len(misspelled) >= max(_MIN_ROW_COUNT, _MIN_SHARE * len(sample)):
                 raise EndpointError(

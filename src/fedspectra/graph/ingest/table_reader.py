@@ -49,7 +49,7 @@ class TableReader:
         added = change.added
         self._groups = [*group_parts(added)] if name == "transfers" else [[part] for part in added]
         self._formats = SharedFormats((part.path, part.formats) for part in change.kept)
-        self._endpoints = EndpointChecker(builder, plan.source)
+        self._endpoints = EndpointChecker(builder, table)
         self._added: list[IngestedPart] = []
         self._is_builder_valid = True
 

@@ -16,7 +16,7 @@ from fedspectra.graph.tables.features import (
 from fedspectra.graph.tables.identifiers import (
     convert_account_ids,
     convert_references,
-    reject_total_row,
+    reject_total_rows,
 )
 from fedspectra.graph.tables.labels import convert_labels
 from fedspectra.graph.tables.numbers import convert_numbers, learn_decimal_separator
@@ -26,9 +26,10 @@ from fedspectra.graph.tables.row_kinds import (
     reject_change_rows,
     reject_double_entries,
 )
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, BANK_ROLES, TableOptions
+from fedspectra.graph.tables.source import ACCOUNT_ROLES, BANK_ROLES, REQUIRED_ROLES, TableOptions
 from fedspectra.graph.tables.timestamps import convert_timestamps
 
+CASH_PREFIX = "cash:"
 _FORMAT_SAMPLE_SIZE = 1000
 _PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")
 """Some part files of a table may lack these."""
@@ -62,6 +63,7 @@ class Converter:
         """Return the canonical frame, and record in `context` the formats that `batch` has."""
         roles = (role for role in self.roles if role not in _PARTIAL_ROLES)
         context.set_format("columns", ", ".join(roles))
+        self.reject_total_rows(batch, [len(batch) - 1], context)
         # An unambiguous column determines the decimal separator for the others.
         for column in self.number_columns:
             if context.get_format("decimal_separator") is None:
@@ -69,12 +71,18 @@ class Converter:
         convert = self._convert_transfers if "src" in self.roles else self._convert_accounts
         return convert(batch, context)
 
+    def reject_total_rows(
+        self, batch: pl.DataFrame, last_rows: Sequence[int], context: FileContext
+    ) -> None:
+        """Refuse "Total" as an id in the `last_rows` of the files that `batch` comes from."""
+        for role in self.roles.keys() & {*REQUIRED_ROLES, "transfer_id"}:
+            reject_total_rows(batch[self.roles[role]], last_rows, context)
+
     def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         if self._features is None:
             columns, options = self.number_columns, context.options
             self._features = plan_features(self._header, columns, batch, options)
         raw_ids = batch[self.roles["account_id"]]
-        reject_total_row(raw_ids, context)
         if "label" in self.roles:
             labels = convert_labels(batch[self.roles["label"]], context)
         else:
@@ -135,5 +143,5 @@ def _fill_cash_ids(ids: pl.Series, other_ids: pl.Series) -> pl.Series:
     if not ids.has_nulls():
         return ids
     rows = ids.is_null().arg_true()
-    cash_ids = "cash:" + pl.Series(encode_ids(other_ids.gather(rows))).cast(pl.String)
+    cash_ids = CASH_PREFIX + pl.Series(encode_ids(other_ids.gather(rows))).cast(pl.String)
     return ids.cast(pl.String).clone().scatter(rows, cash_ids)

@@ -1,5 +1,8 @@
 """Converts id columns without changing any id."""
 
+import re
+from collections.abc import Iterable
+
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -14,7 +17,7 @@ _REFORMATTED_NUMBER = (
     r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
 )
 _JVM_DOUBLE = r"^-?[1-9]\.\d+E\d+$"
-_TOTAL_ROW = r"(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*$"
+_TOTAL_ROW = re.compile(r"(?i)\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*")
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
 )
@@ -58,10 +61,14 @@ def convert_references(values: pl.Series, context: FileContext) -> pl.Series:
     return ids
 
 
-def reject_total_row(values: pl.Series, context: FileContext) -> None:
-    """Refuse a spreadsheet's last row, which would be read as one more account."""
-    if context.separator is not None and values.tail(1).str.contains(_TOTAL_ROW).any():
-        context.reject_values(values, values == values[-1], "is a total row. Remove the row.")
+def reject_total_rows(values: pl.Series, last_rows: Iterable[int], context: FileContext) -> None:
+    """Refuse a spreadsheet's total in one of `last_rows`, which would be read as one more row."""
+    if context.separator is not None:
+        for row in last_rows:
+            if row >= 0 and _TOTAL_ROW.fullmatch(values[row] or ""):
+                context.reject_values(
+                    values, values == values[row], "is a total row. Remove the row."
+                )
 
 
 def _has_plain_characters(text: pa.LargeStringArray) -> bool:
@@ -108,7 +115,9 @@ def _infer_ids(text: pl.Series, context: FileContext) -> pl.Series:
 
 def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
     is_plain = _has_plain_characters(export_values(text))
-    text = text if is_plain else text.str.strip_chars()
+    text = (
+        text if is_plain else text.str.strip_chars_end("\0").str.strip_chars().str.normalize("NFC")
+    )
     if (is_null := text.is_in(MISSING_MARKERS)).any():
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
@@ -122,6 +131,7 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
             )
         # A writer that holds integers as floats adds ".0", which would break the join.
         text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
+        text = text.str.replace_all(r"[\xa0\u202f]", " ")
     return text
 
 

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property, lru_cache, partial
+from itertools import accumulate
 
 import msgspec
 import numpy as np
@@ -93,6 +94,8 @@ class OpenPart:
             frame = frame.with_columns(values.gather(np.arange(len(parts)).repeat(row_counts)))
         for part in parts:
             check_unchanged(part)
+        last_rows = [stop - 1 for stop in accumulate(row_counts)]
+        self.converter.reject_total_rows(frame, last_rows, self.context)
         return self.converter.convert_batch(frame, self.context), row_counts
 
     def _add_partition_columns(self, decode: Decoder, context: FileContext) -> pl.DataFrame:
