@@ -28,9 +28,10 @@ def list_bounds(is_quick: bool) -> list[Bounds]:
         for replica_count, write_count, kinds, fault_count in groups
         for sequence in product(kinds, repeat=fault_count)
     ]
-    # Two restores on 5 replicas have too many states.
-    pairs = (pair for pair in product(FAULT_KINDS, repeat=2) if str(pair).count("restore") == 1)
-    return bounds if is_quick else [Bounds(5, 1, pair) for pair in pairs] + bounds
+    # On 5 replicas, a restore is combined only with the faults that change what a disk proves.
+    pairs = list(product(["restore", "discarding restore"], ["rollback", "empty disk"]))
+    pairs += [pair[::-1] for pair in pairs]
+    return bounds if is_quick else bounds + [Bounds(5, 1, pair) for pair in pairs]
 
 
 def run_search(bounds: Bounds) -> tuple[SearchResult, float]:

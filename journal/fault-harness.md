@@ -243,3 +243,40 @@ The manual's previous resource figures, by quarter, were from the soak at `74141
 
 Its peak was 698 rounds a minute (624 in the first quarter), against 431 now, and it took 12 minutes. The
 two ran on different occasions on a shared machine, so whether the code contributes was not determined.
+
+## Bugs caught
+
+| Bug | Effect | Found by |
+|---|---|---|
+| A restarting replica took an empty peer as a witness that it had missed nothing | With 5 replicas, one rolled-back and one empty disk erased a committed version | Review; now the fault `start_outdated_majority rollback+wipe` |
+| Preloading the next round cleared the metadata of the round being aggregated | A standby replica exited during a takeover | `pause_at commit_version before` |
+| Each request to a silent peer opened a connection that was then kept | File descriptors grew with each pause or partition | The soak |
+| Worker threads' malloc arenas kept each etcd log segment that they had read | Memory grew by up to 64 MB per leaderless period | The soak, with `--rounds 10000` |
+| etcd compacted on a timer, and its file never shrinks | The file grew with the peak round rate | The soak |
+| `restore` needed every file of the version in the survivor's etcd | Under load it failed, as only the lost majority had those files | The fault `restore_survivor` |
+| Tracebacks of failed requests kept their payloads until the next cycle collection | With a 1 MiB model, memory grew by up to 37 MiB in 30 s of faults | A slow rise in the soak |
+| `restore` read every past value of the head | A flipped bit in one of them, which a running replica never reads, made it fail | The soak |
+| Intact replicas that started before the restored one resumed the old cluster, and then gave way to the restore | With 5 replicas, 112 committed versions were to be discarded | `restore_backup intact`; now also `start_restored_replica_last` and `test_cancelled_restore.py` |
+| An empty replica fetched old versions one at a time | It needed 50 to 70 s for 2,000 versions | The soak |
+| [weighting.md](../docs/weighting.md) omitted one statistic from a rule | A recomputed suspicion differed by up to 0.001 | `test_documented_weights.py` |
+
+## Resources in the soak at 6a1ceb8
+
+Resources, summed over 3 replicas that take a pause or a partition every 100 rounds and never
+restart, as the median of each quarter of the rounds. The soak fails if the last quarter exceeds the
+second by 15%.
+
+| Resource | 5,000 rounds (the default) | `--shards 0 --faults 0 --rounds 10000` |
+|---|---|---|
+| Replica memory, MiB | 219, 222, 224, 225 | 219, 223, 226, 233 |
+| Replica file descriptors | 206, 220, 234, 232 | 230, 241, 235, 245 |
+| Weighing process memory, MiB | 128, 129, 129, 130 | 128, 128, 129, 129 |
+| Weighing process file descriptors | 33, 33, 33, 33 | 33, 33, 33, 33 |
+| etcd memory, MiB | 243, 251, 252, 253 | 240, 263, 269, 273 |
+| etcd file descriptors | 107, 107, 108, 106 | 106, 105, 105, 106 |
+| etcd database, MiB | 7.3, 7.3, 7.4, 7.4 | 8.8, 9.0, 9.0, 9.0 |
+| Peak rounds a minute | 429, 431, 431, 431 | 844, 875, 875, 939 |
+
+None of these resources grew by more than 6% from the second quarter to the last. Memory still rises
+by about 3 MiB per replica and per etcd over those 5,000 rounds of the longer run; runs beyond 10,000
+rounds have not been made. etcd keeps 4,000 to 4,500 revisions at any round rate.

@@ -83,3 +83,45 @@ After simultaneous stops in a crash loop, 10 of 40 logs had a term below the hig
 therefore gives the certain procedure for that case, and no advice on which replica to choose.
 
 On 2 cores with two clusters, the longest wait for a silent replica was 4.6 s of the 10 s.
+
+## Survivors do veto
+
+The last finding above was left open, and it was one case of a wider one: once a majority was lost,
+any restore replaced any survivor. A backup on a new machine, or a restore on the more lagging of two
+survivors, dropped versions that a reachable replica held.
+
+A restore now records a discard limit, the part of the old log that it accounts for. One comparison,
+`has_later_data`, serves twice: any answering replica with later data blocks the restore, and a replica
+with later data never discards it, however late it returns.
+
+| Option for "later" | Outcome |
+|---|---|
+| A longer raft log | Heartbeats make two stopped replicas' logs differ nearly always, so about half of all restores would be blocked for nothing |
+| A higher head, read through a temporary etcd | A follower's commit index lags, and each status would start a process. Not built |
+| The last WAL entry that contains the head or an audit key | Chosen. It is a text search in the segment that is read anyway, and errs only toward "later" |
+
+`--discard-later-data` extends the limit to the end of the current term, which was the previous default.
+The objection that survivors would block a backup on a new machine stands, and is now the intent: the
+operator moves their `etcd/` away. Requiring every replica to answer would be simpler still, but two of
+three machines would have to be replaced before any round commits.
+
+Three rules went away or changed, each after a counterexample of the exhaustive search:
+
+| Sequence | Change |
+|---|---|
+| Of 5 replicas, one is rolled back and runs, one is restored, and one joins the restore. The running member's veto sent the rest back to the old cluster, which had lost all three copies of a version | A running member no longer vetoes. If it commits, it has later data |
+| The founder is rolled back to before the joins, and elects itself. The others followed it, or waited for the operator | Nobody follows a tentative member once one is confirmed, and the founder rejoins empty |
+| That founder and a healthy member stopped each other without end | A founder stops nobody |
+
+Reading the survivor had two more holes. `--force-new-cluster` drops the entries after the member's own
+commit index, which can include the latest committed version, so the copy first gets a hard state that
+commits the whole log. And etcd 3.5.30 panics if the database is ahead of the log (`state.commit 5545 is
+out of range [5017, 5541]`), while 3.4.23 does not. Both serve the database alone under a new log, so that
+is the fallback for any damaged log.
+
+## Revocations
+
+The audit log already names each revoked key, also in released data, so enrollment checks it and no
+format changed. A field in `Enrollment` would have broken a rolling upgrade. The audit log dies with
+etcd's data, so each replica also keeps an empty file per key: a flipped bit cannot damage that. `restore`
+applies its own replica's files, and every replica repeats missing revocations before it is ready.

@@ -1,5 +1,7 @@
 # Restarting an etcd member whose disk may be old
 
+[unknown-is-not-empty.md](unknown-is-not-empty.md) has since replaced the rank order and the retry limit.
+
 ## Problem
 
 Raft assumes that a member remembers what it acknowledged. Stop C, write, kill A and B, roll back

@@ -36,14 +36,18 @@ def skip_graph_version_check(check_graph_version):
     return lambda metadata: None
 
 
-def publish_equal_weights(encode_weights):
-    async def encode_equal_weights(process, *arguments):
+def publish_skewed_weights(encode_weights):
+    async def encode_skewed_weights(process, *arguments):
         weights = await encode_weights(process, *arguments)
         entries = msgspec.json.decode(weights.contributors.content, type=list[Contributor])
-        entries = [msgspec.structs.replace(entry, weight=1 / len(entries)) for entry in entries]
+        shares = [entry.weight * rank for rank, entry in enumerate(entries, start=1)]
+        entries = [
+            msgspec.structs.replace(entry, weight=share / sum(shares))
+            for entry, share in zip(entries, shares, strict=True)
+        ]
         return msgspec.structs.replace(weights, contributors=encode_contributors(entries))
 
-    return encode_equal_weights
+    return encode_skewed_weights
 
 
 SEEDED_BUGS = {
@@ -55,7 +59,7 @@ SEEDED_BUGS = {
         ("coordinator.pipeline.aggregation:split_into_blocks", merge_half_of_the_updates),
         ("coordinator.rounds.sealing:has_quorum", round_quorum_share),
         ("coordinator.pipeline.validation:check_graph_version", skip_graph_version_check),
-        ("coordinator.weighing.process:WeighingProcess.encode_weights", publish_equal_weights),
+        ("coordinator.weighing.process:WeighingProcess.encode_weights", publish_skewed_weights),
     ]
 }
 """Name to the arguments of `replace_function`."""

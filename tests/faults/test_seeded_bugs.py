@@ -69,7 +69,7 @@ SCENARIOS = {
     "merge_half_of_the_updates": (commit_one_round, 1, "exactly_once"),
     "round_quorum_share": (report_below_the_quorum, 1, "quorum"),
     "skip_graph_version_check": (report_scores_of_another_graph, 1, "quorum"),
-    "publish_equal_weights": (commit_one_round, 1, "auditable_and_private"),
+    "publish_skewed_weights": (commit_one_round, 1, "auditable_and_private"),
 }
 
 
