@@ -45,7 +45,8 @@ def test_listen_address_needs_an_ip_address_and_a_port(text):
     ("setting", "message"),
     [
         ("hiden_size = 8", "unknown field `hiden_size`"),
-        ("[weighting]\nflag_threshold = inf", "inf is not a finite number"),
+        ("[weighting]\nclip_multiple = inf", "inf is not a finite number"),
+        ("[weighting]\nflag_threshold = 4", "flag_threshold no longer exists"),
         ("[rounds]\nquorum_percent = 0", "quorum_percent"),
     ],
 )

@@ -16,7 +16,7 @@ from fedspectra.cli.operator import (
     call_operator,
 )
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.policy import RETIRED_SETTINGS, Policy
 
 
 def init_consortium(
@@ -76,7 +76,11 @@ def read_policy(path: Path) -> Policy:
     """Return the policy in a TOML file."""
     try:
         settings = tomllib.loads(path.read_text("utf-8-sig"), parse_float=_parse_finite_float)
-        return msgspec.convert(settings, Policy)
+        policy = msgspec.convert(settings, Policy)
+        for name in RETIRED_SETTINGS:
+            if name in settings.get("weighting", {}):
+                raise ValueError(f"{name} no longer exists; remove it, or set false_incident_rate")
+        return policy
     except (ValueError, ConfigurationError) as error:
         raise ConfigurationError(
             f"{path}: {error}. docs/operator-guide.md lists the settings."

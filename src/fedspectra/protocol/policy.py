@@ -3,12 +3,13 @@
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 
 Aggregation = Literal["fidelity", "fedavg", "fedsdr"]
+RETIRED_SETTINGS = ("flag_threshold", "release_threshold", "rebaseline_snapshots")
 
 
 class RoundPolicy(Message, frozen=True, kw_only=True):
@@ -40,15 +41,13 @@ class WeightingPolicy(Message, frozen=True, kw_only=True):
     """How signatures become weights. docs/weighting.md has the formulas."""
 
     aggregation: Aggregation = "fidelity"
-    flag_threshold: Annotated[float, Meta(gt=0)] = 4.0
-    """Suspicion, in standard deviations, from which a bank is flagged."""
-    release_threshold: Annotated[float, Meta(gt=0)] = 3.5
-    """Replaces `flag_threshold` for a bank whose previous snapshot was flagged."""
-    rebaseline_snapshots: Annotated[int, Meta(ge=1)] = 8
-    """Flagged snapshots after which a shift that is normal among peers becomes the baseline."""
+    # The `RETIRED_SETTINGS`, which stored versions of weighting rules 1 have.
+    flag_threshold: float | UnsetType = UNSET
+    release_threshold: float | UnsetType = UNSET
+    rebaseline_snapshots: int | UnsetType = UNSET
     flagged_trust: Annotated[float, Meta(gt=0, le=1)] = 0.01
     repaired_trust: Annotated[float, Meta(gt=0, le=1)] = 0.5
-    """Trust of a flagged bank whose repaired graph is below `release_threshold`."""
+    """Trust of a flagged bank whose repair has corrected the fault."""
     clip_multiple: Annotated[float, Meta(gt=0)] = 3.0
     """The clip bound over the median update norm."""
     max_size_share: Annotated[float, Meta(gt=0, le=1)] = 0.2
