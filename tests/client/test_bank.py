@@ -185,6 +185,17 @@ async def test_failed_training_submits_the_scores_with_a_zero_delta(
     assert "not finite" in caplog.text
 
 
+async def test_late_label_outside_the_classes_does_not_stop_training(files, client, run_rounds):
+    async def script(run_round):
+        await run_round(files.create_version(0))
+        labels = files.accounts["label"].clone().scatter(0, 2)
+        files.accounts.with_columns(labels).write_parquet(files.source.accounts)
+        assert (await run_round(files.create_version(1))).report.snapshot == 2
+        assert client.health.step_errors == {}
+
+    await run_rounds(script)
+
+
 async def test_bank_trains_on_a_full_disk_and_ingests_once_there_is_space(
     files, client, run_rounds
 ):

@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 INGEST_SHARE_OF_DEADLINE = 0.25
 """A round waits this share of its deadline for an ingest, then trains on the previous graph."""
 _RETRY_DELAY_FACTOR = 4
+_MAX_RETRY_DELAY = 60.0
 _MAX_COMPACTION_INTERVAL = 600.0
 """Garbage collection also erases closed accounts, so it runs even if nothing has changed."""
 _WARNING_INTERVAL = 300.0
@@ -157,7 +158,9 @@ class Client:
                 compacted_at = started_at
             # A large invalid file must not keep the machine busy with retries.
             wasted_seconds = 0 if is_changed else time.monotonic() - started_at
-            await asyncio.sleep(interval + _RETRY_DELAY_FACTOR * wasted_seconds)
+            await asyncio.sleep(
+                interval + min(_RETRY_DELAY_FACTOR * wasted_seconds, _MAX_RETRY_DELAY)
+            )
 
     async def _report_health(self, interval: float) -> NoReturn:
         """Log what is overdue, and publish the health for `predict`, even while a step hangs."""
