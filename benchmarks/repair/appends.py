@@ -110,7 +110,7 @@ def time_rounds(dataset: Dataset, fault: str, append_count: int) -> None:
                 incident = Incident(**asdict(case.incident) | {"started_at": onset})
                 version = replace(
                     version,
-                    entry=SimpleNamespace(incidents=(incident,), cursors={}, diagnosis=None),
+                    entry=SimpleNamespace(incidents=(incident,), cursors={}),
                 )
             version = replace(version, version=version.version + 1)
             start_step("repair", repairer.update_repair, version)

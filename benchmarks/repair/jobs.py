@@ -19,7 +19,7 @@ def run_job(options: Namespace, job: tuple[str, int]) -> pl.DataFrame:
     dataset, seed = job
     faults = _QUICK_FAULTS if options.quick else None
     if options.suite == "streams":
-        records = measure_streams(seed, 5000 if options.quick else 30_000, faults)
+        records = measure_streams(seed, 2000 if options.quick else 20_000, faults)
     else:
         source = create_source(dataset, seed, 6 if options.quick else 12, options.data)
         records = measure_recovery(source, seed, faults)

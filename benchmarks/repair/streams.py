@@ -11,7 +11,6 @@ import numpy as np
 import polars as pl
 from sklearn.metrics import average_precision_score
 
-from benchmarks.quality.federation import Federation
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.examples import exclude_incidents
 from fedspectra.client.repairs import Repairer
@@ -20,7 +19,13 @@ from fedspectra.client.updates import create_report
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
-from fedspectra.learning import adapt_parameters, predict_scores
+from fedspectra.learning import (
+    adapt_parameters,
+    create_initial_parameters,
+    predict_scores,
+    train_update,
+)
+from fedspectra.learning.examples import Examples, advance_examples
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
@@ -35,7 +40,8 @@ from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_f
 from fedspectra.weighting import create_initial_state, weigh_round
 
 DAY_COUNT = 7
-_PARTS_PER_DAY = 6
+_PARTS_PER_DAY = 4
+_ROUND_COUNT = 40
 _WINDOW_DAY_COUNT = 28
 _DURATIONS_AND_RATES = ((7, 0.3), (3, 0.5), (1, 0.5), (5, 0.2))
 _BASIC_COLUMNS = ["src", "dst", "amount", "timestamp"]
@@ -68,11 +74,20 @@ def prepare_consortium(seed: int, account_count: int) -> tuple[list[Bank], Model
     graphs = [
         build_graph(bank.snapshots[0].accounts, bank.snapshots[0].transfers) for bank in banks
     ]
-    model = ModelSpec(feature_names=graphs[0].feature_names)
-    federation = Federation(model, "fedavg", seed)
-    federation.ingest_snapshots(graphs)
-    federation.run_rounds(40)
-    return banks, ModelVersion(1024, Policy(model=model), federation.parameters, None)
+    policy = Policy(model=ModelSpec(feature_names=graphs[0].feature_names))
+    examples = [advance_examples(Examples(), graph, None, policy.model) for graph in graphs]
+    parameters = create_initial_parameters(policy.model, seed)
+    steps = dict.fromkeys(parameters, 0.0)
+    for index in range(_ROUND_COUNT):
+        deltas = [
+            train_update(graph, parameters, policy.model, policy.training, index, each).delta
+            for graph, each in zip(graphs, examples, strict=True)
+        ]
+        for name, step in steps.items():
+            mean = np.mean([delta[name] for delta in deltas], axis=0)
+            steps[name] = policy.training.server_momentum * step + mean
+        parameters = {name: parameters[name] + steps[name] for name in parameters}
+    return banks, ModelVersion(1024, policy, parameters, None)
 
 
 def measure_streams(seed: int, account_count: int, faults: Sequence[str] | None) -> list[dict]:
@@ -169,7 +184,8 @@ def _run_case(bank: Bank, model_version: ModelVersion, case: Case) -> dict:
                 path = source.transfers / f"{day + _WINDOW_DAY_COUNT:02}-{index}.parquet"
                 rows.drop("is_injected").write_parquet(path)
                 is_injected[str(path)] = rows["is_injected"].to_numpy()
-                if day >= 0:
+                # With a given incident, no detector needs more than a round per day.
+                if day == 0 or (day > 0 and (not case.incident or index == _PARTS_PER_DAY - 1)):
                     graphs.ingest_snapshot(source, model_version)
                     model_version, state = _decide_round(graphs.current, model_version, state, case)
                     repairer.update_repair(model_version)

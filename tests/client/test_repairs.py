@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fedspectra.client import repairs
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.protocol.signature import validate_signature
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
 
 
@@ -33,6 +34,7 @@ def test_each_ingest_publishes_its_rows_already_repaired(files, graphs):
     assert graphs.current.graph.transfer_count == files.row_count - expired_count - 250
     assert graphs.current.report.graph_version == graphs.current.graph.version
     assert graphs.current.report.repaired_scores["unrepaired_share"] < 1
+    validate_signature(graphs.current.report.repaired_scores)
 
 
 def test_repair_covers_the_rows_that_arrive_while_it_is_fitted(files, graphs, monkeypatch):

@@ -7,6 +7,7 @@ from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import Overlay
 from fedspectra.repair import extend_repair, repair_stream
+from fedspectra.repair.stream import merge_incidents
 from tests.repair.exports import (
     DAY,
     MODEL,
@@ -75,6 +76,19 @@ def test_updated_overlay_index_equals_a_new_one_as_the_window_slides(tmp_path, m
         expected = list_rows(snapshot.with_overlay(Overlay(repair.graph.overlay.removed_rows)))
         monkeypatch.setattr(repair.graph.overlay, "build_adjacency", None)
         assert list_rows(repair.graph) == expected
+
+
+def test_incidents_with_a_short_gap_are_repaired_as_one():
+    incidents = [
+        create_incident("phantom", 0.3, started_at=start * 3600, ended_at=end * 3600)
+        for start, end in ((10, 20), (30, 40), (100, 110))
+    ]
+
+    periods = [
+        (each.started_at / 3600, each.ended_at / 3600) for each in merge_incidents(incidents)
+    ]
+
+    assert periods == [(10, 40), (100, 110)]
 
 
 def test_closed_incident_leaves_later_rows_alone():

@@ -8,7 +8,6 @@ from functools import partial
 from typing import NamedTuple
 
 import polars as pl
-from msgspec.structs import asdict
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
@@ -23,7 +22,7 @@ from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, is_append, repair_stream, repair_window
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from fedspectra.repair.report import write_repair_report
-from fedspectra.repair.stream import locate_incidents
+from fedspectra.repair.stream import locate_incidents, merge_incidents
 
 logger = logging.getLogger(__name__)
 
@@ -141,7 +140,8 @@ def _plan_repair(
         extent = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
         fit_repair = partial(repair_stream, snapshot, incidents, *model)
     else:
-        is_affected, extent = latest.is_open, snapshot.transfer_parts
+        is_affected = latest.is_open and latest.kind in ROW_FAULT_KINDS
+        extent = snapshot.transfer_parts
         fit_repair = partial(repair_window, snapshot, trusted, latest, *model, previous)
     if not is_affected:
         return None
@@ -161,8 +161,6 @@ def _plan_repair(
 
 
 def _list_incidents(entry: Contributor | None) -> list[Incident]:
-    """Return the incidents of `entry` that have added or dropped rows, oldest first."""
-    incidents = entry.incidents if entry else ()
-    if entry and entry.diagnosis and not incidents:
-        incidents = (Incident(**asdict(entry.diagnosis), opened_version=0),)
-    return [each for each in incidents if each.kind in ROW_FAULT_KINDS and not each.is_accepted]
+    """Return the incidents of `entry` that concern its transfers, oldest first."""
+    incidents = [each for each in entry.incidents if not each.is_accepted] if entry else []
+    return merge_incidents([each for each in incidents if each.kind not in ("labels", "features")])

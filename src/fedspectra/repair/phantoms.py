@@ -59,7 +59,10 @@ class PhantomShares:
             )
             expected[intact] = 0
             expected = np.maximum(expected, scale * (baseline_counts + 1))
-        return cls((1 - (expected + 1) / np.maximum(counts, 1)).clip(min=0))
+        excess = (counts - expected - 1).clip(min=0)
+        if excess[defective].sum() > excess[intact].sum():
+            excess[intact] = 0  # This fault leaves defects, so the rest is mostly normal variation.
+        return cls(excess / np.maximum(counts, 1))
 
     def needs_scorer(self, min_share: float) -> bool:
         """Return whether a cell without defects has at least `min_share` of phantoms."""

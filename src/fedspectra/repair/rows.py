@@ -16,7 +16,7 @@ from fedspectra.signature.coverage import find_plausible_times
 Rows = NDArray[np.uint32]
 """Ascending row indices."""
 
-SAMPLE_ROW_COUNT = 1 << 17
+SAMPLE_ROW_COUNT = 1 << 16
 CHUNK_ROW_COUNT = 1 << 20
 _TAIL_SHARE = 0.001
 _MEDIAN_RADIUS = 4

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from fedspectra.graph.gather import concatenate_words
@@ -21,6 +22,9 @@ from fedspectra.repair.window import count_affected_rows
 
 _TIME_MARGINS = {"instant": 1800.0, "date": 86_400.0, "step": 1.0}
 """An incident's times are estimates, and a replayed row is older than its delivery."""
+_ONSET_MARGIN = 0.25
+"""As a share of an incident's rows. A weak fault begins well before its evidence does."""
+_MAX_GAP = 86_400
 _MAX_INDEXED_SHARE = 0.1
 """For more of the rows, a sequential pass over all rows is faster than the index."""
 
@@ -88,6 +92,19 @@ def is_append(earlier: Graph, snapshot: Graph) -> bool:
     return _count_expired_rows(earlier, snapshot) is not None
 
 
+def merge_incidents(incidents: Sequence[Incident]) -> list[Incident]:
+    """Join `incidents` that follow within a day: the evidence of one fault can fade at night."""
+    merged: list[Incident] = []
+    for incident in incidents:
+        ended_at = merged[-1].ended_at if merged else None
+        if ended_at and incident.started_at and incident.started_at - ended_at < _MAX_GAP:
+            first = merged.pop()
+            onset = {name: getattr(first, name) for name in ("started_at", "first_snapshot")}
+            incident = msgspec.structs.replace(incident, **onset)
+        merged.append(incident)
+    return merged
+
+
 def locate_incidents(snapshot: Graph, incidents: Sequence[Incident]) -> list[range]:
     """Return the disjoint ranges of the rows that were delivered during each of `incidents`."""
     ranges, row_count, parts = [range(0)], snapshot.snapshot_row_count, snapshot.transfer_parts
@@ -98,7 +115,7 @@ def locate_incidents(snapshot: Graph, incidents: Sequence[Incident]) -> list[ran
             start_time = -math.inf if incident.started_at is None else incident.started_at - margin
             end_time = math.inf if incident.ended_at is None else incident.ended_at + margin
             period = locate_period(snapshot, start_time, end_time)
-            start, stop = period.start, period.stop
+            start, stop = period.start - int(_ONSET_MARGIN * len(period)), period.stop
         if incident.first_snapshot <= 1:
             start = 0  # The fault was there from the first delivery on.
         elif incident.started_at is None:
