@@ -23,6 +23,12 @@ class Batch:
     maturities: NDArray[np.floating] | None = None
     """[account]: the probability that a fraud would have its label by now. None means 1."""
 
+    def get_pending_share(self) -> float:
+        """Return the share of fraud that the accounts of class 0 still contain."""
+        if self.maturities is None or self.labels.all():
+            return 0.0
+        return float(1 - self.maturities[self.labels == 0].mean())
+
     def compute_loss(self, logits: Tensor) -> Tensor:
         """Return the summed negative log-likelihood of `labels` under [account, class] `logits`.
 

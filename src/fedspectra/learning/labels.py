@@ -87,21 +87,35 @@ class BalancedSample:
     inclusion_rates: NDArray[np.float32]
 
 
+def allocate_sample(class_sizes: Sequence[int], size: int, minority_size: int) -> NDArray[np.int64]:
+    """Return class counts that sum to at most `size`, as even as `class_sizes` allow.
+
+    Every class but the largest gets at most `minority_size`.
+    """
+    counts, remaining = np.zeros(len(class_sizes), np.int64), max(size, len(class_sizes))
+    for rank, label in enumerate(np.argsort(class_sizes, kind="stable")):
+        class_count = len(class_sizes) - rank
+        limit = remaining if class_count == 1 else min(remaining // class_count, minority_size)
+        counts[label] = min(class_sizes[label], limit)
+        remaining -= counts[label]
+    return counts
+
+
 def draw_balanced_sample(
-    class_rows: Sequence[AccountRows], size: int, generator: np.random.Generator
+    class_rows: Sequence[AccountRows],
+    size: int,
+    generator: np.random.Generator,
+    minority_size: int | None = None,
 ) -> BalancedSample:
-    """Draw at most `size` distinct rows, as evenly across the classes as their sizes allow.
+    """Draw distinct rows of each class, as many as `allocate_sample` gives it.
 
     No row is repeated: copies of a bank's few fraud cases would add variance and no information.
     """
-    chosen = []
-    inclusion_rates = np.ones(len(class_rows), np.float32)
-    remaining = max(size, len(class_rows))
-    for rank, label in enumerate(np.argsort([len(rows) for rows in class_rows], kind="stable")):
-        rows = class_rows[label]
-        count = min(len(rows), remaining // (len(class_rows) - rank))
-        chosen.append(generator.choice(rows, count, replace=False))
-        remaining -= count
-        if count < len(rows):
-            inclusion_rates[label] = count / len(rows)
-    return BalancedSample(np.concatenate(chosen), inclusion_rates)
+    sizes = [len(rows) for rows in class_rows]
+    counts = allocate_sample(sizes, size, minority_size or size)
+    chosen = [
+        generator.choice(rows, count, replace=False)
+        for rows, count in zip(class_rows, counts, strict=True)
+    ]
+    inclusion_rates = np.maximum(counts, 1) / np.maximum(sizes, 1)
+    return BalancedSample(np.concatenate(chosen), inclusion_rates.astype(np.float32))

@@ -116,7 +116,8 @@ def _validate_and_calibrate(module: FederatedModel, batch: Batch) -> ValidationM
         _CALIBRATION_LEARNING_RATE * torch.autograd.grad(loss, logits)[0].sum(0)
     )
     weights = 1 / batch.inclusion_rates[batch.labels]
-    return compute_metrics(batch.labels, logits.softmax(dim=1).numpy(), weights)
+    probabilities = logits.softmax(dim=1).numpy()
+    return compute_metrics(batch.labels, probabilities, weights, batch.get_pending_share())
 
 
 def _train_classifier(

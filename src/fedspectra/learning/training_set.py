@@ -15,13 +15,16 @@ from fedspectra.learning.inputs.subgraphs import sample_subgraph
 from fedspectra.learning.label_log import LabelLog, update_label_log
 from fedspectra.learning.labels import (
     AccountRows,
+    BalancedSample,
     count_other_labels,
     draw_balanced_sample,
     group_labelled_accounts,
 )
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 
-VALIDATION_SAMPLE_SIZE = 512
+_VALIDATION_MINORITY_SIZE = 256
+_VALIDATION_SIZE_FACTOR = 24
+_VALIDATION_SIZE_RANGE = (512, 4096)
 
 
 class TrainingSet:
@@ -55,46 +58,42 @@ class TrainingSet:
         """Yield the non-empty batches of each local step. A bank without labels has no step."""
         builder = self.builder.with_seed(int(generator.integers(2**31))).with_phantoms(phantom_rate)
         stored_size = round(self._stored_share * training.batch_size)
-        strata = []
-        if current_size := training.batch_size - stored_size:
-            class_rows = self._class_rows[0]
-            strata.append(
-                self._draw_current(
-                    builder, class_rows, training.local_steps, current_size, generator
-                )
-            )
+        strata, step_count = [], training.local_steps
+        if size := training.batch_size - stored_size:
+            samples = [
+                draw_balanced_sample(self._class_rows[0], size, generator)
+                for _ in range(step_count)
+            ]
+            strata.append(self._build_batches(builder, samples))
         if self._stored and stored_size:
-            strata.append(
-                self._stored.draw_batches(
-                    training.local_steps, stored_size, generator, is_held_out=False
-                )
-            )
+            strata.append(self._stored.draw_training_batches(step_count, stored_size, generator))
         for step in zip(*strata, strict=True):
             if batches := [batch for batch in step if len(batch.labels)]:
                 yield batches
 
     def draw_validation_batch(self) -> Batch:
         """Return held-out accounts of the larger stratum, the same ones in each round."""
-        generator, size = np.random.default_rng(0), VALIDATION_SAMPLE_SIZE
+        counts = self._labels.target_counts + self._labels.pending_counts
+        # With too few legitimate accounts, none outranks any fraud, which inflates the AUPRC.
+        imbalance = counts.sum() / max(counts.sum() - counts.max(), 1)
+        size = int(np.clip(_VALIDATION_SIZE_FACTOR * imbalance, *_VALIDATION_SIZE_RANGE))
         if self._stored and self._stored_share > 0.5:
-            return next(self._stored.draw_batches(1, size, generator, is_held_out=True))
-        return next(self._draw_current(self.builder, self._class_rows[1], 1, size, generator))
+            return self._stored.draw_validation_batch(size, _VALIDATION_MINORITY_SIZE)
+        generator = np.random.default_rng(0)
+        sample = draw_balanced_sample(
+            self._class_rows[1], size, generator, _VALIDATION_MINORITY_SIZE
+        )
+        return next(self._build_batches(self.builder, [sample]))
 
     @cached_property
     def _class_rows(self) -> tuple[list[AccountRows], list[AccountRows]]:
         graph, class_count = self.builder.graph, self.builder.shape.class_count
         return group_labelled_accounts(graph, self._labels.targets, class_count)
 
-    def _draw_current(
-        self,
-        builder: InputBuilder,
-        class_rows: list[AccountRows],
-        batch_count: int,
-        size: int,
-        generator: np.random.Generator,
+    def _build_batches(
+        self, builder: InputBuilder, samples: list[BalancedSample]
     ) -> Iterator[Batch]:
-        """Yield batches of `class_rows`. They overlap heavily, so their inputs are built once."""
-        samples = [draw_balanced_sample(class_rows, size, generator) for _ in range(batch_count)]
+        """Yield a batch per sample. They overlap heavily, so their inputs are built together."""
         rows = np.unique(np.concatenate([sample.rows for sample in samples]))
         subgraph = sample_subgraph(builder, rows, self._hop_count)
         for sample in samples:
