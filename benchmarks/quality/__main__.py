@@ -6,7 +6,7 @@ import multiprocessing
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +21,14 @@ from benchmarks.repair.__main__ import main as measure_repair
 
 SUITES = ("clean", "faults", "nodes", "repair")
 FIRST_SEED = 10
-CLEAN_CASES = [Case(name) for name in ("economy", *PUBLIC_DATASETS)]
+CLEAN_CASES = [
+    *(Case(name) for name in ("economy", *PUBLIC_DATASETS)),
+    *(
+        Case(name, bank_count=count, assignment="random")
+        for name in PUBLIC_DATASETS
+        for count in (20, 1)
+    ),
+]
 FAULT_CASES = [
     Case("economy", "uniform_phantom"),
     Case("economy", "duplicate_new_id"),
@@ -52,10 +59,16 @@ def main() -> None:
     parser.add_argument("--quick", action="store_true", help="two seeds, two cases, fewer methods")
     parser.add_argument("--data", type=Path, help="holds the public datasets")
     parser.add_argument("--suite", action="append", choices=SUITES)
+    parser.add_argument("--method", nargs="+", help="run only these methods")
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     suites = arguments.suite or SUITES
     tables = list_tables(suites, arguments.data is not None, arguments.quick)
+    if chosen := arguments.method:
+        tables = [
+            replace(each, methods=[name for name in each.methods if name in chosen])
+            for each in tables
+        ]
     seeds = range(FIRST_SEED, FIRST_SEED + (2 if arguments.quick else 5))
 
     os.environ.update(OMP_NUM_THREADS="1", NUMBA_NUM_THREADS="1", POLARS_MAX_THREADS="1")
@@ -78,7 +91,11 @@ def main() -> None:
             results[table.name] = summarize_runs(runs, table.reference)
             print_table(table.name, results[table.name])
     if "repair" in suites:
-        options = [f"--workers={arguments.workers}", *(["--quick"] if arguments.quick else [])]
+        options = [
+            "windows",
+            f"--workers={arguments.workers}",
+            *(["--quick"] if arguments.quick else []),
+        ]
         if arguments.data:
             options.append(f"--data={arguments.data}")
         results["repair"] = measure_repair(options)
@@ -112,7 +129,10 @@ def summarize_runs(runs: dict[str, list[Figures]], reference: str) -> dict[str, 
     for method, figures in runs.items():
         values = {name: np.array([each[name] for each in figures]) for name in figures[0]}
         name = "healthy" if "healthy" in values else "accuracy"
-        values[f"ratio_to_{reference}"] = values[name] / [each[name] for each in runs[reference]]
+        if reference in runs:
+            values[f"ratio_to_{reference}"] = values[name] / [
+                each[name] for each in runs[reference]
+            ]
         summaries[method] = {name: estimate_interval(each) for name, each in sorted(values.items())}
     return summaries
 

@@ -28,11 +28,12 @@ class Case:
     timing: str = "later"
     bank_count: int = 20
     size_ratio: float = 10.0
+    assignment: str = "community"
 
     @property
     def name(self) -> str:
         fault = f"{self.fault} {self.rate:.0%} {self.timing}" if self.fault else "clean"
-        return f"{self.dataset}, {self.bank_count} banks, {fault}"
+        return f"{self.dataset}, {self.bank_count} banks by {self.assignment}, {fault}"
 
 
 @dataclass(frozen=True)
@@ -61,6 +62,7 @@ def load_banks(case: Case, seed: int, data_directory: Path | None) -> list[Bank]
         bank_count=case.bank_count,
         size_ratio=case.size_ratio,
         snapshot_count=2,
+        assignment=case.assignment,
         faults=faults,
         seed=seed,
     )

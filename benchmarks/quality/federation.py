@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from benchmarks.quality.robust_rules import ROBUST_RULES
+from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_updates
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
@@ -45,13 +46,20 @@ class Federation:
         self._layout = TensorLayout.from_model(self._model)
         self._optimizer_state: bytes | None = None
         self._detector_state = create_initial_state()
-        self._version = 0
+        self._version, self._versions = 0, [self.parameters]
         self._graphs: Sequence[Graph] = ()
         self.contributors: tuple[Contributor, ...] = ()
 
     @property
     def parameters(self) -> Tensors:
         return decode_tensors(self._model)
+
+    @property
+    def averaged_parameters(self) -> Tensors:
+        """The mean of the recent versions, which `predict` uses."""
+        return average_parameters(
+            [self._versions[each] for each in list_averaged_versions(self._version)]
+        )
 
     def ingest_snapshots(self, graphs: Sequence[Graph]) -> None:
         """Give each bank its next snapshot."""
@@ -76,6 +84,7 @@ class Federation:
                 self._policy.training,
             )
             self._version += 1
+            self._versions.append(self.parameters)
 
     def _merge_deltas(self, deltas: Sequence[np.ndarray]) -> np.ndarray:
         if self._robust_rule:

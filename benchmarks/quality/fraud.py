@@ -11,6 +11,7 @@ from benchmarks.quality.federation import Federation, predict_fraud
 from benchmarks.quality.robust_rules import ROBUST_RULES
 from benchmarks.quality.trees import predict_with_trees
 from fedspectra.learning import predict_scores
+from fedspectra.protocol.manifest import summarize_validation
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.simulation.settings import CONVERGENCE_ROUND_COUNT
 
@@ -53,11 +54,13 @@ def measure_fraud_method(
     federation.run_rounds(_FIRST_SNAPSHOT_ROUND_COUNT)
     federation.ingest_snapshots([bank.graphs[1] for bank in members])
     federation.run_rounds(CONVERGENCE_ROUND_COUNT - _FIRST_SNAPSHOT_ROUND_COUNT)
-    graphs, parameters = [bank.graphs[-1] for bank in banks], federation.parameters
+    graphs, parameters = [bank.graphs[-1] for bank in banks], federation.averaged_parameters
     figures = _evaluate_scores(banks, [predict_fraud(graph, parameters, model) for graph in graphs])
     shared_scores = [predict_scores(graph, parameters, model)[:, 1] for graph in graphs]
     for name, value in _evaluate_scores(banks, shared_scores).items():
         figures[f"unadapted_{name}"] = value
+    if not case.fault:
+        figures["validation"] = summarize_validation(federation.contributors).auprc or np.nan
     if case.fault and method not in ROBUST_RULES:
         contributors = zip(members, federation.contributors, strict=True)
         figures["corrupted_weight"] = sum(

@@ -87,13 +87,13 @@ def test_state_does_not_depend_on_the_order_of_contributions():
     assert forward.state == backward.state
 
 
-def test_weight_is_proportional_to_accounts_and_staleness_discount():
+def test_weight_is_proportional_to_root_of_accounts_and_staleness_discount():
     contributions = [
         create_contribution("fresh", account_count=100, base_version=3),
-        create_contribution("late", account_count=600, base_version=0),
+        create_contribution("late", account_count=3600, base_version=0),
     ]
     fresh, late = weigh_round(
-        contributions, create_initial_state(), create_policy(), 3, absent_account_counts=[600] * 5
+        contributions, create_initial_state(), create_policy(), 3, absent_account_counts=[3600] * 5
     ).contributors
     assert (fresh.weight, late.weight, late.staleness_discount) == (0.25, 0.75, 0.5)
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from benchmarks.quality.late_labels.timeline import BankTimeline
+from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.coordinator.pipeline.aggregation import apply_step
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
@@ -17,6 +18,7 @@ from fedspectra.learning.examples import Examples, advance_examples
 from fedspectra.protocol.model import ModelSpec, TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
+from fedspectra.weighting.limits import compute_clip_bound, compute_sizes
 
 
 class Consortium:
@@ -24,10 +26,11 @@ class Consortium:
         self.model, self.training = ModelSpec(feature_names=graphs[0].feature_names), TrainingSpec()
         self.graphs: Sequence[Graph] = [None] * len(graphs)
         self.examples = [Examples()] * len(graphs)
-        self.validations: list[ValidationMetrics] = []
+        self._validations: list[ValidationMetrics] = []
         self._generator = np.random.default_rng(seed)
         self._content = encode_tensors(create_initial_parameters(self.model, seed))
         self._momentum: bytes | None = None
+        self._versions = [self.parameters]
         self.ingest_snapshots(graphs)
 
     def ingest_snapshots(self, graphs: Sequence[Graph]) -> None:
@@ -47,31 +50,36 @@ class Consortium:
     def parameters(self) -> Tensors:
         return decode_tensors(self._content)
 
-    def compute_weights(self) -> np.ndarray:
-        sizes = np.array([graph.account_count for graph in self.graphs])
-        return sizes / sizes.sum()
-
     def run_rounds(self, round_count: int) -> None:
-        layout = TensorLayout.from_model(self._content)
+        layout, policy = TensorLayout.from_model(self._content), WeightingPolicy()
+        sizes = compute_sizes([graph.account_count for graph in self.graphs], policy.max_size_share)
         for _ in range(round_count):
-            arguments = (decode_tensors(self._content), self.model, self.training)
+            arguments = (self.parameters, self.model, self.training)
             results = [
                 train_update(graph, *arguments, int(self._generator.integers(2**31)), examples)
                 for graph, examples in zip(self.graphs, self.examples, strict=True)
             ]
             deltas = np.stack([layout.get_values(encode_tensors(each.delta)) for each in results])
-            self.norms = norms = np.linalg.norm(deltas, axis=1)
-            clip_factors = np.minimum(WeightingPolicy().clip_multiple * np.median(norms) / norms, 1)
-            step = (self.compute_weights() * clip_factors) @ deltas
+            norms = np.linalg.norm(deltas, axis=1)
+            bound = compute_clip_bound(norms, policy.clip_multiple)
+            step = np.average(deltas * (bound / norms.clip(min=bound))[:, None], 0, sizes)
             self._content, self._momentum = apply_step(
                 self._content, self._momentum, step, self.training
             )
-            self.validations = [each.validation for each in results]
+            self._versions.append(self.parameters)
+            self._validations = [each.validation for each in results]
 
-    def predict_fraud(self, index: int, *, is_adapted: bool = True) -> np.ndarray:
-        """Return the scores of bank `index`. `predict` gives the adapted ones."""
-        graph, examples = self.graphs[index], self.examples[index]
-        parameters = decode_tensors(self._content)
-        if is_adapted:
-            parameters = adapt_parameters(graph, parameters, self.model, self.training, examples)
-        return predict_scores(graph, parameters, self.model, examples=examples)[:, 1]
+    def get_validation_auprc(self) -> float:
+        """Return the figure that the last version's header would have, or NaN."""
+        values = np.array([each.auprc for each in self._validations], float)
+        sizes = np.isfinite(values) * [graph.account_count for graph in self.graphs]
+        return float(np.nansum(values * sizes) / sizes.sum()) if sizes.any() else np.nan
+
+    def predict_fraud(self) -> np.ndarray:
+        """Return the scores that `predict` gives to all banks' accounts."""
+        versions = list_averaged_versions(len(self._versions) - 1)
+        shared, scores = average_parameters([self._versions[each] for each in versions]), []
+        for graph, examples in zip(self.graphs, self.examples, strict=True):
+            parameters = adapt_parameters(graph, shared, self.model, self.training, examples)
+            scores.append(predict_scores(graph, parameters, self.model, examples=examples)[:, 1])
+        return np.concatenate(scores)

@@ -38,7 +38,7 @@ class TrainingSpec(Message, frozen=True, kw_only=True):
     local_steps: Annotated[int, Meta(ge=1, le=256)] = 8
     batch_size: Annotated[int, Meta(ge=2, le=4096)] = 256
     learning_rate: Annotated[float, Meta(gt=0, le=1)] = 0.02
-    weight_decay: Share = 0.05
+    weight_decay: Share = 0.1
     dropout: Share = 0.3
     """Rate on the node inputs. The edge inputs, which are fewer, get half of it."""
     phantom_rate: Share = 0.3

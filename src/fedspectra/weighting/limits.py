@@ -5,16 +5,26 @@ import statistics
 from collections.abc import Iterable
 
 
-def compute_size_cap(account_counts: Iterable[float], max_size_share: float) -> float:
+def compute_sizes(account_counts: Iterable[int], max_size_share: float) -> list[float]:
+    """Return the size of each enrolled bank: the square root of its account count, capped.
+
+    In proportion to accounts, a fraud pattern that only small banks have seen would not spread.
+    """
+    sizes = [math.sqrt(count) for count in account_counts]
+    cap = compute_size_cap(sizes, max_size_share)
+    return [min(size, cap) for size in sizes]
+
+
+def compute_size_cap(bank_sizes: Iterable[float], max_size_share: float) -> float:
     """Return the largest cap under which no bank's share of the capped sizes is above the limit.
 
-    `account_counts` has every enrolled bank, so the cap does not depend on who reports. The limit
+    `bank_sizes` has every enrolled bank, so the cap does not depend on who reports. The limit
     is `max_size_share`, or `1 / n` for `n` banks if that is more.
 
     >>> compute_size_cap([1000, 30, 20, 10], max_size_share=0.5)
     60.0
     """
-    sizes = sorted(account_counts, reverse=True)
+    sizes = sorted(bank_sizes, reverse=True)
     uncapped_total = sum(sizes)
     for capped_count, size in enumerate(sizes[:-1]):
         uncapped_share = 1 - capped_count * max_size_share

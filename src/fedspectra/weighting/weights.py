@@ -16,7 +16,7 @@ from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import Signature
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
-from fedspectra.weighting.limits import compute_clip_bound, compute_size_cap
+from fedspectra.weighting.limits import compute_clip_bound, compute_sizes
 
 
 @dataclass(frozen=True)
@@ -90,8 +90,11 @@ class RoundWeigher:
                 for each, decision in zip(contributions, decisions, strict=True)
             }
             compute_state = partial(_compute_state, detector, banks, accepted_baselines)
-            cap = compute_size_cap([*sizes, *absent_account_counts], self._settings.max_size_share)
-            sizes = [min(size, cap) for size in sizes]
+            account_counts = [
+                *(each.account_count for each in contributions),
+                *absent_account_counts,
+            ]
+            sizes = compute_sizes(account_counts, self._settings.max_size_share)
             norms = [bank.update_norm for bank in (detector.parent.banks or banks).values()]
             bound = compute_clip_bound(norms, self._settings.clip_multiple)
             clip_factors = [

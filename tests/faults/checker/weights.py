@@ -6,7 +6,7 @@ import statistics
 from tests.faults.checker.detector.rounds import Detector
 
 
-def find_size_cap(sizes: list[int], max_size_share: float) -> float:
+def find_size_cap(sizes: list[float], max_size_share: float) -> float:
     """Bisect for the largest cap that keeps every share within the limit."""
     lower, upper = min(sizes), max(sizes)
     for _ in range(80):
@@ -34,13 +34,13 @@ class WeightModel:
             settings["clip_multiple"] * statistics.median_low(positive) if positive else math.inf
         )
         self._norms |= norms
-        sizes = [entry["account_count"] for entry in entries] + manifest["absent_account_counts"]
-        cap = find_size_cap(sizes, settings["max_size_share"])
+        counts = [entry["account_count"] for entry in entries] + manifest["absent_account_counts"]
+        cap = find_size_cap([count**0.5 for count in counts], settings["max_size_share"])
         results, masses = self._detector.assess_round(manifest), []
         for entry, result in zip(entries, results, strict=True):
             discount = 1 / math.sqrt(max(manifest["version"] - entry["base_version"], 1))
             clip_factor = bound / entry["update_norm"] if entry["update_norm"] > bound else 1
             result.update(staleness_discount=discount, clip_factor=clip_factor)
-            masses.append(min(entry["account_count"], cap) * result["trust"] * discount)
+            masses.append(min(entry["account_count"] ** 0.5, cap) * result["trust"] * discount)
         total = math.fsum(masses)
         return [each | {"weight": mass / total} for each, mass in zip(results, masses, strict=True)]

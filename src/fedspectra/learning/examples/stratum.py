@@ -105,7 +105,8 @@ class StoredStratum:
             columns.append(indices[each[:-1].cumsum().searchsorted(points)])
         distinct = np.unique(samples := np.hstack(columns))
         codes = self._read_subgraph(distinct)
-        for indices in samples:
+        for step in range(batch_count):
+            indices = samples[step, :]
             yield Batch(
                 codes.select_accounts(distinct.searchsorted(indices)).convert_inputs(
                     restore_inputs
