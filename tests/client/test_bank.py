@@ -230,7 +230,7 @@ async def test_flagged_bank_reports_why_and_trains_on_its_repair(files, client, 
 
     await run_rounds(script)
 
-    assert "FLAGGED: duplicate fault in about 30% of the rows since snapshot 1" in caplog.text
+    assert "FLAGGED: duplicate fault since snapshot 1: duplicates of about 30%" in caplog.text
 
 
 async def test_second_client_on_one_state_directory_is_refused(client, run_rounds):

@@ -1,5 +1,7 @@
 """The signature and the detector together, on generated banks."""
 
+from dataclasses import replace
+
 import numpy as np
 import polars as pl
 import pytest
@@ -91,3 +93,15 @@ def test_endpoints_that_match_no_account_are_flagged(banks):
         banks, lambda each: each.transfers.with_columns(pl.col("src", "dst") + offset)
     )
     assert list_flagged(contributors) == [0]
+
+
+@pytest.mark.parametrize("banks", [False], indirect=True)
+def test_bank_whose_volume_triples_is_not_flagged(banks):
+    snapshots, healthy = banks
+    is_kept = pl.col("transfer_id").hash() % 3 == 0
+    is_kept |= pl.col("timestamp") > snapshots[-2].transfers["timestamp"].max()
+    thinned = [
+        replace(each, transfers=each.transfers.filter(is_kept).drop("transfer_id"))
+        for each in snapshots
+    ]
+    assert list_flagged(decide_last_snapshot((thinned, healthy), lambda each: each.transfers)) == []

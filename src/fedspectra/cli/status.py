@@ -36,7 +36,12 @@ def format_status(status: "ClusterStatus") -> str:
     committed_at = datetime.fromtimestamp(head.committed_at, UTC)
     auprc = "" if head.validation.auprc is None else f", AUPRC {head.validation.auprc:.3f}"
     banks = [client for client in status.clients if not client.revoked]
-    flagged = [f"{bank.client_id} (trust {bank.trust:.2g})" for bank in banks if bank.flagged]
+    flagged = [
+        f"{bank.client_id} (trust {bank.trust:.2g})"
+        + (f": {bank.diagnosis.kind}" if bank.diagnosis else "")
+        for bank in banks
+        if bank.flagged
+    ]
     rows = [
         (
             "Version",
@@ -53,12 +58,19 @@ def format_status(status: "ClusterStatus") -> str:
         ("Missing", _format_banks(open_round.missing_clients)),
         ("Flagged", _format_banks(flagged)),
     ]
+    for limit in sorted({bank.monitoring_limit for bank in banks if bank.monitoring_limit}):
+        names = _format_banks([bank.client_id for bank in banks if bank.monitoring_limit == limit])
+        rows.append(("Banks", f"limited monitoring ({limit}): {names}"))
+    for release in sorted({bank.release for bank in banks if bank.release}):
+        names = _format_banks([bank.client_id for bank in banks if bank.release == release])
+        rows.append(("Banks", f"release {release}: {names}"))
     for replica in status.replicas:
         role = "ready, aggregates" if replica.is_aggregator else "ready"
         health = role if replica.is_healthy else "NOT READY (down, catching up, or disk full)"
         if replica.slow_cause:
             health = f"SLOW ({replica.slow_cause}): the other replicas serve its banks"
-        rows.append(("Replica", f"{replica.name} {replica.url} {health}"))
+        release = f", release {replica.release}" if replica.release else ""
+        rows.append(("Replica", f"{replica.name} {replica.url} {health}{release}"))
     if status.duplicate_clients:
         names = _format_banks(status.duplicate_clients)
         rows.insert(0, ("WARNING", f"more than one client uses the kit of {names}"))

@@ -20,6 +20,7 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import try_lock_state
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
+from fedspectra.detection.explanation import get_advice, summarize_fault
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
@@ -199,13 +200,13 @@ class Client:
         diagnosis = entry.diagnosis
         evidence = ", ".join(f"{name} {value:+.1f}" for name, value in diagnosis.evidence.items())
         logger.warning(
-            "%s. The bank is FLAGGED: %s fault in about %.0f%% of the rows since snapshot %d "
-            "(deviations: %s). The state directory has the reports that locate it.",
+            "%s. The bank is FLAGGED: %s fault since snapshot %d: %s (deviations: %s). %s",
             summary,
             diagnosis.kind,
-            100 * diagnosis.rate,
             diagnosis.first_snapshot,
+            summarize_fault(diagnosis),
             evidence,
+            get_advice(diagnosis),
         )
 
 

@@ -16,6 +16,7 @@ from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import round_delta
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.protocol.wire import RELEASE
 
 
 def create_update(
@@ -48,7 +49,7 @@ def create_update(
 
 def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport:
     """Return the scores of `pinned`, with its evidence since the cursor in the bank's `entry`."""
-    report, stream = pinned.report, pinned.derived.stream
+    report, stream = replace(pinned.report, release=RELEASE), pinned.derived.stream
     if not stream.intervals:
         return report
     evidence = stream.select_evidence(entry.cursors.get(STREAM_SOURCE) if entry else None)

@@ -9,6 +9,7 @@ import msgspec
 from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.protocol.base import Message
+from fedspectra.protocol.wire import FIRST_RELEASE
 
 _HEARTBEAT_INTERVAL = 0.25
 _MISSED_HEARTBEAT_LIMIT = 5
@@ -39,6 +40,7 @@ class HealthMonitor:
         self.load = load
         self.has_majority = False
         self.heartbeats: dict[str, Heartbeat] = {}
+        self.releases: dict[str, str] = {}
         self._name = name
         self._replica_names = replica_names
         self._metadata = metadata
@@ -95,10 +97,11 @@ class HealthMonitor:
             content = msgspec.json.encode(self._create_heartbeat())
             items = await self._metadata.exchange_heartbeats(self._name, content)
             for name, item in items.items():
-                is_new = item.mod_revision != self._revisions.get(name)
+                is_new = item.revision != self._revisions.get(name)
                 self._missed_counts[name] = 0 if is_new else self._missed_counts[name] + 1
-                self._revisions[name] = item.mod_revision
-                self.heartbeats[name] = msgspec.json.decode(item.value, type=Heartbeat)
+                self._revisions[name] = item.revision
+                self.heartbeats[name] = msgspec.json.decode(item.content, type=Heartbeat)
+                self.releases[name] = item.release or FIRST_RELEASE
             self.has_majority, self._confirmed_heartbeat_sent_at = True, started_at
             await asyncio.sleep(max(started_at + _HEARTBEAT_INTERVAL - time.monotonic(), 0.05))
 

@@ -29,7 +29,7 @@ from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
-from fedspectra.protocol.wire import VersionHeader
+from fedspectra.protocol.wire import FIRST_RELEASE, VersionHeader
 
 logger = logging.getLogger(__name__)
 
@@ -135,6 +135,7 @@ class Replica:
                 is_aggregator=health.has_majority and address.name == aggregator,
                 version=heartbeat.version if heartbeat else None,
                 slow_cause=health.get_slow_cause(address.name),
+                release=health.releases.get(address.name),
             )
             for address in self.config.replicas
             for heartbeat in [health.heartbeats.get(address.name)]
@@ -147,6 +148,9 @@ class Replica:
                 last_version=entry.version if entry else None,
                 flagged=entry.flagged if entry else None,
                 trust=entry.trust if entry else None,
+                diagnosis=entry.diagnosis if entry else None,
+                release=(entry.release or FIRST_RELEASE) if entry else None,
+                monitoring_limit=entry.monitoring_limit if entry else None,
             )
             for client_id, enrollment in sorted(state.enrollments.items())
             for entry in [self.chain.entries.get(client_id)]

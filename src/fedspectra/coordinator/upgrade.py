@@ -38,7 +38,7 @@ async def complete_upgrade(metadata: MetadataStore, replica_names: Sequence[str]
     old_revisions: dict[str, int] = {}
     old_seen_at = time.monotonic()
     while not metadata.view.state.is_upgraded:
-        releases = await metadata.read_releases()
+        releases = await metadata.read_heartbeats()
         revisions = {name: each.revision for name, each in releases.items() if not each.release}
         if revisions != old_revisions:
             old_revisions, old_seen_at = revisions, time.monotonic()

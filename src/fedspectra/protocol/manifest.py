@@ -36,6 +36,7 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     validation: ValidationMetrics
     evidence: dict[str, Evidence] = {}
     feed: FeedStatus | None = None
+    release: str | None = None
     needs_history: bool = False
     """Asks the bank to add its half hours and days to its next control totals."""
     counterparty_counts: tuple[int, int] | None = None

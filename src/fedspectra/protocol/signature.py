@@ -1,7 +1,9 @@
 """What a bank reports about its graph, and what the detector concludes from it."""
 
 import math
-from typing import Literal, get_args
+from typing import Annotated, Literal, get_args
+
+from msgspec import Meta
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, ProtocolError
@@ -143,6 +145,8 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     evidence: dict[Name, Evidence] = {}
     """By source: the intervals that end at this graph version."""
     feed: FeedStatus | None = None
+    release: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,32}\Z")] | None = None
+    """The client's release. None for release 0.1, which does not name itself."""
 
 
 class Diagnosis(Message, frozen=True, kw_only=True):

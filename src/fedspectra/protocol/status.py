@@ -3,6 +3,7 @@
 from typing import Literal
 
 from fedspectra.protocol.base import ClientId, Message
+from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.wire import VersionHeader
 
 RoundPhase = Literal["pacing", "quorum", "clients", "overdue_client", "aggregating"]
@@ -39,10 +40,12 @@ class ReplicaStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The version in its latest heartbeat."""
     slow_cause: str | None = None
     """`network`, `bandwidth`, `disk` or `CPU`, if the other replicas have taken over its work."""
+    release: str | None = None
+    """None until it has written a heartbeat."""
 
 
-class ClientStatus(Message, frozen=True, kw_only=True):
-    """One enrolled bank. The last three fields come from its latest recent contribution."""
+class ClientStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
+    """One enrolled bank. Fields that can be None come from its latest recent contribution."""
 
     client_id: ClientId
     account_count: int
@@ -50,6 +53,10 @@ class ClientStatus(Message, frozen=True, kw_only=True):
     last_version: int | None
     flagged: bool | None
     trust: float | None
+    diagnosis: Diagnosis | None = None
+    release: str | None = None
+    monitoring_limit: str | None = None
+    """Why only some of the statistics judge the bank."""
 
 
 class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):

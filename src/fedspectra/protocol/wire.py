@@ -21,6 +21,8 @@ HEADER_FORMAT_VERSION = 1
 PROTOCOL_VERSION = 2
 """Version 1, of release 0.1, lacks evidence and control totals, and is still served."""
 RELEASE = importlib.metadata.version("fedspectra")
+FIRST_RELEASE = "0.1.0"
+"""The release of a party that names none."""
 USER_AGENT = f"fedspectra/{RELEASE}"
 
 ADMISSION_HEADER = "Fedspectra-Admission"

@@ -6,14 +6,17 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from tests.faults.checker.detector.specification import STATISTICS
 from tests.faults.checker.record import Record, flatten_tensors
 from tests.faults.checker.weights import WeightModel
 
 TOLERANCE = 1e-9
 SUSPICION_TOLERANCE = 1e-6
+MAX_INTERVAL_COUNT = 40
 MAX_SCORE_COUNT = 128
 UPDATE_FIELDS = {"client_id", "base_version", "graph_version", "report", "validation"}
 REPORT_FIELDS = {"graph_version", "snapshot", "snapshot_id", "scores", "repaired_scores"}
+REPORT_FIELDS |= {"evidence", "feed", "release"}
 REQUEST_WITHOUT_DATA = re.compile(
     r"/(readyz|healthz|v1/(status|members|disagreements)"
     r"|v1/versions/(\d+|latest|next)/[a-z]+(\?round=\d+)?"
@@ -40,6 +43,17 @@ def compare_fields(entry: dict, expected: dict[str, float]) -> Iterator[str]:
             yield f"{name} of {entry['update_id']} is {entry[name]}, expected {value}"
 
 
+def _has_only_documented_evidence(report: dict) -> bool:
+    sources = report.get("evidence", {}).values()
+    intervals = [interval for each in sources for interval in each.get("intervals", ())]
+    scores = [item for interval in intervals for item in interval.get("scores", {}).items()]
+    return (
+        len(intervals) <= MAX_INTERVAL_COUNT
+        and all(name in STATISTICS and len(score) <= 3 for name, score in scores)
+        and all(isinstance(value, int) for value in report.get("feed", {}).values())
+    )
+
+
 def check_traffic(record: Record) -> Iterator[str]:
     """An accepted update is the model's tensors and a few scalars. Other requests are empty."""
     shapes = {name: each.shape for name, each in record.read_tensors(record.genesis.model).items()}
@@ -57,6 +71,7 @@ def check_traffic(record: Record) -> Iterator[str]:
             {name: tensor.shape for name, tensor in tensors.items()} == shapes
             and metadata.keys() == UPDATE_FIELDS
             and report.keys() <= REPORT_FIELDS
+            and _has_only_documented_evidence(report)
             and all(len(signature) <= MAX_SCORE_COUNT for signature in signatures)
             and all(isinstance(v, int | float | None) for s in signatures for v in s.values())
         )

@@ -1,5 +1,7 @@
 """Health, readiness and status."""
 
+from msgspec.structs import replace
+
 from fedspectra.coordinator.api.context import ALL_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.protocol.errors import UnavailableError
@@ -24,4 +26,15 @@ async def get_readiness(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", "/v1/status", *ALL_ROLES)
 async def get_status(context: ApiContext, request: Request) -> Response:
-    return create_json_response(context.replica.get_status())
+    status = context.replica.get_status()
+    if not request.release:
+        # Release 0.1 refuses a reply with fields that it does not know.
+        status = replace(
+            status,
+            replicas=tuple(replace(each, release=None) for each in status.replicas),
+            clients=tuple(
+                replace(each, diagnosis=None, release=None, monitoring_limit=None)
+                for each in status.clients
+            ),
+        )
+    return create_json_response(status)

@@ -4,7 +4,6 @@ import base64
 import hashlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
 from typing import Any, NamedTuple
 
 import jinja2
@@ -18,6 +17,14 @@ from fedspectra.coordinator.dashboard.charts import (
     format_number,
 )
 from fedspectra.detection.detector import INCIDENT_SUSPICION
+from fedspectra.detection.explanation import (
+    MEANINGS,
+    find_monitoring_limit,
+    get_advice,
+    summarize_fault,
+)
+from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
+from fedspectra.detection.statistics import STATISTICS
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import ValidationMetrics
@@ -26,12 +33,6 @@ from fedspectra.protocol.signature import STATISTIC_NAMES, Signature
 
 PeerBands = dict[str, tuple[float, float]]
 """Statistic name to its 10th and 90th percentile over the unflagged banks."""
-
-_FAULT_ADVICE = {
-    "duplicate": "Look for replayed batches, retries that assign new ids, or overlapping exports.",
-    "phantom": "Look for a join on a wrong or non-unique key, or test data in the export.",
-    "drop": "Look for a missing partition or time range, a row limit, or a failed batch.",
-}
 
 
 class VersionSummary(NamedTuple):
@@ -74,7 +75,8 @@ def format_duration(seconds: float) -> str:
 
 
 def _format_time(unix_time: float) -> str:
-    return datetime.fromtimestamp(unix_time, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+    # A bank's timestamps can lie outside the years that `datetime` supports.
+    return f"{np.datetime64(int(unix_time), 's')} UTC".replace("T", " ", 1)
 
 
 _environment = jinja2.Environment(
@@ -91,7 +93,11 @@ _environment.filters |= {
     "time": _format_time,
     "spec": format,
 }
-_environment.globals |= {"draw_history": draw_history}
+_environment.globals |= {
+    "draw_history": draw_history,
+    "summarize_fault": summarize_fault,
+    "describe_disagreement": describe_disagreement,
+}
 
 
 def render_template(name: str, **context: Any) -> Markup:
@@ -172,6 +178,7 @@ def render_bank(
     diagnosed_version, diagnosis = diagnoses[-1] if diagnoses else (None, None)
     evidence = diagnosis.evidence if diagnosis else {}
     names = [name for name in STATISTIC_NAMES if any(name in entry.scores for _, entry in entries)]
+    deviations = [(version, _find_peak_deviations(entry)) for version, entry in entries]
 
     def get_series(field: str, scale: float = 1) -> list[tuple[int, float | None]]:
         return [
@@ -186,15 +193,33 @@ def render_bank(
         contribution_count=len(entries),
         diagnosis=diagnosis,
         diagnosed_version=diagnosed_version,
-        advice=diagnosis and _FAULT_ADVICE[diagnosis.kind],
+        advice=diagnosis and get_advice(diagnosis),
+        meanings=MEANINGS,
+        monitoring_limit=bank.entry
+        and find_monitoring_limit(bank.entry.release, bank.entry.evidence, bank.entry.feed),
+        deviations={
+            name: [(version, values.get(name)) for version, values in deviations]
+            for name in sorted(STATISTICS, key=lambda name: name not in evidence)
+            if any(name in values for _, values in deviations)
+        },
         evidence=evidence,
         flagged_versions=frozenset(version for version, entry in entries if entry.flagged),
         get_series=get_series,
         scores={
-            name: [(version, entry and entry.scores.get(name)) for version, entry in history]
+            name: [(version, each.scores[name]) for version, each in entries if name in each.scores]
             for name in sorted(names, key=lambda name: -abs(evidence.get(name, 0)))
         },
         baseline=baseline,
         peer_bands=peer_bands,
         threshold=INCIDENT_SUSPICION,
     )
+
+
+def _find_peak_deviations(entry: Contributor) -> dict[str, float]:
+    """Return the largest deviation of each statistic in the intervals of `entry`."""
+    peaks: dict[str, float] = {}
+    for evidence in entry.evidence.values():
+        for interval in evidence.intervals:
+            for name, score in interval.scores.items():
+                peaks[name] = max(peaks.get(name, score.deviation), score.deviation)
+    return peaks

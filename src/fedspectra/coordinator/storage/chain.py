@@ -15,9 +15,12 @@ from fedspectra.coordinator.rounds.admission import CountedUpdate
 from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.detection.explanation import find_monitoring_limit
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import VerificationError
+from fedspectra.protocol.evidence import FeedStatus
 from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import TensorLayout
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 
@@ -33,6 +36,9 @@ class Entry(NamedTuple):
     trust: float
     content: bytes
     """The `Contributor` as JSON."""
+    diagnosis: Diagnosis | None
+    release: str | None
+    monitoring_limit: str | None
 
 
 class _ManifestOutline(msgspec.Struct):
@@ -46,6 +52,10 @@ class _EntryOutline(msgspec.Struct):
     update_digest: Digest
     flagged: bool
     trust: float
+    diagnosis: Diagnosis | None
+    evidence: dict[str, msgspec.Raw] = {}
+    feed: FeedStatus | None = None
+    release: str | None = None
 
 
 _ENTRY_DECODER = msgspec.json.Decoder(_EntryOutline)
@@ -207,6 +217,13 @@ class VersionChain:
             outline = _ENTRY_DECODER.decode(raw)
             update = CountedUpdate(header.round, outline.base_version, outline.update_digest)
             entries[outline.client_id] = Entry(
-                update, header.version, outline.flagged, outline.trust, bytes(raw)
+                update,
+                header.version,
+                outline.flagged,
+                outline.trust,
+                bytes(raw),
+                outline.diagnosis,
+                outline.release,
+                find_monitoring_limit(outline.release, outline.evidence, outline.feed),
             )
         return manifest.policy, entries

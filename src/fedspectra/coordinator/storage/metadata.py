@@ -79,9 +79,10 @@ class StateView:
         return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
 
 
-class ReplicaRelease(NamedTuple):
-    """The revision of a replica's latest heartbeat, and the release that wrote it."""
+class StoredHeartbeat(NamedTuple):
+    """A replica's latest heartbeat, and the release that wrote it."""
 
+    content: bytes
     revision: int
     release: str | None
     """None for release 0.1, which does not name itself."""
@@ -176,24 +177,20 @@ class MetadataStore:
                 basis.compare_guards(_ENROLLMENT_KEY), [*operations, *audit_operations]
             )
 
-    async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, KeyValue]:
+    async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, StoredHeartbeat]:
         """Write this replica's heartbeat, and return the latest heartbeat of every replica."""
-        operations: list[Operation] = [
-            Put(_HEARTBEAT_PREFIX + name, content),
-            Put(_RELEASE_PREFIX + name, RELEASE.encode()),
-            Get(_HEARTBEAT_PREFIX, prefix=True),
-        ]
-        result = await self._transact([], operations)
-        return {item.key.removeprefix(_HEARTBEAT_PREFIX): item for item in result.ranges[0]}
+        return await self.read_heartbeats(
+            Put(_HEARTBEAT_PREFIX + name, content), Put(_RELEASE_PREFIX + name, RELEASE.encode())
+        )
 
-    async def read_releases(self) -> dict[str, ReplicaRelease]:
-        """Return the release of each replica that has ever written a heartbeat."""
+    async def read_heartbeats(self, *writes: Put) -> dict[str, StoredHeartbeat]:
+        """Return the latest heartbeat of each replica that has written one, after `writes`."""
         reads = [Get(prefix, prefix=True) for prefix in (_HEARTBEAT_PREFIX, _RELEASE_PREFIX)]
-        heartbeats, names, _ = (await self._transact([], reads)).ranges
+        heartbeats, names, _ = (await self._transact([], [*writes, *reads])).ranges
         releases = {item.mod_revision: item.value.decode() for item in names}
         return {
-            item.key.removeprefix(_HEARTBEAT_PREFIX): ReplicaRelease(
-                item.mod_revision, releases.get(item.mod_revision)
+            item.key.removeprefix(_HEARTBEAT_PREFIX): StoredHeartbeat(
+                item.value, item.mod_revision, releases.get(item.mod_revision)
             )
             for item in heartbeats
         }

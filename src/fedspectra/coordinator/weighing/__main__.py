@@ -118,6 +118,7 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
         validation=metadata.validation,
         evidence=report.evidence,
         feed=report.feed,
+        release=report.release,
     )
 
 

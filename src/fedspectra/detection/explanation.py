@@ -1,0 +1,56 @@
+"""An incident in plain language, for the dashboard, `status` and the bank's log."""
+
+from collections.abc import Container
+
+from fedspectra.detection.accounts import ACCOUNT_TESTS
+from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.window.hypotheses import HYPOTHESES
+from fedspectra.protocol.evidence import APPEND_SOURCE, FeedStatus
+from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.signature import Diagnosis, FaultKind
+
+MEANINGS = {each.name: each.meaning for each in HYPOTHESES}
+MEANINGS |= {each.name: each.meaning for each in ACCOUNT_TESTS}
+MEANINGS |= {name: each.meaning for name, each in STATISTICS.items()}
+_SUMMARIES: dict[FaultKind, str] = {
+    "duplicate": "duplicates of about {:.0%} of the rows",
+    "phantom": "invented rows, about {:.0%} of the true ones",
+    "drop": "about {:.0%} of the rows are missing",
+    "stale": "no new rows arrive",
+    "swapped": "sender and receiver are swapped",
+    "amount_scale": "the amounts have another scale",
+    "time_shift": "the timestamps are shifted",
+    "labels": "the labels do not belong to their accounts",
+    "features": "a feature has lost its values",
+}
+_SIGNATURE_ADVICE: dict[FaultKind, str] = {
+    "duplicate": "Look for replayed batches, retries that assign new ids, or overlapping exports.",
+    "phantom": "Look for a join on a wrong or non-unique key, or test data in the export.",
+    "drop": "Look for a missing partition or time range, a row limit, or a failed batch.",
+    "labels": "Check the join of labels to accounts, and which value stands for fraud.",
+    "features": "Check the job that fills the feature columns of the accounts table.",
+}
+
+
+def summarize_fault(fault: Diagnosis | Incident) -> str:
+    """Return a phrase such as "about 20% of the rows are missing"."""
+    return _SUMMARIES[fault.kind].format(fault.rate)
+
+
+def get_advice(fault: Diagnosis | Incident) -> str:
+    """Return what the bank should check: the advice of the strongest evidence of the kind."""
+    for name in sorted(fault.evidence, key=lambda name: -fault.evidence[name]):
+        if name in STATISTICS and STATISTICS[name].kind == fault.kind:
+            return STATISTICS[name].advice
+    return _SIGNATURE_ADVICE.get(fault.kind, "")
+
+
+def find_monitoring_limit(
+    release: str | None, sources: Container[str], feed: FeedStatus | None
+) -> str | None:
+    """Return why some faults cannot be seen in a report with evidence from `sources`, or None."""
+    if release is None:
+        return "release 0.1"
+    if APPEND_SOURCE in sources:
+        return "no timestamps"
+    return "short history" if feed and not feed.has_baseline else None
