@@ -1,5 +1,6 @@
 """What agreement with its counterparties means for a bank's other statistics."""
 
+from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.statistics import STATISTICS
@@ -34,11 +35,12 @@ def is_explained(bank: BankState, statistic: Statistic, interval: Interval) -> b
 
 
 def end_recovering_alarms(bank: BankState, ended: Statistic) -> None:
-    """End the stream's alarms of the kind of `ended`, whose counts agree again, if they recover."""
+    """End the other alarms of the kind of `ended`, whose slots agree again.
+
+    These are the daily one, and those of the stream whose own evidence points to an end too.
+    """
     for name, accumulator in [*bank.accumulators.items()]:
-        statistic = STATISTICS[name]
-        if (statistic.source, statistic.kind) == (
-            STREAM_SOURCE,
-            ended.kind,
-        ) and accumulator.recovery:
+        source, kind = STATISTICS[name].source, STATISTICS[name].kind
+        is_recovering = source == STREAM_SOURCE and accumulator.recovery > 0
+        if kind == ended.kind and (source == DAILY_SOURCE or is_recovering):
             del bank.accumulators[name]

@@ -48,6 +48,7 @@ def test_drop_that_spans_the_history_is_found_and_its_fix_is_no_new_fault():
     network.scale_rows(5, 0.94, stop_step=20)
     ((name, (incident,)),) = Rounds(network).run_steps().incidents.items()
     assert (name, incident.kind, incident.is_open) == ("b05", "drop", False)
+    assert incident.opened_version == 2 and "missing_daily_rows" in incident.evidence
 
 
 def test_lasting_fault_does_not_become_the_baseline():

@@ -4,7 +4,6 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from fedspectra.detection.reconciliation.baseline import MIN_ROW_COUNT
 from fedspectra.detection.reconciliation.daily_faults import (
     MIN_CHANGE_DAYS,
     DailyFault,
@@ -40,8 +39,7 @@ def assess_reports(
         )
         # On a stream, a fault that has had an incident of its own must not open a second one.
         is_later = days > max(state.flagged_days[bank], state.accepted_days[bank] + 1)
-        has_later_days = (own[is_later] >= 0).any()
-        may_alarm = not is_stream or (has_later_days and not _has_corrected_slots(state, bank))
+        may_alarm = not is_stream or (own[is_later] >= 0).any()
         if is_stream and may_alarm:
             days, own = days[is_later], own[is_later]
         if (daily := measure_days(state, bank, days, own)) and daily.margins.min() < MAX_MARGIN:
@@ -101,10 +99,3 @@ def _record_effects(state: PairState, measured: dict[int, DailyEffects | None]) 
     for bank, daily in measured.items():
         fault = find_fault(state, bank, daily, limits) if daily and limits else None
         state.daily_faults[bank] = fault.effects if fault and fault.level >= 1 else 0
-
-
-def _has_corrected_slots(state: PairState, bank: int) -> bool:
-    """Return whether the slots of `bank` show a fault of its days, and so its end much sooner."""
-    squares, sizes = state.dispersion_sums[bank].T
-    has_rows = state.own_sums[bank].sum(axis=1).min() >= MIN_ROW_COUNT
-    return bool(not state.has_baseline[bank] and has_rows and (squares <= sizes).all())
