@@ -16,6 +16,10 @@ _MISSED_HEARTBEAT_LIMIT = 5
 """Counted in heartbeats, not seconds, so that a stall of this process accuses no other."""
 _OVERLOAD_HEARTBEAT_LIMIT = 60
 """The same while the peers answer but cannot commit either: their banks have nowhere to move."""
+_DISK_BOUND_WEIGHT = 0.1
+"""A missed heartbeat counts this much while the majority includes a slow disk."""
+_DISK_BOUND_HEARTBEAT_INTERVAL = 30.0
+"""etcd answers no peer while it waits for a slow disk, so each write may cost it its leader."""
 _PROMPT_COMMIT_LATENCY = 0.6
 
 
@@ -68,7 +72,8 @@ class HealthMonitor:
 
     def is_committing(self) -> bool:
         """Return whether this replica's heartbeats are confirmed promptly."""
-        return time.monotonic() - self._confirmed_heartbeat_sent_at < _PROMPT_COMMIT_LATENCY
+        latency = time.monotonic() - self._confirmed_heartbeat_sent_at
+        return latency < _PROMPT_COMMIT_LATENCY and not self.load.is_disk_bound()
 
     def rank_replicas(self) -> list[str]:
         """Return the replicas in the order in which they take on the aggregation."""
@@ -89,7 +94,7 @@ class HealthMonitor:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_heartbeats())
             tasks.create_task(self._track_majority())
-            tasks.create_task(self.load.run(self.rank_peers))
+            tasks.create_task(self.load.run(lambda: self.rank_replicas()[0]))
 
     async def _exchange_heartbeats(self) -> None:
         while True:
@@ -104,15 +109,18 @@ class HealthMonitor:
                 self.releases[name] = item.release or FIRST_RELEASE
             self.has_majority, self._confirmed_heartbeat_sent_at = True, started_at
             await asyncio.sleep(max(started_at + _HEARTBEAT_INTERVAL - time.monotonic(), 0.05))
+            due = started_at + _DISK_BOUND_HEARTBEAT_INTERVAL
+            while self.load.is_disk_bound() and not self._is_excluded() and time.monotonic() < due:
+                await asyncio.sleep(_HEARTBEAT_INTERVAL)
 
     async def _track_majority(self) -> None:
-        success_count = missed_count = excluded_count = 0
+        success_count, missed_count, excluded_count = 0, 0.0, 0
         while True:
             await asyncio.sleep(_HEARTBEAT_INTERVAL)
             if self._metadata.success_count > success_count:
                 success_count, missed_count, excluded_count = self._metadata.success_count, 0, 0
                 continue
-            missed_count += 1
+            missed_count += _DISK_BOUND_WEIGHT if self.load.is_disk_bound() else 1
             excluded_count = excluded_count + 1 if self._is_excluded() else 0
             if (
                 excluded_count >= _MISSED_HEARTBEAT_LIMIT

@@ -57,7 +57,7 @@ class Replica:
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
-        self.acceptor = Acceptor(self.metadata, self.store, self.chain)
+        self.acceptor = Acceptor(self.metadata, self.store, self.chain, self.load.is_disk_bound)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self._repairer = Repairer(self.store, self.metadata, self.chain, self.health)
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
@@ -176,6 +176,9 @@ class Replica:
             loop_lag=self.load.get_loop_lag(),
             peak_delays=self.load.slowness.get_peak_delays(),
             download_wait=self.load.downloads.get_recent_wait(),
+            upload_rate=self.load.uploads.rate,
+            queued_upload_bytes=self.load.uploads.queued_bytes,
+            has_slow_disk=self.load.slowness.has_slow_disk,
             slow_cause=self.load.slowness.cause,
             is_committing=self.health.is_committing(),
             is_aggregating=self.driver.is_aggregating,

@@ -20,7 +20,8 @@ async def transfer_leadership_while_slow(member: EtcdMember, health: HealthMonit
     """Whenever `member` leads while its replica is slow, make a healthy peer the leader."""
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
-        if not (member.is_leader and health.load.slowness.cause):
+        slowness = health.load.slowness
+        if not (member.is_leader and slowness.cause and slowness.is_lasting):
             continue
         successor = next(filter(health.is_healthy, health.rank_peers()), None)
         # The change of the leader aborts this request too.

@@ -16,6 +16,7 @@ PROBE_PATH = "/peer/report"
 _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 5.0
 _SILENCE_PERIOD = 0.4
+_RECENT_PERIOD = 1.5
 _QUEUE_DELAY_LIMIT = 0.02
 _QUEUED_PROBE_COUNT = 3
 """So many probes in a row, each this far above the idle round trip, mean a standing queue."""
@@ -38,6 +39,9 @@ class LoadReport(Message, frozen=True, kw_only=True):
     """The recent maximum of each delay that `SlownessTracker` compares."""
     download_wait: float
     """How long its banks waited for their latest downloads."""
+    upload_rate: float
+    queued_upload_bytes: int
+    has_slow_disk: bool
     slow_cause: str | None
     is_committing: bool
     """Whether its etcd transactions succeed promptly."""
@@ -60,7 +64,8 @@ class PeerLink:
         self._is_idle = is_idle
         self._sent_at: float | None = None
         self._replied_at = -float("inf")
-        self._round_trips = deque([0.0] * 5, maxlen=5)
+        self._probes: deque[tuple[float, float]] = deque(maxlen=_IDLE_SAMPLE_COUNT)
+        """The time of each recent reply, and its round trip without the event loops' lag."""
         self._idle_round_trips: deque[float] = deque(maxlen=_IDLE_SAMPLE_COUNT)
         self._round_trip_limit = _INITIAL_ROUND_TRIP_LIMIT
 
@@ -74,8 +79,11 @@ class PeerLink:
         return _LOSS_DELAY_LIMIT < delay - self._round_trip_limit < _MAX_OVERDUE_PERIOD
 
     def estimate_round_trip(self) -> float:
-        """Return the current round trip. A single slow probe, as in a partition, is ignored."""
-        return min(max(self._round_trips[-1], self._get_probe_age()), sorted(self._round_trips)[-2])
+        """Return the round trip that two recent probes exceeded, or the probe in progress has."""
+        oldest = time.monotonic() - _RECENT_PERIOD
+        age = max(self._get_probe_age() - _LOOP_ITERATION_COUNT * self._get_loop_lag(), 0.0)
+        recent = [round_trip for replied_at, round_trip in self._probes if replied_at > oldest]
+        return max(age, sorted([0.0, age, *recent])[-2])
 
     async def run(self) -> NoReturn:
         """Send one probe at a time, until cancelled."""
@@ -95,13 +103,13 @@ class PeerLink:
         duration, self._sent_at, self._replied_at = self._get_probe_age(), None, time.monotonic()
         self.report = decode_reply(reply.body, LoadReport) if reply.status == 200 else None
         loop_lag = self._get_loop_lag() + (self.report.loop_lag if self.report else 0.0)
-        self._round_trips.append(max(duration - _LOOP_ITERATION_COUNT * loop_lag, 0.0))
+        self._probes.append((self._replied_at, duration - _LOOP_ITERATION_COUNT * loop_lag))
         if self._is_idle():
             self._idle_round_trips.append(duration)
             samples = sorted(self._idle_round_trips)
             idle_round_trip = min(samples[3 * len(samples) // 4], samples[0] + _MAX_JITTER)
             self._round_trip_limit = idle_round_trip + _QUEUE_DELAY_LIMIT
-        excesses = [each - self._round_trip_limit for each in self._round_trips]
+        excesses = [each - self._round_trip_limit for _, each in self._probes]
         has_queue = min(excesses[-_QUEUED_PROBE_COUNT:]) > 0
         self.is_congested = has_queue or excesses[-1] > _LOSS_DELAY_LIMIT
         return duration

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 from fedspectra.coordinator.load.links import LoadReport, PeerLink
 from fedspectra.coordinator.load.pacing import Pacer
@@ -34,6 +34,7 @@ class LoadMonitor:
         self.replicated_at = -float("inf")
         """When a file last moved to or from a peer, on the clock of `time.monotonic`."""
         self._pools = pools
+        self._is_aggregator = False
         self._get_disk_delay = get_disk_delay
         self._sampled_at = time.monotonic()
         self._cpu_time = time.process_time()
@@ -52,8 +53,16 @@ class LoadMonitor:
         """Return the latest report of each peer that answers."""
         return [link.report for link in self.links.values() if link.report]
 
-    async def run(self, rank_peers: Callable[[], Sequence[str]]) -> None:
-        """Run until cancelled. The first of `rank_peers()` receives the copies of the uploads."""
+    def is_disk_bound(self) -> bool:
+        """Return whether every majority of the live replicas includes a slow disk."""
+        are_slow = [
+            self.slowness.has_slow_disk,
+            *(each.has_slow_disk for each in self.list_reports()),
+        ]
+        return any(are_slow) and are_slow.count(False) <= len(self.links) // 2
+
+    async def run(self, get_aggregator: Callable[[], str]) -> None:
+        """Run until cancelled. `get_aggregator` names the replica that receives every update."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 for link in self.links.values():
@@ -61,7 +70,7 @@ class LoadMonitor:
                 while True:
                     await asyncio.sleep(SAMPLE_INTERVAL)
                     self._sample_event_loop()
-                    self._adjust_rates([self.links[name] for name in rank_peers()[:1]])
+                    self._adjust_rates(self.links.get(get_aggregator()))
                     self._compare_delays()
         finally:
             await asyncio.gather(*(pool.close() for pool in self._pools.values()))
@@ -76,21 +85,34 @@ class LoadMonitor:
         self._cpu_waits.append(max(lag - (cpu_time - self._cpu_time), 0.0))
         self._sampled_at, self._cpu_time = now, cpu_time
 
-    def _adjust_rates(self, copy_links: Sequence[PeerLink]) -> None:
+    def _adjust_rates(self, aggregator_link: PeerLink | None) -> None:
+        # Every upload crosses the aggregator's link, so the aggregator sets the rate for all.
+        if aggregator_link and aggregator_link.report:
+            self.uploads.rate = aggregator_link.report.upload_rate
+        elif not (aggregator_link or self._is_aggregator):
+            self.uploads.rate = self.downloads.rate
+        self._is_aggregator = aggregator_link is None
+        self.uploads.peer_queued_bytes = sum(
+            link.report.queued_upload_bytes
+            for link in self.links.values()
+            if link.report and not link.is_silent()
+        )
         # This replica's own link is congested if the paths to all of its live peers are.
-        live_links = [link for link in self.links.values() if link.report]
-        for pacer, links in ((self.uploads, copy_links), (self.downloads, live_links)):
+        own_links = [link for link in self.links.values() if link.report]
+        upload_links = [aggregator_link] if aggregator_link else own_links
+        for pacer, links in ((self.uploads, upload_links), (self.downloads, own_links)):
             is_slow = bool(links) and all(each.is_congested or each.is_overdue() for each in links)
             is_congested = is_slow and any(each.is_congested for each in links)
             pacer.adjust_rate(SAMPLE_INTERVAL, is_slow, is_congested)
 
     def _compare_delays(self) -> None:
         links, previous_cause = self.links.values(), self.slowness.cause
+        upload_wait = self.uploads.estimate_wait() if self._is_aggregator else 0.0
         delays = {
             "network": min(
                 (each.estimate_round_trip() for each in links if each.report), default=0
             ),
-            "bandwidth": self.downloads.estimate_wait(),
+            "bandwidth": max(self.downloads.estimate_wait(), upload_wait / (len(links) + 1)),
             "disk": self._get_disk_delay(),
             # Without the longest wait, a single pause of the process does not count.
             "CPU": sum(self._cpu_waits) - max(self._cpu_waits),

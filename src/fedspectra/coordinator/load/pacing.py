@@ -35,9 +35,11 @@ class Pacer:
 
     def __init__(self) -> None:
         self.rate = _INITIAL_RATE
+        self.queued_bytes = 0
+        self.peer_queued_bytes = 0
+        """What waits at other replicas for the same link. The queues share `rate` by length."""
         self._growth_rate = _MAX_GROWTH_RATE
         self._lock = asyncio.Lock()
-        self._queued_bytes = 0
         self._has_waited = False
         self._credit = 0.0
         self._credited_at = 0.0
@@ -53,7 +55,7 @@ class Pacer:
     def estimate_wait(self) -> float:
         """Return the seconds that a new transfer would wait, or 0 without recent congestion."""
         is_limited = time.monotonic() - self._lowered_at < _LIMITED_PERIOD
-        return self._queued_bytes / self.rate if is_limited else 0.0
+        return (self.queued_bytes + self.peer_queued_bytes) / self.rate if is_limited else 0.0
 
     def get_recent_wait(self) -> float:
         """Return the longest wait of the latest transfers, however long ago they were."""
@@ -61,7 +63,7 @@ class Pacer:
 
     async def admit_transfer(self, byte_count: int) -> None:
         """Return, in arrival order, when a transfer of `byte_count` bytes may start."""
-        self._queued_bytes += byte_count
+        self.queued_bytes += byte_count
         queued_at = time.monotonic()
         try:
             async with self._lock:
@@ -71,10 +73,12 @@ class Pacer:
                 self._credit -= byte_count
                 self._waits.append(time.monotonic() - queued_at)
         finally:
-            self._queued_bytes -= byte_count
+            self.queued_bytes -= byte_count
 
     def record_transfer(self, byte_count: int) -> None:
         """Count a transfer that has started, with or without admission."""
+        if self.is_idle() and not self._is_paused:
+            self._history.clear()
         self._history.append((time.monotonic(), byte_count))
 
     def adjust_rate(self, interval: float, is_overdue: bool, is_congested: bool) -> None:
@@ -83,7 +87,8 @@ class Pacer:
         An overdue probe only pauses the queue. A congested link also lowers the rate, to the rate
         that would have spread the latest transfers until now.
         """
-        now, has_waited, self._has_waited = time.monotonic(), self._has_waited, False
+        now, has_waited = time.monotonic(), self._has_waited or self.peer_queued_bytes > 0
+        self._has_waited = False
         self._is_paused = is_overdue or is_congested
         if not self._is_paused:
             while self._history and self._history[0][0] < now - _HISTORY_PERIOD:
@@ -92,8 +97,13 @@ class Pacer:
                 growth_rate = self._growth_rate + _GROWTH_ACCELERATION * interval
                 self._growth_rate = min(growth_rate, _MAX_GROWTH_RATE)
                 self.rate = min(self.rate * math.exp(self._growth_rate * interval), _MAX_RATE)
-        elif is_congested:
+        elif is_congested and (has_waited or self._is_involved(now)):
             self._lower_rate(now, interval, has_waited)
+
+    def _is_involved(self, now: float) -> bool:
+        """Return whether this direction's transfers can be the cause of congestion at `now`."""
+        started_at = self._history[-1][0] if self._history else -math.inf
+        return now - max(started_at, self._lowered_at) < _FEEDBACK_DELAY + _TRANSFER_PERIOD
 
     def _lower_rate(self, now: float, interval: float, has_waited: bool) -> None:
         throughput, rate = self._estimate_throughput(now), self.rate
@@ -119,6 +129,7 @@ class Pacer:
     def _add_credit(self) -> float:
         """Credit the time since the previous call, and return the remaining debt in seconds."""
         now, rate = time.monotonic(), _MIN_RATE if self._is_paused else self.rate
+        rate *= (self.queued_bytes + 1) / (self.queued_bytes + self.peer_queued_bytes + 1)
         self._credit = min(self._credit + rate * (now - self._credited_at), rate * _BURST_PERIOD)
         self._credited_at = now
         return -self._credit / rate

@@ -17,6 +17,8 @@ _PEAK_SAMPLE_COUNT = 100
 _HOLD_PERIODS = (15.0, 120.0, 1200.0)
 """A replica without work shows no delay, so it tries again after these periods in turn."""
 _RELAPSE_PERIOD = 1200.0
+_SLOW_DISK_PERIOD = 10.0
+_DRAIN_PERIOD = 5.0
 
 
 class SlownessTracker:
@@ -25,6 +27,11 @@ class SlownessTracker:
     def __init__(self) -> None:
         self.cause: str | None = None
         """The delay for which this replica is slow, or None if it is not."""
+        self.is_lasting = False
+        """Whether that delay is not just congestion, which ends when the banks have moved."""
+        self.has_slow_disk = False
+        """Whether the disk was recently slow, whatever the peers' disks are."""
+        self._slow_since = self._disk_slow_at = -math.inf
         self._samples = {
             name: deque([0.0] * _PEAK_SAMPLE_COUNT, _PEAK_SAMPLE_COUNT) for name in _TOLERANCES
         }
@@ -44,6 +51,9 @@ class SlownessTracker:
         """
         for name, samples in self._samples.items():
             samples.append(delays[name])
+        if self._get_recent_delay("disk") > _TOLERANCES["disk"]:
+            self._disk_slow_at = now
+        self.has_slow_disk = now - self._disk_slow_at < _SLOW_DISK_PERIOD
         available = [report for report in reports if report and not report.slow_cause]
         slow_count = sum(report is not None for report in reports) - len(available)
         if not available or slow_count >= len(reports) // 2:
@@ -52,10 +62,15 @@ class SlownessTracker:
             if not self.cause and now > self._slow_until:
                 is_relapse = now - self._slow_until < _RELAPSE_PERIOD
                 self._relapse_count = self._relapse_count + 1 if is_relapse else 0
+            self._slow_since = self._slow_since if self.cause else now
+            self.is_lasting = cause in ("disk", "CPU") or now - self._slow_since > _DRAIN_PERIOD
             self.cause = cause
             self._slow_until = now + _HOLD_PERIODS[min(self._relapse_count, len(_HOLD_PERIODS) - 1)]
         elif now > self._slow_until:
             self.cause = None
+
+    def _get_recent_delay(self, name: str) -> float:
+        return statistics.median(list(self._samples[name])[-_RECENT_SAMPLE_COUNT:])
 
     def _find_cause(self, reports: Sequence[LoadReport]) -> str | None:
         """Return a delay that was too long for half of the last second."""
@@ -63,8 +78,7 @@ class SlownessTracker:
         peer_wait = statistics.median_high(each.download_wait for each in reports)
         excess_wait = max(peer_wait - _HEALTHY_DOWNLOAD_WAIT, 0.0)
         for name, tolerance in _TOLERANCES.items():
-            delay = statistics.median(list(self._samples[name])[-_RECENT_SAMPLE_COUNT:])
             peer_delay = statistics.median_high(each.peak_delays.get(name, 0.0) for each in reports)
-            if delay > 2 * peer_delay + tolerance + excess_wait:
+            if self._get_recent_delay(name) > 2 * peer_delay + tolerance + excess_wait:
                 return name
         return None

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import itertools
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
+from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
@@ -19,7 +21,9 @@ from fedspectra.protocol.wire import Receipt, RejectedError
 
 _WORKER_COUNT = 3
 _MAX_BATCH_BYTES = 8 << 20
-_MAX_BATCH_LENGTH = 256
+_MAX_DISK_BOUND_BATCH_BYTES = 56 << 20
+"""On a slow disk, one large batch at a time needs the fewest syncs."""
+_MAX_BATCH_LENGTH = 512
 _REJECTION_RECORD_TIMEOUT = 1.0
 
 
@@ -32,11 +36,18 @@ class Acceptor:
     """Turns validated updates into receipts."""
 
     def __init__(
-        self, metadata: MetadataStore, store: ReplicatedStore, chain: VersionChain
+        self,
+        metadata: MetadataStore,
+        store: ReplicatedStore,
+        chain: VersionChain,
+        is_disk_bound: Callable[[], bool],
     ) -> None:
         self._metadata = metadata
         self._store = store
         self._chain = chain
+        self._is_disk_bound = is_disk_bound
+        self._active_batch_count = 0
+        self._batch_ended = Signal()
         self._queue: deque[_Submission] = deque()
         self._queued = asyncio.Event()
 
@@ -105,13 +116,19 @@ class Acceptor:
         while True:
             await self._queued.wait()
             basis = await self._get_open_view()
+            if self._active_batch_count and self._is_disk_bound():
+                await self._batch_ended.wait()
+                continue
             if not (submissions := self._take_submissions(basis)):
                 continue
             failure = None
+            self._active_batch_count += 1
             try:
                 await self._record_batch(basis, [submission.update for submission in submissions])
             except (StorageError, UnavailableError) as error:
                 failure = f"the update was not stored: {error}"
+            self._active_batch_count -= 1
+            self._batch_ended.notify()
             for _, attempted in submissions:
                 if attempted.done():
                     continue
@@ -124,9 +141,8 @@ class Acceptor:
         """Remove the next batch from the queue: updates that `basis` allows to be recorded."""
         submissions: list[_Submission] = []
         byte_count = 0
-        while (
-            self._queue and byte_count < _MAX_BATCH_BYTES and len(submissions) < _MAX_BATCH_LENGTH
-        ):
+        max_bytes = _MAX_DISK_BOUND_BATCH_BYTES if self._is_disk_bound() else _MAX_BATCH_BYTES
+        while self._queue and byte_count < max_bytes and len(submissions) < _MAX_BATCH_LENGTH:
             submission = self._queue.popleft()
             if submission.attempted.cancelled():
                 continue

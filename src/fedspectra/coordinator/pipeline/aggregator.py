@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -28,7 +29,7 @@ from fedspectra.protocol.errors import StorageError, UnavailableError, unwrap_ex
 
 logger = logging.getLogger(__name__)
 
-_REPAIR_CONCURRENCY = 4
+_REPAIR_CONCURRENCY = 12
 
 
 class DamagedSegmentError(StorageError):
@@ -45,7 +46,8 @@ class _RoundKey(NamedTuple):
 class Aggregator:
     """Holds nothing but a cache, so any replica can redo a round at any time."""
 
-    def __init__(self, store: ReplicatedStore) -> None:
+    def __init__(self, store: ReplicatedStore, get_current_round: Callable[[], int]) -> None:
+        self._get_current_round = get_current_round
         self.process = WeighingProcess(store.disk.segment_directory, store.disk.totals_directory)
         self._store = store
         self._started_round: _RoundKey | None = None
@@ -133,6 +135,8 @@ class Aggregator:
     async def _repair_segments(self, state: RoundState, segments: set[str]) -> None:
         batches = [batch for batch in state.batches if batch.segment in segments]
         for start in range(0, len(batches), _REPAIR_CONCURRENCY):
+            if self._get_current_round() != state.round:
+                raise UnavailableError(f"another replica has committed round {state.round}")
             group = batches[start : start + _REPAIR_CONCURRENCY]
             await asyncio.gather(*map(self._store.repair_segment, group))
 

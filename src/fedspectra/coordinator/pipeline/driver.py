@@ -58,7 +58,7 @@ class RoundDriver:
         self._store = store
         self._chain = chain
         self._health = health
-        self._aggregator = Aggregator(store)
+        self._aggregator = Aggregator(store, lambda: metadata.view.state.round)
 
     def decide_step(self, state: RoundState) -> SealDecision:
         """Return what the round waits for, and when the first replica takes its next step."""
@@ -75,11 +75,15 @@ class RoundDriver:
         async with self._aggregator.process, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._preload_updates())
             while True:
+                version = self._metadata.view.state.version
                 try:
                     await self._take_step()
                 except (StorageError, UnavailableError) as error:
-                    logger.warning("the aggregation will be repeated: %s", error)
-                    await asyncio.sleep(_RETRY_DELAY)
+                    # If another replica has committed the round, its segments may have expired.
+                    await self._metadata.write_barrier()
+                    if self._metadata.view.state.version == version:
+                        logger.warning("the aggregation will be repeated: %s", error)
+                        await asyncio.sleep(_RETRY_DELAY)
 
     async def _take_step(self) -> None:
         basis = self._metadata.view
