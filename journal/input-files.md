@@ -89,7 +89,7 @@ is a settle time, and a check of size and modification time after the read.
 | A `Total` row | One more account | Refused |
 | Ids with thousands points (`1.008`) | Silently joined nothing | Refused in CSV |
 | A 16-digit id with `.0` | Silently became text | Refused in CSV |
-| Spreadsheet serial dates | Read as numbers | Unchanged: a numeric timestamp has its own unit |
+| Spreadsheet serial dates | Read as numbers | Dates: see [input-faults.md](input-faults.md) |
 
 Other mistakes: the "column not found" error suggested the first unused column, which was usually
 wrong and was pasted as it stood, so it now suggests none. Parquet text ids of digits came back as

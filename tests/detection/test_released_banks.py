@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+import pytest
 import safetensors.numpy
 from msgspec.structs import asdict
 
@@ -48,6 +49,22 @@ def test_parts_that_arrive_twice_are_flagged_until_they_stop():
             (entry,) = consortium.run_round([create_contribution("bank", **fields)])
         flags.append(entry.flagged)
     assert flags == [False] * 2 + [True] * 21 + [False] * 2
+
+
+@pytest.mark.parametrize(("release", "is_flagged"), [(None, False), ("0.2.0", True)])
+def test_change_of_the_time_unit_is_no_fault_at_the_upgrade(release, is_flagged):
+    consortium = Consortium()
+    for snapshot, coverage in enumerate([21.7, 21.7, 21.7, 14.8], 1):
+        contribution = create_contribution(
+            "bank",
+            snapshot=snapshot,
+            snapshot_id=str(snapshot),
+            scores={"degree_laplacian": 1, "accounts": 9, "time_coverage": coverage},
+            release="0.2.0" if snapshot == 4 else release,
+        )
+        for _ in range(2):
+            (entry,) = consortium.run_round([contribution])
+    assert entry.flagged == is_flagged
 
 
 def test_converted_state_keeps_flags_and_acceptances():

@@ -35,5 +35,6 @@ def convert_released_bank(
         previous_kind=ROW_FAULT_KINDS[int(arrays["flag_kind"])] if arrays["flag_count"] else None,
         first_snapshot=int(arrays["first_snapshot"]),
         is_accepted=bool(arrays["accepted"]),
+        is_outdated=True,
     )
     return BankState(window=window, update_norm=float(arrays["update_norm"]))

@@ -34,6 +34,8 @@ class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     """An operator has accepted the bank's difference from the others."""
     is_superseded: bool = False
     """The window has rows of a fault that time slots have shown, and whose end they decide."""
+    is_outdated: bool = False
+    """Release 0.1, which misreads some files, has reported `latest`."""
 
 
 def has_new_window(record: WindowRecord, contribution: Contribution) -> bool:
@@ -44,6 +46,8 @@ def has_new_window(record: WindowRecord, contribution: Contribution) -> bool:
 def add_window(record: WindowRecord, contribution: Contribution, version: int) -> WindowRecord:
     """Return `record` with the window of `contribution`, first counted in `version`."""
     scores, history = contribution.scores, record.history
+    if record.is_outdated and contribution.release:
+        history = ()  # The upgraded bank has read its files again, possibly with other values.
     has_appends = contribution.evidence.keys() & {STREAM_SOURCE, APPEND_SOURCE}
     is_export = VOLUME in scores or not has_appends
     origins = {each.get("volume_origin") for each in (scores, record.latest) if VOLUME in each}
@@ -59,6 +63,7 @@ def add_window(record: WindowRecord, contribution: Contribution, version: int) -
         snapshot_id=contribution.snapshot_id,
         history=history if is_export else (),
         export_count=min(record.export_count + 1, 2) if is_export else 0,
+        is_outdated=contribution.release is None,
         arrival=version,
         previous_arrival=record.arrival,
         first_snapshot=record.first_snapshot if record.previous_kind else contribution.snapshot,

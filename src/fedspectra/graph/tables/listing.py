@@ -14,7 +14,7 @@ from fedspectra.graph.tables.source import Location
 from fedspectra.protocol.errors import InputError
 
 _SKIPPED_NAME = re.compile(
-    r"(\.|~\$|#).*|_[^=]*|lost\+found|\$recycle\.bin|system volume information|.*(~|_\$folder\$)"
+    r"(\.|~\$).*|#.*#|_[^=]*|lost\+found|\$recycle\.bin|system volume information|.*(~|_\$folder\$)"
     r"|.*\.(tmp|temp|part|partial|filepart|inprogress|crdownload|_copying_|swp)"
     r"|.*\.(bak|backup|old|orig)([._-]?\d[\d._-]*)?",
     re.IGNORECASE,
