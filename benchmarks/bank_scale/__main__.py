@@ -14,6 +14,7 @@ def main() -> None:
     parser.add_argument("--suite", choices=["peer", "scale", "inputs"], default="peer")
     parser.add_argument("--accounts", type=int, nargs="+", help="15 transfers are added for each")
     parser.add_argument("--rooflines", action="store_true", help="scale: time each stage alone too")
+    parser.add_argument("--late-labels", action="store_true", help="only dated fraud labels")
     parser.add_argument("--directory", type=Path, help="needs 1.5 GB per million accounts")
     parser.add_argument(
         "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
@@ -37,7 +38,8 @@ def main() -> None:
         limit_memory(arguments.memory_gib),
     ):
         for count in arguments.accounts or [1_000_000 if arguments.quick else 4_000_000]:
-            results[count] = suites[arguments.suite](Dataset(Path(directory, "bank"), count))
+            dataset = Dataset(Path(directory, "bank"), count, has_late_labels=arguments.late_labels)
+            results[count] = suites[arguments.suite](dataset)
     result = results if len(results) > 1 else results[count]
     print(
         json.dumps(

@@ -39,6 +39,8 @@ class Dataset:
     hub_transfer_count: int = 0
     phantom_share: float = 0.0
     """The share of transfers whose payee is replaced by a uniformly random account."""
+    has_late_labels: bool = False
+    """Whether only fraud is labelled, with `labelled_at` in the accounts table."""
     seed: int = 0
 
     @property
@@ -96,6 +98,10 @@ class Dataset:
         labels = pl.Series(_is_fraud(ranks)).cast(pl.Int8)
         labels = labels.set(pl.Series(_hash_values(ranks, 1) % 100 >= _LABELLED_PERCENT), None)
         columns = dict(zip(FEATURE_NAMES, features, strict=True))
+        if self.has_late_labels:
+            labels = labels.replace(0, None)
+            times = _WINDOW_START_MICROSECONDS + _hash_values(ranks, 3) % _WINDOW_MICROSECONDS
+            columns["labelled_at"] = pl.Series(times).cast(pl.Datetime("us"))
         return pl.DataFrame({"account_id": self._create_ids(ranks), "label": labels, **columns})
 
     def _create_labels(self, part: int) -> pl.DataFrame:

@@ -2,12 +2,14 @@
 
 from contextlib import nullcontext
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import torch
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.version import Graph
 from fedspectra.learning.batch import Batch
 from fedspectra.learning.examples import Examples
@@ -58,10 +60,17 @@ def train_update(
     generator = np.random.default_rng(seed)
     module = instantiate_model(model, parameters)
     training_set = TrainingSet(graph, model, module.network.hop_count, examples)
-    validation = _validate_and_calibrate(module, training_set.draw_validation_batch())
     phantom_rate = training.phantom_rate * (generator.random() < _NOISY_ROUND_SHARE)
-    _train_classifier(module.train(), training_set, training, generator, phantom_rate)
-    train_link_head(module.link_head, training_set.builder, training.local_steps, generator)
+    # Validation runs beside the training steps, so it reads its own copy of the network.
+    base = instantiate_model(model, parameters)
+    base.calibration = module.calibration
+    link_arguments = (training_set.builder, training.local_steps, generator.spawn(1)[0])
+    _, validation, _ = run_concurrently(
+        partial(_train_classifier, module.train(), training_set, training, generator, phantom_rate),
+        lambda: _validate_and_calibrate(base, training_set.draw_validation_batch()),
+        partial(train_link_head, module.link_head, *link_arguments),
+    )
+    assert validation is not None
     return TrainingResult(_compute_delta(module, parameters), validation)
 
 
@@ -131,14 +140,24 @@ def _train_classifier(
     parameters = [*module.network.parameters(), *module.prior.parameters()]
     optimizer = Adam(parameters, training.learning_rate, _DAMPING, training.weight_decay)
     seed = int(generator.integers(2**31))
+    steps = training_set.draw_steps(training, generator, phantom_rate)
+
+    def prepare_step() -> list[Batch]:
+        batches = next(steps, [])
+        for batch in batches:
+            _apply_dropout(batch.subgraph, training.dropout, generator)
+        return batches
+
+    def take_step(batches: list[Batch]) -> None:
+        losses = [each.compute_loss(module(each.subgraph, each.label_counts)) for each in batches]
+        account_count = sum(len(each.labels) for each in batches)
+        optimizer.minimize_loss(torch.stack(losses).sum() / account_count)
+
     # A custom network may have random layers. The default one need not wait for the generator.
     with nullcontext() if type(module.network) is DefaultNetwork else seed_global_generator(seed):
-        for batches in training_set.draw_steps(training, generator, phantom_rate):
-            loss = torch.zeros(())
-            for batch in batches:
-                _apply_dropout(batch.subgraph, training.dropout, generator)
-                loss = loss + batch.compute_loss(module(batch.subgraph, batch.label_counts))
-            optimizer.minimize_loss(loss / sum(len(batch.labels) for batch in batches))
+        batches: list[Batch] | None = prepare_step()
+        while batches:
+            _, batches = run_concurrently(partial(take_step, batches), prepare_step)
 
 
 def _apply_dropout(subgraph: Subgraph, rate: float, generator: np.random.Generator) -> None:

@@ -146,8 +146,9 @@ def _schedule_cohorts(log: LabelLog, cohort_time: float | None) -> list[float]:
         return [window.end] if abs(window.end - cohort_time) >= interval else []
     # The first cohorts reach back into the window, where labels have already followed.
     span = window.length - min(_MIN_WINDOW_SHARE * window.length, log.label_delay)
+    span = min(span, window.end - log.entries["time"][log.entries["is_late"]].min())
     count = min(round(span / interval) + 1, _MAX_INITIAL_COHORT_COUNT)
-    return list(np.linspace(window.end - span, window.end, count).tolist())
+    return sorted(np.linspace(window.end, window.end - span, count).tolist())
 
 
 def _capture_new_labels(
