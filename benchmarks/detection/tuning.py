@@ -8,14 +8,20 @@ import argparse
 import json
 import math
 import operator
+import subprocess
+import sys
+import tempfile
 from functools import partial
+from importlib import import_module
 
 import numpy as np
 import torch
 
+from benchmarks.detection.cases import convert_bank
 from benchmarks.detection.consortia import (
     FAMILIES,
     SMALL_BANK_COUNT,
+    SNAPSHOT_COUNT,
     Source,
     create_executor,
     list_jobs,
@@ -23,9 +29,9 @@ from benchmarks.detection.consortia import (
 from benchmarks.detection.replay import CORRUPTED_SHARE, create_contribution
 from fedspectra.detection.state import BankState
 from fedspectra.detection.window.detector import WindowDetector
+from fedspectra.detection.window.hypotheses import TESTS
 from fedspectra.detection.window.margins import Margins
 from fedspectra.detection.window.record import add_window
-from fedspectra.detection.window.scoring import FLOOR_NAMES
 
 PRIOR = Margins(
     multiples={
@@ -37,11 +43,13 @@ PRIOR = Margins(
         "growth": 0.3,
         "own_variation": 1.5,
     },
-    floors=dict.fromkeys(FLOOR_NAMES, 0.025),
+    floors={test.name: 0.025 for test in TESTS},
 )
 """The starting point, where a number stays unless the generators say otherwise."""
-PRIOR_WEIGHT = 5e-4
+PRIOR_WEIGHT = 2e-4
 FALSE_FLAG_COST = 8
+RETIRED_GENERATORS = ("fc4dca8", "ef79329")
+"""Commits with an earlier held-out generator. Without them, the fit does not carry over."""
 SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.25, 0.15)}
 """By rounds per snapshot and banks per consortium: the weights of recall and of false flags."""
 
@@ -103,14 +111,11 @@ def fit_margins(margins, sizes, terms, weights):
         torch.tensor([*each.floors.values(), *each.multiples.values()]).log()
         for each in (PRIOR, margins)
     )
-    floor_indices, floor_count = (
-        [[*PRIOR.floors].index(each) for each in FLOOR_NAMES],
-        len(PRIOR.floors),
-    )
+    floor_count = len(PRIOR.floors)
 
     def compute_levels(sizes, terms):
         squares = (2 * logarithms).exp()
-        thresholds = (squares[floor_indices] + terms.square() @ squares[floor_count:]).sqrt()
+        thresholds = (squares[:floor_count] + terms.square() @ squares[floor_count:]).sqrt()
         return (sizes / thresholds).amax(dim=1).clamp(min=1e-3)
 
     is_close = compute_levels(sizes, terms).log().abs() < 1.5
@@ -128,24 +133,46 @@ def fit_margins(margins, sizes, terms, weights):
     )
 
 
+def create_retired_case(archive, source, bank_index):
+    """Return a case of the generator in the zip file `archive`."""
+    if archive not in sys.path:
+        sys.path.append(archive)
+    generate_bank = import_module(source.generator).generate_bank
+    return convert_bank(generate_bank(source.seed, bank_index, source.mode, SNAPSHOT_COUNT), False)
+
+
+def list_consortia(temporary_directory):
+    """Yield the jobs of each consortium of 100 banks."""
+    for seed in (100, 110, 120, 130):
+        for index, (generator, mode) in enumerate(FAMILIES["windows"]):
+            yield list_jobs(Source(generator, mode, seed + index), 100, None, False)
+    for commit in RETIRED_GENERATORS:
+        archive, tree = (
+            f"{temporary_directory}/{commit}.zip",
+            f"{commit}:benchmarks/detection/held_out",
+        )
+        subprocess.run(["git", "archive", f"--prefix={commit}/", "-o", archive, tree], check=True)
+        for seed, mode in zip((100, 101, 110, 111), ("sliding", "disjoint") * 2, strict=True):
+            source = Source(commit, mode, seed)
+            yield [partial(create_retired_case, archive, source, index) for index in range(100)]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="20 banks of one generator")
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
-    sources = [
-        Source(generator, mode, seed + index)
-        for seed in (100, 110, 120, 130)
-        for index, (generator, mode) in enumerate(FAMILIES["windows"])
-    ]
-    sources, bank_count = (sources[1:2], 20) if arguments.quick else (sources, 100)
     margins = PRIOR
-    with create_executor(arguments.processes) as executor:
+    with (
+        create_executor(arguments.processes) as executor,
+        tempfile.TemporaryDirectory() as directory,
+    ):
+        quick_jobs = list_jobs(Source("contacts", "disjoint", 101), 20, None, False)
         consortia = [
-            list(executor.map(operator.call, list_jobs(source, bank_count, None, False)))
-            for source in sources
+            list(executor.map(operator.call, jobs))
+            for jobs in ([quick_jobs] if arguments.quick else list_consortia(directory))
         ]
-        for _ in range(3):
+        for _ in range(2):
             margins = fit_margins(margins, *record_settings(consortia, margins, executor))
     print(json.dumps(margins._asdict()))
 

@@ -33,8 +33,10 @@ def format_hypotheses():
     for each in HYPOTHESES:
         loadings = ", ".join(f"`{name}` {value:g}" for name, value in each.loadings.items())
         floors = [
-            f"{MARGINS.floors[key]:g}" if comparison in each.comparisons else ""
-            for comparison, key in (("consortium", each.name), ("history", "history"))
+            format(MARGINS.floors[f"{each.name} {comparison}"], "g")
+            if comparison in each.comparisons
+            else ""
+            for comparison in ("consortium", "history")
         ]
         marks = format_marks(seasonal=each.is_seasonal, difference=each.is_difference)
         table += f"| {' | '.join([each.kind, loadings, *floors, marks])} |\n"

@@ -30,7 +30,7 @@ def measure_silence(graph: Graph) -> Signature:
     account_rows = graph.account_rows[nodes]
     signals = SignalReader(graph, account_rows).read_signals(account_rows)
     codes = recover_codes(graph.node_keys[nodes])
-    scores: Signature = {}
+    scores = {"silent_senders": -math.log1p(-np.count_nonzero(sent == 0) / (len(nodes) + 1))}
     silent_shares = []
     for name, degrees, reverse_degrees in (
         ("silent_sender_excess", sent, received),

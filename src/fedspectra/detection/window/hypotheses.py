@@ -37,6 +37,10 @@ class WindowTest(NamedTuple):
     hypothesis: Hypothesis
     comparison: Comparison
 
+    @property
+    def name(self) -> str:
+        return f"{self.hypothesis.name} {self.comparison}"
+
 
 _DILUTED_AFFINITIES: dict[str, float] = {
     "feature_affinity": -1,
@@ -59,6 +63,7 @@ HYPOTHESES = (
         "duplicate",
         "Rows repeat the accounts and the amount of a row shortly before them.",
         {"near_copies": 1},
+        _BOTH,
     ),
     Hypothesis(
         "duplicate",
@@ -119,6 +124,13 @@ HYPOTHESES = (
         "The rows per account have fallen, unlike at the other banks.",
         {"relative_volume": -1},
         ("history",),
+    ),
+    Hypothesis(
+        "drop",
+        "More accounts than before send nothing.",
+        {"silent_senders": 1.2},
+        ("history",),
+        is_seasonal=True,
     ),
     Hypothesis(
         "drop",

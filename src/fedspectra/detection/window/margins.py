@@ -9,7 +9,7 @@ class Margins(NamedTuple):
     multiples: dict[str, float]
     """By the name of a term of `scoring.compute_terms`."""
     floors: dict[str, float]
-    """The smallest size that raises an alarm: by consortium test, and one for all of `history`."""
+    """By the name of a test: the smallest size that raises an alarm."""
 
     def scale_thresholds(self, factor: float) -> "Margins":
         """Return the margins whose thresholds are `factor` times these."""
@@ -18,31 +18,40 @@ class Margins(NamedTuple):
 
 MARGINS = Margins(
     multiples={
-        "consortium_error": 5.3,
-        "history_error": 4.1,
-        "few_banks": 18.0,
-        "unreported_event": 9.6,
-        "merger": 2.4,
-        "growth": 0.13,
-        "own_variation": 1.7,
+        "consortium_error": 5.8,
+        "history_error": 4.0,
+        "few_banks": 19.0,
+        "unreported_event": 8.5,
+        "merger": 1.9,
+        "growth": 0.088,
+        "own_variation": 1.8,
     },
     floors={
-        "repeated_ids": 0.022,
-        "identical_rows": 0.028,
-        "near_copies": 0.028,
-        "history": 0.013,
-        "double_pairs": 0.042,
-        "partner_affinity": 0.044,
-        "account_affinity": 0.023,
-        "foreign_rows": 0.011,
-        "late_rows": 0.025,
-        "lost_rows": 0.012,
-        "pair_retention": 0.016,
-        "silent_sender_excess": 0.063,
-        "silent_ids": 0.022,
-        "degree_cap": 0.039,
-        "flat_hubs": 0.029,
-        "time_gaps": 0.023,
-        "id_gaps": 0.014,
+        "repeated_ids consortium": 0.02,
+        "identical_rows consortium": 0.028,
+        "near_copies consortium": 0.028,
+        "near_copies history": 0.012,
+        "equal_amounts history": 0.016,
+        "double_pairs consortium": 0.042,
+        "partner_affinity consortium": 0.042,
+        "partner_affinity history": 0.02,
+        "account_affinity consortium": 0.022,
+        "account_affinity history": 0.023,
+        "foreign_rows consortium": 0.0092,
+        "foreign_rows history": 0.013,
+        "late_rows consortium": 0.0062,
+        "lost_rows consortium": 0.0061,
+        "pair_retention consortium": 0.023,
+        "relative_volume history": 0.023,
+        "silent_senders history": 0.1,
+        "silent_sender_excess consortium": 0.064,
+        "silent_ids consortium": 0.021,
+        "degree_cap consortium": 0.039,
+        "flat_hubs consortium": 0.027,
+        "time_gaps consortium": 0.017,
+        "time_gaps history": 0.025,
+        "time_coverage history": 0.016,
+        "id_gaps consortium": 0.012,
+        "id_gaps history": 0.025,
     },
 )

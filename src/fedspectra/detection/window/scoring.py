@@ -14,11 +14,11 @@ FIX_LEVEL = -0.5
 """A history test for wrong rows at or below this level shows that some have been removed."""
 FIX_MULTIPLE = 2.0
 """Such a fix explains a drop of up to this multiple of its roughly estimated size."""
-FLOOR_NAMES = [each.name if comparison == "consortium" else "history" for each, comparison in TESTS]
 KINDS = np.array([[test.hypothesis.kind] for test in TESTS])
 _IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
 _IS_SEASONAL = np.array([[test.hypothesis.is_seasonal] for test in TESTS])
 _IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
+_IS_TIME_GAP = np.array([[test.hypothesis.name == "time_gaps"] for test in TESTS])
 _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
 
 
@@ -38,13 +38,15 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
     is_early = (previous_kinds != KINDS) & list(map(reference.is_early, windows.records))
     terms = compute_terms(reference, windows, estimate)
     terms["unreported_event"] = estimate.standard_error * (_IS_SEASONAL & is_early)
-    variances = np.square([[margins.floors[name]] for name in FLOOR_NAMES])
+    variances = np.square([[margins.floors[test.name]] for test in TESTS])
     for name, multiple in margins.multiples.items():
         variances = variances + np.square(multiple * terms[name])
     thresholds, sizes = np.sqrt(variances), estimate.size
 
     # Until the other banks have reported, a lower volume can be a holiday.
     sizes[_IS_VOLUME & is_early] = 0
+    # A week of history cannot tell a hole from a closed weekend, and a stream has time slots.
+    sizes[_IS_TIME_GAP & [record.export_count < 2 for record in windows.records]] = 0
     # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.
     sizes[_IS_DIFFERENCE & (previous_kinds != "") & (previous_kinds != KINDS)] = 0
     # The fix of duplicates or phantoms that were never detected also removes rows.
