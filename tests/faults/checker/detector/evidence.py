@@ -1,5 +1,6 @@
 """The sections "Evidence" and "Incidents" of docs/weighting.md."""
 
+import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -61,6 +62,7 @@ class EvidenceRecord:
     recent: dict[str, float] = field(default_factory=dict)
     incidents: list[Incident] = field(default_factory=list)
     is_flagged: bool = False
+    agrees_until: float = -math.inf
 
     def count_intervals(self, source: str, evidence: dict) -> list[dict]:
         """Return the intervals that follow the cursor, and move it."""
@@ -76,13 +78,17 @@ class EvidenceRecord:
 
     def add_interval(self, source: str, interval: dict, current: Round, others: list) -> None:
         ended_at, scores = None, interval.get("scores", {})
+        end_time = interval.get("end_time") or 0
         for name, statistic in sorted(STATISTICS.items()):
             accumulator = self.accumulators.get(name)
             is_alarmed = accumulator and accumulator.is_alarmed
             if statistic.source != source or (name not in scores and is_alarmed is not False):
                 continue
             z, error, rate = [*scores.get(name, ()), 0, 0, 0][:3]
-            if name in scores and "common" in statistic.marks:
+            is_explainable = "supporting" in statistic.marks and statistic.kind == "drop"
+            if name in scores and is_explainable and end_time <= self.agrees_until:
+                z, error, rate = -statistic.max_deviation, 0, 0
+            elif name in scores and "common" in statistic.marks:
                 self.recent[name] = round((self.recent.get(name, 0) + z) / 2, 3)
                 if current.common_modes.get(name) and not is_alarmed:
                     z = (1 - current.common_modes[name]) * min(z, statistic.max_deviation)
@@ -95,10 +101,28 @@ class EvidenceRecord:
                 del self.accumulators[name]
             elif accumulator.recovery >= statistic.closing_slots:
                 ended_at = self.accumulators.pop(name).recovered_at
+                if source == "reconciliation":
+                    self._end_related_alarms(statistic.kind)
+        if source == "reconciliation":
+            self._record_agreement(scores, end_time)
         for finding in self.list_findings(current):
             self.accumulators[finding.name].is_alarmed |= finding.level >= 1
         ended_at = interval.get("end_time") if ended_at is None else ended_at
         self.update_incident(self.list_findings(current) + others, ended_at)
+
+    def _end_related_alarms(self, kind: str) -> None:
+        for name, each in [*self.accumulators.items()]:
+            sources = ["daily_reconciliation"] + ["stream"] * (each.recovery > 0)
+            if STATISTICS[name].kind == kind and STATISTICS[name].source in sources:
+                del self.accumulators[name]
+
+    def _record_agreement(self, scores: dict, end_time: int) -> None:
+        names = self.accumulators.keys() & {"missing_rows", "missing_debits", "missing_credits"}
+        z, error = [*scores.get("missing_rows", [math.inf]), 0][:2]
+        if any(self.accumulators[name].total >= 4 for name in names):
+            self.agrees_until = -math.inf
+        elif z < 2 and error <= 0.25:
+            self.agrees_until = end_time + 1800
 
     def list_findings(self, current: Round) -> list[Finding]:
         ratios = {

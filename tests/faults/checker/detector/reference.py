@@ -92,6 +92,8 @@ class Reference:
             thresholds[index] = factor * np.sqrt(test.floor**2 + squares)
             if "relative_volume" in test.loadings:
                 size = size * ~is_early
+            if "time_gaps" in test.loadings:
+                size = size * [window.export_count == 2 for window in windows]
             if "difference" in test.marks:
                 size = size * [window.previous_kind in (None, test.kind) for window in windows]
             sizes[index] = size

@@ -28,6 +28,7 @@ class Window:
     first_snapshot: int = 0
     is_accepted: bool = False
     is_superseded: bool = False
+    release: str | None = None
 
     def remove_shift(self, shift) -> dict:
         pairs = zip(NAMES, shift.tolist(), strict=True)
@@ -48,6 +49,9 @@ class Window:
 
     def record_entry(self, entry: dict, version: int) -> None:
         scores, old = entry["scores"], self.latest
+        if entry.get("release") and self.release is None:
+            self.history = []
+        self.release = entry.get("release")
         if "relative_volume" in scores or not {"stream", "append"} & {*entry.get("evidence", ())}:
             self.export_count = min(self.export_count + 1, 2)
         else:
