@@ -6,7 +6,7 @@ import numpy as np
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.client import updates
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.protocol.tensors import encode_delta, encode_tensors, round_delta
 from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import create_volume_origin
 from tests.faults import real_banks
@@ -54,7 +54,7 @@ class RacingBank:
         with self._condition:
             self._condition.wait_for(lambda: not self._active_count)
             self._is_training = False
-        self.trained_graphs[compute_digest(encode_tensors(result.delta))] = graph
+        self.trained_graphs[compute_digest(encode_delta(round_delta(result.delta)))] = graph
         return result
 
     def stop(self):

@@ -5,11 +5,13 @@ import contextlib
 import shutil
 import time
 from collections.abc import AsyncIterator
+from dataclasses import replace
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import BARRIER_KEY, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.process import create_cluster_flags, create_session, run_etcd
 from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_storage
+from fedspectra.coordinator.listening import Endpoint, find_peer_interface
 
 _RETRY_DELAY = 0.05
 _START_TIMEOUT = 60.0
@@ -20,6 +22,8 @@ async def run_standalone_member(
     config: ReplicaConfig, storage: MemberStorage
 ) -> AsyncIterator[EtcdGateway]:
     """Run etcd on `storage` as the only member. This removes the other members from its data."""
+    loopback = find_peer_interface(config.address.peer_endpoint[0], other_hosts=())
+    config = replace(config, etcd_listen_address=Endpoint(loopback, config.address.peer_port))
     flags = create_cluster_flags({config.name: config.address.peer_url}, "new")
     if storage.wal_directory.exists():
         flags.append("--force-new-cluster")
