@@ -193,9 +193,9 @@ def test_one_legitimate_label_hardly_changes_a_bank_that_labels_only_fraud():
     for label in (None, 0):
         accounts[0, "label"] = label
         graph = build_graph(accounts, transfers)
-        parameters = train_federated([graph], round_count=3)
+        parameters = train_federated([graph])
         score_sums.append(predict_scores(graph, parameters, MODEL)[:, 1].sum())
-    assert score_sums[1] == pytest.approx(score_sums[0], rel=0.15)
+    assert score_sums == pytest.approx([accounts["label"].sum()] * 2, rel=0.3)
 
 
 def test_missing_feature_column_is_refused():

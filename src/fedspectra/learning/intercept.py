@@ -24,23 +24,23 @@ Floats = NDArray[np.float32]
 def estimate_intercept(graph: Graph, logits: Floats, labels: BankLabels) -> Floats:
     """Return the shift of each column of [account, class] `logits` that calibrates them.
 
-    The model has memorized static training labels, so those accounts are left out. The unlabelled
-    ones are assumed to have the class shares of the labelled ones, as far as the held-out labels
-    do not contradict that.
+    The model has memorized its training labels, so they would make the unlabelled accounts' scores
+    too low. Those accounts are instead assumed to have the class shares of the labelled ones, as
+    far as the held-out labels do not contradict that.
     """
     total = max(labels.target_counts.sum(), 1)
-    shares, pending_shares = labels.target_counts / total, labels.pending_counts / total
-    if pending_shares[1:].sum() >= shares[1:].sum():
-        rows = np.flatnonzero(labels.targets >= 0)
-        return fit_intercept(logits, rows, len(rows) * (shares + pending_shares))[0]
-    _, class_rows = group_labelled_accounts(graph, labels.targets, len(shares))
-    rows, unlabelled = np.concatenate(class_rows), np.flatnonzero(labels.inputs < 0)
-    counts = [len(each) for each in class_rows] + len(rows) * pending_shares
-    held_out, errors = fit_intercept(logits, rows, counts)
-    counts += len(unlabelled) * (shares + pending_shares)
-    assumed, _ = fit_intercept(logits, np.append(rows, unlabelled), counts)
-    margins = _MAX_STANDARD_ERROR_COUNT * errors
-    return np.asarray(assumed.clip(held_out - margins, held_out + margins), np.float32)
+    counts = labels.target_counts + labels.pending_counts
+    in_sample, _ = fit_intercept(logits, np.flatnonzero(labels.targets >= 0), counts)
+    if len(unlabelled := np.flatnonzero(labels.inputs < 0)) == 0 or not counts.any():
+        return in_sample
+    _, class_rows = group_labelled_accounts(graph, labels.targets, len(counts))
+    rows = np.concatenate(class_rows)
+    held_out_counts = [*map(len, class_rows)] + labels.pending_counts * len(rows) / total
+    held_out, errors = fit_intercept(logits, rows, held_out_counts)
+    rows, margins = np.append(rows, unlabelled), _MAX_STANDARD_ERROR_COUNT * errors
+    assumed, _ = fit_intercept(logits, rows, held_out_counts + counts * len(unlabelled) / total)
+    change = assumed.clip(held_out - margins, held_out + margins) - in_sample
+    return np.asarray(in_sample + change * len(unlabelled) / len(rows), np.float32)
 
 
 def fit_intercept(
