@@ -40,17 +40,26 @@ def run_coordinator(
             show_default="the interface to the other replicas, and the port in the kit",
         ),
     ] = None,
+    webhook_url: Annotated[
+        str | None,
+        typer.Option(
+            envvar="FEDSPECTRA_WEBHOOK_URL",
+            help="Post incidents, stalls and outages here. Give it to every replica.",
+        ),
+    ] = None,
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Run one coordinator replica and its etcd member."""
     from fedspectra.coordinator.config import load_replica_config
     from fedspectra.coordinator.server import serve_replica
+    from fedspectra.transport.webhook import parse_webhook_url
 
     configure_logging(log_format)
     config = dataclasses.replace(
         load_replica_config(kit_directory, data_directory, etcd_binary),
         listen_address=parse_listen_address("--listen", listen),
         etcd_listen_address=parse_listen_address("--etcd-listen", etcd_listen),
+        webhook_url=parse_webhook_url(webhook_url, "--webhook-url") if webhook_url else None,
     )
     serve_replica(config)
 

@@ -60,7 +60,9 @@ def verify_versions(
     target: Annotated[
         str, typer.Argument(metavar="DIR_OR_URL", help="A run directory, or a replica's URL.")
     ],
-    kit: Annotated[Path | None, typer.Option(help="The operator's kit; a URL needs it.")] = None,
+    kit: Annotated[
+        Path | None, typer.Option(help="An operator's or observer's kit, for a URL.")
+    ] = None,
     from_version: Annotated[
         int, typer.Option(min=0, help="Trust this version, and check only the later ones.")
     ] = 0,
@@ -77,9 +79,13 @@ def verify_versions(
 
         from fedspectra.client.operator.reconciliation import verify_reconciliation
         from fedspectra.client.operator.verification import verify_replica
+        from fedspectra.protocol.kit import read_kit
 
         verifier = asyncio.run(verify_replica(target, kit, from_version))
-        if versions := asyncio.run(verify_reconciliation(target, kit, from_version)):
+        can_read_totals = read_kit(kit).role == "operator"
+        if can_read_totals and (
+            versions := asyncio.run(verify_reconciliation(target, kit, from_version))
+        ):
             print(
                 f"Recomputed the reconciliation scores of versions {versions[0]} to {versions[-1]} "
                 "from the control totals."

@@ -19,6 +19,7 @@ from fedspectra.cli import (
     datasets,
     erasure,
     evaluation,
+    incidents,
     operator,
     reconciliation,
     simulation,
@@ -53,6 +54,9 @@ _add_operator_command = functools.partial(app.command, rich_help_panel="Operator
 _add_operator_command("init")(consortium.init_consortium)
 _add_operator_command("coordinator")(coordinator.run_coordinator)
 _add_operator_command("status")(status.print_status)
+_add_operator_command("incidents")(incidents.print_incidents)
+_add_operator_command("acknowledge")(incidents.acknowledge_incident)
+_add_operator_command("create-observer")(operator.create_observer)
 _add_operator_command("enroll")(operator.enroll_bank)
 _add_operator_command("revoke")(operator.revoke_bank)
 _add_operator_command("renew")(operator.renew_certificates)

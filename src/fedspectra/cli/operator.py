@@ -129,6 +129,18 @@ def renew_certificates(
         ) from error
 
 
+def create_observer(
+    kit_directory: OperatorKitArgument,
+    name: Annotated[str, typer.Argument(help="Who will use the kit, such as prometheus.")],
+    output: Annotated[Path, typer.Option(help="New directory for the kit.")],
+) -> None:
+    """Create a read-only kit for the dashboard, the metrics, `status`, `incidents` and `verify`."""
+    from fedspectra.client.operator.certificates import create_observer_kit
+
+    create_observer_kit(kit_directory, name, output)
+    print(f"{output}: the read-only kit of {name}.")
+
+
 def roll_back_model(
     kit_directory: OperatorKitArgument,
     version: Annotated[int, typer.Argument(min=0, help="The version whose model to publish.")],

@@ -14,6 +14,7 @@ from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
 from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.model_cache import load_model_version, save_model_version
+from fedspectra.client.notifier import Notifier
 from fedspectra.client.participant import Participant
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
@@ -21,6 +22,7 @@ from fedspectra.client.state_lock import try_lock_state
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.detection.explanation import get_advice, summarize_fault
+from fedspectra.detection.incident_reports import create_reports, format_report
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
@@ -60,6 +62,7 @@ class Client:
         self.health = Health.load(config.state_directory).without_steps()
         self.metrics = ClientMetrics(config.kit_directory, self.health)
         self._steps = StepRunner(self.health, self.metrics, self.handle_failure)
+        self._notifier = Notifier(config.kit_directory, config.state_directory, self.health)
         self._entry: Contributor | None = None
         self._model_version: ModelVersion | None = None
 
@@ -94,11 +97,14 @@ class Client:
                     if self.poll_interval:
                         tasks.create_task(self._poll_files(self.poll_interval))
                         tasks.create_task(self._report_health(self.poll_interval))
+                    if self.config.webhook_url:
+                        tasks.create_task(self._notifier.run(self.config.webhook_url))
                     await participant.run(self.produce_update, self.observe_version)
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Record the decision about the bank, and use the time until the round starts."""
         self.metrics.record_version(model_version)
+        self._notifier.observe_version(model_version)
         self._model_version = model_version
         self.health.rounds = model_version.policy.rounds
         self.health.version_received_at = time.time()
@@ -194,6 +200,11 @@ class Client:
             f"{self.client_id}: version {version}: snapshot {entry.snapshot} has "
             f"trust {entry.trust:.3f} and weight {entry.weight:.3g}"
         )
+        first_version = self._entry.base_version + 1 if self._entry else entry.base_version
+        for report in create_reports(entry, time.time()):
+            is_open_at_start = self._entry is None and report.closed_version is None
+            if is_open_at_start or (report.closed_version or report.opened_version) > first_version:
+                logger.warning("%s", format_report(report))
         if entry.diagnosis is None:
             logger.info("%s", summary)
             return

@@ -5,11 +5,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
+from yarl import URL
 
 from fedspectra.graph.tables import BankSource, TableOptions
 from fedspectra.learning.examples import ExampleSettings
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.transport.webhook import parse_webhook_url
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -23,6 +25,8 @@ class ClientConfig:
     """Repair the graph locally while the bank is flagged."""
     metrics_port: int | None = None
     """Loopback port of the Prometheus metrics; None serves none."""
+    webhook_url: URL | None = None
+    """Receives the bank's incidents, stalled rounds and unreachable replicas."""
     examples: ExampleSettings = field(default_factory=ExampleSettings)
 
     def __post_init__(self) -> None:
@@ -52,6 +56,7 @@ class _ConfigFile(Message, frozen=True, kw_only=True):
     state_directory: str = "state"
     repair: bool = True
     metrics_port: int | None = None
+    webhook_url: str | None = None
 
 
 def load_client_config(path: Path | str) -> ClientConfig:
@@ -77,5 +82,8 @@ def load_client_config(path: Path | str) -> ClientConfig:
         source=BankSource(**options),
         repair=config.repair,
         metrics_port=config.metrics_port,
+        webhook_url=parse_webhook_url(url, f"{path}: webhook_url")
+        if (url := config.webhook_url)
+        else None,
         examples=config.examples,
     )

@@ -45,6 +45,9 @@ class ClientMetrics:
         self._weight = self._create_gauge("weight", "Weight of the latest counted update")
         self._fault_rate = self._create_gauge("fault_rate", "Estimated fault rate", "kind")
         self._evidence = self._create_gauge("evidence", "Deviation behind the flag", "statistic")
+        self._incident_times = self._create_gauge(
+            "incident_timestamp_seconds", "Times of the latest incident", "event"
+        )
         self._health = health
         self.last_contact = self._create_time_gauge("last_contact", "a replica last answered")
         self._create_time_gauge("last_version", "a version last arrived").set_function(
@@ -81,6 +84,10 @@ class ClientMetrics:
         self._weight.set(entry.weight)
         self._fault_rate.clear()
         self._evidence.clear()
+        self._incident_times.clear()
+        for event in ("started", "detected", "ended") if entry.incidents else ():
+            if (timestamp := getattr(entry.incidents[-1], f"{event}_at")) is not None:
+                self._incident_times.labels(event).set(timestamp)
         if entry.diagnosis:
             self._fault_rate.labels(entry.diagnosis.kind).set(entry.diagnosis.rate)
             for statistic, deviation in entry.diagnosis.evidence.items():

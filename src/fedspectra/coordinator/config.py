@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from yarl import URL
+
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.listening import (
     Endpoint,
@@ -44,6 +46,7 @@ class ReplicaConfig:
     replicas: tuple[ReplicaAddress, ...]
     listen_address: Endpoint | None = None
     etcd_listen_address: Endpoint | None = None
+    webhook_url: URL | None = None
 
     @property
     def address(self) -> ReplicaAddress:

@@ -5,11 +5,12 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
-from fedspectra.coordinator import genesis
+from fedspectra.coordinator import audit, genesis
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.duplicates import DuplicateDetector
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
+from fedspectra.coordinator.incidents.log import IncidentLog
 from fedspectra.coordinator.load.leadership import transfer_leadership_while_slow
 from fedspectra.coordinator.load.links import LoadReport
 from fedspectra.coordinator.load.monitor import LoadMonitor
@@ -28,6 +29,7 @@ from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
+from fedspectra.protocol.notification import IncidentReport
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
 from fedspectra.protocol.wire import FIRST_RELEASE, VersionHeader
 
@@ -59,6 +61,7 @@ class Replica:
         self.chain = VersionChain(self.store)
         self.acceptor = Acceptor(self.metadata, self.store, self.chain, self.load.is_disk_bound)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
+        self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
         self._repairer = Repairer(self.store, self.metadata, self.chain, self.health)
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
@@ -102,6 +105,7 @@ class Replica:
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._repairer.run())
+                tasks.create_task(self.incidents.run())
                 raise VerificationError(await self._halt_reasons.get())
         finally:
             await self.store.peers.close()
@@ -121,6 +125,11 @@ class Replica:
 
     async def read_header(self, version: int) -> VersionHeader:
         return await self.chain.read_header(version)
+
+    async def read_incidents(self) -> list[IncidentReport]:
+        """Return every incident up to the chain's latest version, with its acknowledgement."""
+        await self.incidents.wait_until_current()
+        return self.incidents.list_reports(await audit.read_audit_log(self.member.gateway))
 
     def get_status(self) -> ClusterStatus:
         """Return the cluster as this replica sees it."""

@@ -13,6 +13,7 @@ import uvloop
 from fedspectra.coordinator.api.application import Application
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.http.server import serve_requests
+from fedspectra.coordinator.incidents.notifier import Notifier
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.allocator import share_malloc_arena
@@ -65,6 +66,8 @@ async def serve_https(replica: Replica) -> None:
                 tasks.create_task(serve_requests(listener, context, application.handle_request))
                 tasks.create_task(application.progress.run())
                 tasks.create_task(replica.run())
+                if replica.config.webhook_url:
+                    tasks.create_task(Notifier(replica, replica.config.webhook_url).run())
     except ExceptionGroup as group:
         raise _find_expected_error(group) or group from None
 

@@ -2,4 +2,5 @@
 
 from typing import Literal
 
-Role = Literal["bank", "replica", "operator"]
+Role = Literal["bank", "replica", "operator", "observer"]
+"""An observer may read what the dashboard, the metrics and `verify` need, and change nothing."""

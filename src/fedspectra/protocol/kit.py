@@ -104,11 +104,12 @@ def read_kit_file(path: Path, record_type: type[Record]) -> Record:
         raise ConfigurationError(f"{path}: {error}. Restore the file from the kit.") from error
 
 
-def read_kit(directory: Path, role: Role | None = None) -> Kit:
-    """Return the kit in `directory`, which must belong to `role` if that is given."""
+def read_kit(directory: Path, *roles: Role) -> Kit:
+    """Return the kit in `directory`, which must have one of `roles` if any are given."""
     kit = read_kit_file(directory / KIT_FILE, Kit)
-    if role is not None and kit.role != role:
+    if roles and kit.role not in roles:
         raise ConfigurationError(
-            f"{directory} is the kit of {kit.role} {kit.name!r}. Pass a kit with role {role!r}."
+            f"{directory} is the kit of {kit.role} {kit.name!r}. Pass a kit "
+            f"with role {' or '.join(map(repr, roles))}."
         )
     return kit

@@ -14,7 +14,14 @@ BACKUP_FILE = "backup.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
 
 AuditAction = Literal[
-    "enroll", "revoke", "accept-baseline", "renew", "rollback", "restore", "set-policy"
+    "enroll",
+    "revoke",
+    "accept-baseline",
+    "renew",
+    "rollback",
+    "restore",
+    "set-policy",
+    "acknowledge",
 ]
 OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 """Chosen by the caller, so that a repeated request is recorded once."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
 from fedspectra.client.operator.client import OperatorClient
 from fedspectra.pki import layout
@@ -23,7 +24,7 @@ from fedspectra.pki.keys import (
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.files import write_atomically
-from fedspectra.protocol.kit import KIT_FILE, Kit, encode_kit, read_kit
+from fedspectra.protocol.kit import KIT_FILE, Kit, encode_kit, read_kit, validate_name
 
 
 def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
@@ -68,17 +69,22 @@ async def enroll_bank(
     key_digest = compute_key_digest(public_key)
     output_directory.mkdir(parents=True, exist_ok=True)
     await operator.enroll(client_id, account_count, key_digest, bank_codes)
-    files = {
-        KIT_FILE: encode_kit(kit),
-        layout.CERTIFICATE: encode_certificate(
-            authority.issue_certificate(public_key, "bank", client_id)
-        ),
-        layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
-        layout.VERIFICATION_KEY: (operator.kit_directory / layout.VERIFICATION_KEY).read_bytes(),
-    }
-    for name, content in files.items():
-        _write_public_file(output_directory / name, content)
+    _write_public_files(output_directory, kit, public_key, authority, operator.kit_directory)
     return key_digest
+
+
+def create_observer_kit(operator_kit_directory: Path, name: str, output_directory: Path) -> None:
+    """Write a read-only kit with a new key to `output_directory`, which must not exist."""
+    validate_name(name)
+    kit = Kit(
+        role="observer", name=name, replicas=read_kit(operator_kit_directory, "operator").replicas
+    )
+    authority, key = Authority.load(operator_kit_directory), create_private_key()
+    if output_directory.exists():
+        raise InputError(f"{output_directory} exists. Pass a new directory as --output.")
+    output_directory.mkdir(mode=0o700, parents=True)
+    write_atomically(output_directory / layout.PRIVATE_KEY, encode_private_key(key))
+    _write_public_files(output_directory, kit, key.public_key(), authority, operator_kit_directory)
 
 
 def renew_certificate(operator_kit_directory: Path, path: Path) -> x509.Certificate:
@@ -91,6 +97,26 @@ def renew_certificate(operator_kit_directory: Path, path: Path) -> x509.Certific
         raise InputError(f"{path}: {error}. Pass the {layout.CERTIFICATE} of a kit.") from error
     _write_public_file(path, encode_certificate(certificate))
     return certificate
+
+
+def _write_public_files(
+    output_directory: Path,
+    kit: Kit,
+    public_key: CertificatePublicKeyTypes,
+    authority: Authority,
+    operator_kit_directory: Path,
+) -> None:
+    """Write every file of `kit` but its private key."""
+    files = {
+        KIT_FILE: encode_kit(kit),
+        layout.CERTIFICATE: encode_certificate(
+            authority.issue_certificate(public_key, kit.role, kit.name)
+        ),
+        layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
+        layout.VERIFICATION_KEY: (operator_kit_directory / layout.VERIFICATION_KEY).read_bytes(),
+    }
+    for name, content in files.items():
+        _write_public_file(output_directory / name, content)
 
 
 def _write_public_file(path: Path, content: bytes) -> None:

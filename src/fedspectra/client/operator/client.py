@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self, TypeVar
+from urllib.parse import quote
 
 import msgspec
 
@@ -12,6 +13,7 @@ from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
+from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
     AuditRecord,
     EnrollmentChange,
@@ -39,7 +41,7 @@ class OperatorClient:
     def __init__(
         self, kit_directory: Path, timeout: float | None = None, replica_url: str | None = None
     ) -> None:
-        self.kit = read_kit(kit_directory, "operator")
+        self.kit = read_kit(kit_directory, "operator", "observer")
         self.kit_directory = kit_directory
         self._transport = Transport(kit_directory, replica_url)
         self._timeout = timeout
@@ -104,6 +106,16 @@ class OperatorClient:
     async def get_audit_log(self) -> tuple[AuditRecord, ...]:
         """Return every operator change, in commit order."""
         return await self._request_json("GET", "/v1/audit", tuple[AuditRecord, ...])
+
+    async def get_incidents(self) -> list[IncidentReport]:
+        """Return every incident, oldest first."""
+        return await self._request_json("GET", "/v1/incidents", list[IncidentReport])
+
+    async def acknowledge_incident(self, incident_id: str, note: str = "") -> None:
+        """Record that the incident is being handled. A `note` replaces the previous one."""
+        path = f"/v1/incidents/{quote(incident_id, safe='')}/acknowledgements"
+        acknowledgement = Acknowledgement(operation_id=secrets.token_hex(16), note=note)
+        await self._request_json("POST", path, AuditRecord, acknowledgement)
 
     async def enroll(
         self,

@@ -22,7 +22,7 @@ async def serve_dashboard(kit_directory: Path, port: int) -> AsyncIterator[str]:
 
     The URL has a random token, because other local users and web pages can reach the port.
     """
-    read_kit(kit_directory, "operator")
+    read_kit(kit_directory, "operator", "observer")
     token = secrets.token_urlsafe(16)
 
     async def forward_request(request: web.Request) -> web.Response:

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 
 from fedspectra.coordinator.api import (
+    incidents,
     metrics,
     monitoring,
     operator,
@@ -31,6 +32,7 @@ _ROUTES: list[Route] = [
         updates,
         versions,
         peers,
+        incidents,
         reconciliation,
         monitoring,
         metrics,

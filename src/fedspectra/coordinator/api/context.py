@@ -19,7 +19,8 @@ from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.totals import list_members
 from fedspectra.protocol.wire import SignedHeader
 
-ALL_ROLES: tuple[Role, ...] = ("bank", "operator", "replica")
+MONITORING_ROLES: tuple[Role, ...] = ("operator", "observer")
+ALL_ROLES: tuple[Role, ...] = ("bank", "replica", *MONITORING_ROLES)
 UPLOAD_BUDGET_BYTES = 128 << 20
 
 

@@ -8,7 +8,7 @@ import prometheus_client
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.pki import layout
 from fedspectra.pki.authority import read_certificate
@@ -17,7 +17,7 @@ from fedspectra.protocol.status import ClusterStatus, RoundPhase
 ROUTES = RouteTable()
 
 
-@ROUTES.add_route("GET", "/metrics", "operator", "replica")
+@ROUTES.add_route("GET", "/metrics", "replica", *MONITORING_ROLES)
 async def get_metrics(context: ApiContext, request: Request) -> Response:
     registry = prometheus_client.CollectorRegistry()
     registry.register(_ReplicaCollector(context))

@@ -64,7 +64,7 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
 
     await replica.metadata.write_barrier()
     action, detail = describe_change(replica.state.enrollments.get(client_id), new)
-    record = _create_record(request, action, client_id, detail)
+    record = create_audit_record(request, action, client_id, detail)
     entry = audit.create_audit_entry(change.operation_id, [record])
     await replica.metadata.change_enrollment(client_id, apply_change, [entry])
     _log_record(record)
@@ -106,7 +106,7 @@ async def _publish_once(
         return create_json_response(int(record.subject.removeprefix("version ")))
 
     def create_record(version: int) -> AuditRecord:
-        return _create_record(request, action, f"version {version}", detail)
+        return create_audit_record(request, action, f"version {version}", detail)
 
     version = await publish(
         lambda number: audit.create_audit_entry(operation_id, [create_record(number)])
@@ -124,7 +124,7 @@ async def post_renewal(context: ApiContext, request: Request) -> Response:
     except ValueError as error:
         raise InputError(f"the field certificate is not a kit's certificate: {error}") from error
     detail = f"{identity.role} certificate valid until {certificate.not_valid_after_utc:%Y-%m-%d}"
-    record = _create_record(request, "renew", identity.name, detail)
+    record = create_audit_record(request, "renew", identity.name, detail)
     gateway = context.replica.member.gateway
     await audit.append_audit_record(gateway, report.operation_id, record)
     _log_record(record)
@@ -137,7 +137,10 @@ async def get_audit_log(context: ApiContext, request: Request) -> Response:
     return create_json_response(await audit.read_audit_log(context.replica.member.gateway))
 
 
-def _create_record(request: Request, action: AuditAction, subject: str, detail: str) -> AuditRecord:
+def create_audit_record(
+    request: Request, action: AuditAction, subject: str, detail: str
+) -> AuditRecord:
+    """Return the record of an `action` that the sender of `request` takes now."""
     operator = request.identity.name
     return AuditRecord(
         recorded_at=time.time(), operator=operator, action=action, subject=subject, detail=detail

@@ -4,7 +4,7 @@ import asyncio
 from typing import Any
 from urllib.parse import urlencode
 
-from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.dashboard import views
 from fedspectra.coordinator.dashboard.version_range import select_versions
 from fedspectra.coordinator.http.messages import Request, Response
@@ -21,7 +21,7 @@ _HEADER_SAMPLE_COUNT = 120
 _MANIFEST_SAMPLE_COUNT = 48
 
 
-@ROUTES.add_route("GET", "/dashboard/", "operator")
+@ROUTES.add_route("GET", "/dashboard/", *MONITORING_ROLES)
 async def get_overview(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     version_range = select_versions(replica.chain.versions, request.query, _HEADER_SAMPLE_COUNT)
@@ -42,7 +42,7 @@ async def get_overview(context: ApiContext, request: Request) -> Response:
         )
 
 
-@ROUTES.add_route("GET", "/dashboard/bank", "operator")
+@ROUTES.add_route("GET", "/dashboard/bank", *MONITORING_ROLES)
 async def get_bank(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.query.get("id", "")
     if client_id not in replica.state.enrollments:
@@ -72,7 +72,7 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
         )
 
 
-@ROUTES.add_route("GET", "/dashboard/round", "operator")
+@ROUTES.add_route("GET", "/dashboard/round", *MONITORING_ROLES)
 async def get_round(context: ApiContext, request: Request) -> Response:
     return _render_page(context.replica, "round.html", client_id=None)
 

@@ -1,0 +1,40 @@
+# For a bank's Prometheus, which scrapes the client's metrics_port.
+groups:
+  - name: fedspectra-client
+    rules:
+      - alert: FedspectraIncidentOpen
+        expr: fedspectra_client_flagged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The consortium has flagged this bank's data; the client's log has the incident."
+
+      - alert: FedspectraClientDown
+        expr: absent(fedspectra_client_model_version)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The client is not running, or its metrics cannot be scraped."
+
+      - alert: FedspectraNoNewVersion
+        expr: time() - fedspectra_client_last_version_timestamp_seconds > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "No model version has arrived for 15 minutes."
+
+      - alert: FedspectraInputProblem
+        expr: fedspectra_client_input_problems > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A part file was set aside, or a table has mostly vanished; see the log."
+
+      - alert: FedspectraStepOverdue
+        expr: fedspectra_client_step_overdue == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The client's {{ $labels.step }} step is overdue."
+
+      - alert: FedspectraCertificateExpiring
+        expr: fedspectra_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The bank's certificate expires within 30 days."

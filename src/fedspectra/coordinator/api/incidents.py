@@ -1,0 +1,30 @@
+"""The endpoints of the incident log."""
+
+from fedspectra.coordinator import audit
+from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
+from fedspectra.coordinator.api.operator import create_audit_record
+from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.protocol.notification import Acknowledgement
+from fedspectra.protocol.wire import RejectedError, decode_message
+
+ROUTES = RouteTable()
+
+
+@ROUTES.add_route("GET", "/v1/incidents", *MONITORING_ROLES)
+async def get_incidents(context: ApiContext, request: Request) -> Response:
+    await context.replica.synchronize()
+    return create_json_response(await context.replica.read_incidents())
+
+
+@ROUTES.add_route("POST", "/v1/incidents/(?P<incident_id>[^/]+)/acknowledgements", "operator")
+async def post_acknowledgement(context: ApiContext, request: Request) -> Response:
+    replica, incident_id = context.replica, request.path_parameters["incident_id"]
+    acknowledgement = decode_message(await request.read_body(), Acknowledgement)
+    await replica.synchronize()
+    if all(report.incident_id != incident_id for report in await replica.read_incidents()):
+        raise RejectedError(
+            "not_found", f"there is no incident {incident_id!r}. `fedspectra incidents` lists them."
+        )
+    record = create_audit_record(request, "acknowledge", incident_id, acknowledgement.note)
+    await audit.append_audit_record(replica.member.gateway, acknowledgement.operation_id, record)
+    return create_json_response(record)

@@ -1,0 +1,1 @@
+"""The incident log, and the notifications to the operator."""

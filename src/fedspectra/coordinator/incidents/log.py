@@ -1,0 +1,145 @@
+"""An index of all incidents. It is derived from the manifests, so every replica has the same."""
+
+import asyncio
+import contextlib
+import logging
+from bisect import bisect_right
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, NoReturn
+
+import msgspec
+from msgspec.structs import replace
+
+from fedspectra.coordinator.concurrency import Signal
+from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.peers import BlobNotFoundError
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.detection.incident_reports import create_reports
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.notification import IncidentReport
+from fedspectra.protocol.operator import AuditRecord
+
+logger = logging.getLogger(__name__)
+
+_SAVE_INTERVAL = 100
+"""Versions between two writes of the index. A restart reads at most this many manifests again."""
+_RETRY_DELAY = 1.0
+
+
+class _Index(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    version: int = -1
+    header_digest: Digest | None = None
+    reports: dict[str, IncidentReport] = {}
+
+
+class _ManifestOutline(msgspec.Struct):
+    version: int
+    committed_at: float
+    revoked_clients: list[ClientId]
+    contributors: list[msgspec.Raw]
+
+
+class IncidentLog:
+    """Follows `chain`. The file at `path` is only a cache, which a restart continues from."""
+
+    def __init__(self, path: Path, chain: VersionChain, store: ReplicatedStore) -> None:
+        self.advanced = Signal()
+        self._path, self._chain, self._store = path, chain, store
+        self._index = _Index()
+
+    @property
+    def version(self) -> int:
+        """The latest version that the log covers."""
+        return self._index.version
+
+    def list_reports(self, audit_log: Iterable[AuditRecord] = ()) -> list[IncidentReport]:
+        """Return every incident, oldest first, with its acknowledgement in `audit_log`."""
+        reports = dict(self._index.reports)
+        for record in audit_log:
+            if record.action == "acknowledge" and (report := reports.get(record.subject)):
+                reports[record.subject] = replace(
+                    report,
+                    acknowledged_at=report.acknowledged_at or record.recorded_at,
+                    note=record.detail or report.note,
+                )
+        return list(reports.values())
+
+    async def wait_until_current(self) -> None:
+        """Return once the log covers the chain. Raise `UnavailableError` if it is far behind."""
+        versions = self._chain.versions
+        if len(versions) - bisect_right(versions, self.version) > 2 * _SAVE_INTERVAL:
+            raise UnavailableError(
+                f"the incident log has reached version {self.version} of {versions[-1]}"
+            )
+        version = versions[-1]
+        await self.advanced.wait_until(lambda: self.version >= version)
+
+    async def run(self) -> NoReturn:
+        """Index each version of the chain, until cancelled."""
+        self._index = await asyncio.to_thread(self._load_index)
+        self.advanced.notify()
+        versions = self._chain.versions
+        while True:
+            await self._chain.wait_for_version(self.version + 1)
+            try:
+                await self._add_version(versions[bisect_right(versions, self.version)])
+            except (StorageError, UnavailableError) as error:
+                logger.debug("the incident log waits for a manifest: %s", error)
+                await asyncio.sleep(_RETRY_DELAY)
+
+    async def _add_version(self, version: int) -> None:
+        header, index = await self._chain.read_header(version), self._index
+        try:
+            content = await self._store.read_blob(header.manifest_digest)
+            index.reports |= await asyncio.to_thread(find_changed_reports, index.reports, content)
+        except BlobNotFoundError as error:
+            logger.warning("the incident log skips version %d: %s", version, error)
+        index.version, index.header_digest = version, self._chain.find_header_digest(version)
+        self.advanced.notify()
+        if version % _SAVE_INTERVAL == 0:
+            content = msgspec.msgpack.encode(index)
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(
+                    self._path.write_bytes, compute_digest(content).encode() + content
+                )
+
+    def _load_index(self) -> _Index:
+        """Return the cached index if it is intact and on the chain, which a restore may change."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            content = self._path.read_bytes()
+            if content[:64] == compute_digest(content[64:]).encode():
+                index = msgspec.msgpack.decode(content[64:], type=_Index)
+                if self._chain.find_header_digest(index.version) == index.header_digest:
+                    return index
+        return _Index()
+
+
+def find_changed_reports(
+    reports: dict[str, IncidentReport], manifest_content: bytes
+) -> dict[str, IncidentReport]:
+    """Return the reports that a manifest adds to `reports` or replaces in it, by incident id."""
+    manifest, changes = msgspec.json.decode(manifest_content, type=_ManifestOutline), {}
+    for content in map(bytes, manifest.contributors):
+        # Most entries have no incident, and decoding their scores would take most of the time.
+        if b'"opened_version"' not in content:
+            continue
+        entry = msgspec.json.decode(content, type=Contributor)
+        for report in create_reports(entry, manifest.committed_at):
+            earlier = reports.get(report.incident_id, report)
+            if earlier is report or earlier.ended_at is None:
+                changes[report.incident_id] = replace(
+                    report, started_at=earlier.started_at, detected_at=earlier.detected_at
+                )
+    for report in reports.values() if manifest.revoked_clients else ():
+        if report.ended_at is None and report.bank_id in manifest.revoked_clients:
+            changes[report.incident_id] = replace(
+                report,
+                ended_at=manifest.committed_at,
+                closed_version=manifest.version,
+                resolution="revoked",
+            )
+    return changes

@@ -1,0 +1,110 @@
+"""Tells the operator's webhook about incidents, stalled rounds and lost replicas."""
+
+import asyncio
+import logging
+from operator import itemgetter
+from typing import NoReturn
+
+from yarl import URL
+
+from fedspectra.coordinator.etcd.gateway import EtcdError
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.replica import Replica
+from fedspectra.detection.incident_reports import list_notifications
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.notification import Notification
+from fedspectra.transport.webhook import deliver_notification, report_conditions
+
+logger = logging.getLogger(__name__)
+
+_CURSOR_KEY = "/fedspectra/notifications/version"
+"""The webhook has confirmed every incident event up to this version."""
+_POLL_INTERVAL = 0.5
+_ETCD_TIMEOUT = 10.0
+
+
+class Notifier:
+    """Every replica runs one. The aggregating replica sends, and another continues after it."""
+
+    def __init__(self, replica: Replica, url: URL) -> None:
+        self._replica, self._url = replica, url
+        self._delivered_version = -1
+
+    async def run(self) -> NoReturn:
+        """Send notifications until cancelled. No round waits for them."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(report_conditions(self._url, self._list_conditions))
+            while True:
+                await asyncio.sleep(_POLL_INTERVAL)
+                if self._is_sender() and self._replica.incidents.version > self._delivered_version:
+                    try:
+                        await self._deliver_incidents()
+                    except (EtcdError, UnavailableError, TimeoutError) as error:
+                        logger.debug("repeating the notifications: %s", error)
+
+    def _is_sender(self) -> bool:
+        replica = self._replica
+        return replica.is_ready and replica.health.rank_replicas()[0] == replica.config.name
+
+    async def _deliver_incidents(self) -> None:
+        """Deliver the events after the cursor. A new one precedes the oldest open incident."""
+        log = self._replica.incidents
+        await log.wait_until_current()
+        version, reports = log.version, log.list_reports()
+        if (cursor := await self._read_cursor()) is None:
+            open_versions = [each.opened_version for each in reports if each.closed_version is None]
+            await self._write_cursor(cursor := min([*open_versions, version + 1]) - 1)
+        events = [
+            event
+            for report in reports
+            if (report.closed_version or report.opened_version) > cursor
+            for event in list_notifications(report)
+            if event[0] > cursor
+        ]
+        for _, notification in sorted(events, key=itemgetter(0)):
+            await deliver_notification(self._url, notification)
+        if events:
+            await self._write_cursor(version)
+        self._delivered_version = version
+
+    async def _read_cursor(self) -> int | None:
+        async with asyncio.timeout(_ETCD_TIMEOUT):
+            items = (await self._replica.member.gateway.read_range(_CURSOR_KEY)).items
+        return int(items[0].value) if items else None
+
+    async def _write_cursor(self, version: int) -> None:
+        """A delayed write can move the cursor back, which only repeats deliveries."""
+        async with asyncio.timeout(_ETCD_TIMEOUT):
+            await self._replica.member.gateway.transact(
+                [], [Put(_CURSOR_KEY, str(version).encode())]
+            )
+
+    async def _list_conditions(self) -> list[Notification]:
+        replica, conditions = self._replica, []
+        if not replica.health.has_majority:
+            version = replica.chain.versions[-1] if replica.chain.versions else "unknown"
+            text = f"No round can commit at this replica: {replica.describe_unreadiness()}."
+            return [
+                Notification(
+                    id=f"no-majority-at-version-{version}", event="round_stalled", text=text
+                )
+            ]
+        if not self._is_sender():
+            return []
+        status, deadline = replica.get_status(), replica.chain.latest.policy.rounds.round_deadline
+        if status.round.elapsed_seconds > deadline:
+            text = f"Round {status.round.number} is past its deadline. {status.round.reason}"
+            conditions.append(
+                Notification(
+                    id=f"round-{status.round.number}-stalled", event="round_stalled", text=text
+                )
+            )
+        return conditions + [
+            Notification(
+                id=f"{each.name}-down-at-version-{each.version}",
+                event="replica_down",
+                text=f"Replica {each.name} is down, catching up, or cannot write to its disk.",
+            )
+            for each in status.replicas
+            if not each.is_healthy
+        ]

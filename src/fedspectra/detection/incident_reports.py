@@ -1,0 +1,90 @@
+"""Incidents as the operator's log, the bank's log and both webhooks present them."""
+
+from datetime import UTC, datetime
+
+from fedspectra.detection.explanation import MEANINGS, get_advice, summarize_fault
+from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
+from fedspectra.protocol.base import compute_digest
+from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.notification import IncidentReport, Notification
+
+_LISTED_STATISTIC_COUNT = 4
+_MAX_TIME = 10**10
+"""A broken timestamp column can put an onset past any date that can be printed."""
+
+
+def create_reports(entry: Contributor, current_time: float) -> list[IncidentReport]:
+    """Return a report of each incident in `entry`. `current_time` replaces the missing times."""
+    return [_create_report(entry, incident, current_time) for incident in entry.incidents]
+
+
+def _create_report(entry: Contributor, incident: Incident, current_time: float) -> IncidentReport:
+    def select_time(data_time: int | None) -> float:
+        return data_time if data_time is not None and 0 <= data_time < _MAX_TIME else current_time
+
+    evidence = sorted(incident.evidence.items(), key=lambda item: -abs(item[1]))
+    disagreement = describe_disagreement(incident, entry.counterparty_counts)
+    digest = compute_digest(f"{incident.opened_version} {incident.started_at}".encode())
+    return IncidentReport(
+        incident_id=f"{entry.client_id}-{digest[:8]}",
+        bank_id=entry.client_id,
+        kind=incident.kind,
+        rate=incident.rate,
+        started_at=select_time(incident.started_at or incident.detected_at),
+        detected_at=select_time(incident.detected_at),
+        ended_at=None if incident.is_open else select_time(incident.ended_at),
+        opened_version=incident.opened_version,
+        closed_version=incident.closed_version,
+        resolution=None if incident.is_open else "accepted" if incident.is_accepted else "fixed",
+        summary=f"the bank {disagreement}" if disagreement else summarize_fault(incident),
+        evidence=tuple(
+            f"{MEANINGS.get(name, name).rstrip('.')} ({deviation:+.1f} standard errors)"
+            for name, deviation in evidence[:_LISTED_STATISTIC_COUNT]
+        ),
+        advice=get_advice(incident),
+    )
+
+
+def format_time(timestamp: float) -> str:
+    """Return a Unix time as text such as "2026-02-02 14:05"."""
+    return f"{datetime.fromtimestamp(timestamp, UTC):%F %R}"
+
+
+def format_report(report: IncidentReport) -> str:
+    """Return `report` as text for the bank, without the operator's note."""
+    end = (
+        "not yet"
+        if report.ended_at is None
+        else f"{format_time(report.ended_at)} ({report.resolution})"
+    )
+    rows = [
+        ("Incident", report.incident_id),
+        ("Bank", report.bank_id),
+        ("Fault", f"{report.kind}: {report.summary}"),
+        ("Started", f"about {format_time(report.started_at)}"),
+        ("Detected", f"{format_time(report.detected_at)}, in version {report.opened_version}"),
+        ("Ended", end),
+        *(("Evidence", text) for text in report.evidence),
+        ("Advice", report.advice),
+    ]
+    return "\n".join(f"{label:<10}{text}" for label, text in rows if text)
+
+
+def list_notifications(report: IncidentReport) -> list[tuple[int, Notification]]:
+    """Return the version and the notification of the incident's opening, and of any end."""
+    opened = Notification(
+        id=f"{report.incident_id}-opened",
+        event="incident_opened",
+        text=f"{report.bank_id} is flagged: {report.summary}. {report.advice}".rstrip(),
+        incident=report,
+    )
+    if report.closed_version is None:
+        return [(report.opened_version, opened)]
+    closed = Notification(
+        id=f"{report.incident_id}-closed",
+        event="incident_closed",
+        text=f"The {report.kind} incident of {report.bank_id} has ended: {report.resolution}.",
+        incident=report,
+    )
+    return [(report.opened_version, opened), (report.closed_version, closed)]

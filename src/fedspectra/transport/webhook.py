@@ -1,0 +1,74 @@
+"""Delivers notifications to a webhook, at least once each."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from typing import NoReturn
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.notification import Notification
+from fedspectra.transport.proxy import find_proxy
+
+logger = logging.getLogger(__name__)
+
+CONFIRMATION_PERIOD = 30.0
+"""A stall or an outage is reported once it has lasted this long, so that a restart is not."""
+_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10)
+_MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.5, 60.0
+
+
+def parse_webhook_url(text: str, setting: str) -> URL:
+    """Return the URL in `text`, or raise `ConfigurationError` with the name `setting`."""
+    with contextlib.suppress(ValueError):
+        if (url := URL(text)).host and url.scheme in ("http", "https"):
+            return url
+    # The value is left out because it usually has a secret token.
+    raise ConfigurationError(f"{setting} is not a URL. Use one such as https://HOST/PATH.")
+
+
+async def deliver_notification(url: URL, notification: Notification) -> None:
+    """Post `notification` as JSON until `url` answers with a status from 200 to 299."""
+    proxy = find_proxy(url.host or "") if url.scheme == "https" else None
+    body, delay = msgspec.to_builtins(notification), _MIN_RETRY_DELAY
+    async with aiohttp.ClientSession(timeout=_REQUEST_TIMEOUT) as session:
+        while True:
+            try:
+                async with session.post(
+                    url, json=body, proxy=proxy, allow_redirects=False
+                ) as reply:
+                    if 200 <= reply.status < 300:
+                        return
+                    cause = f"status {reply.status}"
+            except (aiohttp.ClientError, TimeoutError) as error:
+                cause = type(error).__name__
+            logger.warning(
+                "the webhook at %s did not take %s (%s); retrying in %g s",
+                url.host,
+                notification.id,
+                cause,
+                delay,
+            )
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, _MAX_RETRY_DELAY)
+
+
+async def report_conditions(
+    url: URL, list_conditions: Callable[[], Awaitable[Iterable[Notification]]]
+) -> NoReturn:
+    """Deliver each notification that `list_conditions` returns for `CONFIRMATION_PERIOD`."""
+    due_times: dict[str, float] = {}
+    async with asyncio.TaskGroup() as deliveries:
+        while True:
+            conditions, now = {each.id: each for each in await list_conditions()}, time.monotonic()
+            due_times = {key: due_times.get(key, now + CONFIRMATION_PERIOD) for key in conditions}
+            for key, notification in conditions.items():
+                if due_times[key] <= now:
+                    due_times[key] = float("inf")
+                    deliveries.create_task(deliver_notification(url, notification))
+            await asyncio.sleep(CONFIRMATION_PERIOD / 2)

@@ -1,0 +1,89 @@
+import asyncio
+import json
+
+import pytest
+from typer.testing import CliRunner
+
+from fedspectra.cli.main import app
+from fedspectra.coordinator.incidents import log
+from fedspectra.protocol.wire import RejectedError
+from fedspectra.transport import Transport
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.incidents.rounds import BANKS, START_TIME, run_round
+from tests.polling import wait_until
+
+
+async def run_command(*arguments):
+    result = await asyncio.to_thread(
+        CliRunner().invoke, app, list(map(str, arguments)), catch_exceptions=False
+    )
+    return result.stdout
+
+
+async def test_incident_is_listed_acknowledged_exported_and_closed(tmp_path):
+    kit = tmp_path / "operator"
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        assert await run_command("incidents", kit) == "No incidents.\n"
+        await run_round(cluster, 0, is_faulty=True)
+        (opened,) = json.loads(await run_command("incidents", kit, "--json"))
+        assert (opened["bank_id"], opened["kind"], opened["rate"]) == ("a", "duplicate", 0.25)
+        assert (opened["started_at"], opened["ended_at"]) == (START_TIME, None)
+
+        await run_command("acknowledge", kit, opened["incident_id"], "--note", "ticket 7")
+        assert "OPEN   'ticket 7'" in await run_command("incidents", kit, "--open")
+        text = await run_command("incidents", kit, opened["incident_id"])
+        assert "about 2027-01-15 08:00" in text and "Advice" in text and "ticket" not in text
+        with pytest.raises(RejectedError, match="there is no incident"):
+            await run_command("acknowledge", kit, "other")
+
+        await run_round(cluster, 1, is_faulty=False)
+        (closed,) = json.loads(await run_command("incidents", kit, "--json"))
+        assert (closed["resolution"], closed["note"]) == ("fixed", "ticket 7")
+        assert closed["ended_at"] == pytest.approx(START_TIME + 7200, abs=300)
+
+
+async def test_every_replica_has_the_same_log_whatever_its_cache_holds(tmp_path, monkeypatch):
+    monkeypatch.setattr(log, "_SAVE_INTERVAL", 2)
+    async with run_cluster(tmp_path, BANKS, replica_count=3) as cluster:
+        for version in range(3):
+            await run_round(cluster, version, is_faulty=version != 1)
+        await cluster.revoke("a")
+        await cluster.run_round(3, "b")
+        for index in (1, 2):
+            await cluster.stop_replicas(index)
+            if index == 2:
+                path = cluster.get_data_directory(index) / "incidents"
+                path.write_bytes(path.read_bytes().replace(b"25%", b"99%"))
+            await cluster.start_replicas(index)
+        await wait_until(
+            lambda: all(each.incidents.version == 4 for each in cluster.replicas.values())
+        )
+
+        first, *others = [await replica.read_incidents() for replica in cluster.replicas.values()]
+
+        assert [report.resolution for report in first] == ["fixed", "revoked"]
+        assert others == [first, first]
+
+
+async def test_observer_can_monitor_but_not_change_or_read_totals(tmp_path):
+    kit = tmp_path / "observer"
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        await run_round(cluster, 0, is_faulty=True)
+        await run_command("create-observer", tmp_path / "operator", "monitor", "--output", kit)
+        assert "duplicate" in await run_command("incidents", kit)
+        assert "Verified 2" in await run_command("verify", cluster.addresses[0].url, "--kit", kit)
+        async with Transport(kit) as transport:
+            for path in ("/metrics", "/dashboard/", "/v1/status"):
+                assert (await transport.request("GET", path)).status == 200
+            for method, path in [
+                ("GET", "/v1/totals"),
+                ("GET", "/v1/disagreements"),
+                ("POST", "/v1/updates"),
+                ("POST", "/v1/proofs"),
+                ("POST", "/v1/rollbacks"),
+                ("POST", "/v1/incidents/any/acknowledgements"),
+                ("PUT", "/v1/enrollments/a"),
+                ("PUT", "/v1/policy"),
+            ]:
+                with pytest.raises(RejectedError, match="has the role observer"):
+                    await transport.request(method, path)
