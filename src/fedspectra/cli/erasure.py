@@ -19,11 +19,13 @@ def erase_accounts(
     from fedspectra.client.examples import open_example_store
     from fedspectra.client.state_lock import keep_state_owner
     from fedspectra.graph.ids import compute_node_keys
+    from fedspectra.graph.tables import TableOptions, convert_accounts
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
     store = open_example_store(client_config.state_directory)
+    accounts = convert_accounts(pl.DataFrame({"account_id": account_ids}).unique(), TableOptions())
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        count = store.erase_accounts(compute_node_keys(pl.Series(account_ids)))
+        count = store.erase_accounts(compute_node_keys(accounts["account_id"]))
     print(f"Erased {count:,} training examples from {store.directory}.")
     print("An account that is still in the input files can be captured again.")

@@ -2,7 +2,6 @@
 
 import logging
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +16,8 @@ MEAN_DELAY_SHARE = 2 / 3
 """The mean time from a fraud to its label, as a share of the longest usual one."""
 _PLAUSIBLE_FRAUD_SHARES = (0.05, 0.25)
 _REPRESENTATIVE_COVERAGE = 0.3
+
+_reported_invalid_labels: set[tuple[int, int]] = set()
 
 Labels = NDArray[np.int16]
 
@@ -100,18 +101,18 @@ def _remove_invalid_labels(graph: Graph, class_count: int) -> Labels:
     if labels.max(initial=-1) < class_count:
         return labels
     row, is_invalid = int(labels.argmax()), labels >= class_count
-    _warn_once(
-        f"Ignoring {np.count_nonzero(is_invalid)} of the labels: account "
-        f"{graph.read_account_ids()[row]!r} has label {labels[row]}, but the model's class_count "
-        f"is {class_count}. Use labels 0 to {class_count - 1}, or an empty cell.",
-        graph.snapshot_id,
-    )
+    key, count = int(graph.node_keys[graph.account_nodes[row]]), int(np.count_nonzero(is_invalid))
+    if (key, count) not in _reported_invalid_labels:
+        _reported_invalid_labels.add((key, count))
+        logger.warning(
+            "Ignoring %d of the labels: account %r has label %d, but the model's class_count is "
+            "%d. Use a smaller label, or an empty cell.",
+            count,
+            graph.read_account_ids()[row],
+            labels[row],
+            class_count,
+        )
     return np.where(is_invalid, np.int16(-1), labels)
-
-
-@lru_cache
-def _warn_once(message: str, snapshot_id: str) -> None:
-    logger.warning("%s", message)
 
 
 @compile_kernel

@@ -11,7 +11,7 @@ from fedspectra.learning.inputs.sampling import DIRECTIONS, FANOUT
 from fedspectra.learning.window import Window, estimate_window
 
 DEFAULT_LABEL_DELAY_DAYS = 42.0
-CLOSURE_WINDOW_SHARE = 0.25
+_CLOSURE_WINDOW_SHARE = 0.5
 """An account counts as closed if it has no transfer for this share of a window after its label."""
 _BULK_FACTOR = 2
 """Undated labels that outnumber all earlier ones by this factor are a load of old labels."""
@@ -84,12 +84,13 @@ def update_label_log(
         if _are_accounts_closed(first_times, last_times, window):
             entries["is_late"][active], entries["time"][active] = True, last_times.clip(*window)
     entries["is_late"] |= is_dated
+    entries["time"][is_new & is_dated] = np.nextafter(window.end, np.inf)
     np.copyto(entries["time"], dates, where=dates <= window.end)
     entries["is_static"] = has_transfers(graph, rows) & ~entries["is_late"]
     tested = np.flatnonzero(
         entries["is_static"]
         & (entries["time"] > window.start)
-        & (entries["time"] < window.end - CLOSURE_WINDOW_SHARE * window.length)
+        & (entries["time"] < window.end - _CLOSURE_WINDOW_SHARE * window.length)
     )
     _, last_times = _find_activity_spans(graph, rows[tested])
     entries["is_static"][tested] = last_times > entries["time"][tested]

@@ -8,7 +8,7 @@ from sklearn.metrics import average_precision_score
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.ids import compute_node_keys
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
-from fedspectra.learning.examples import advance_examples, eviction
+from fedspectra.learning.examples import Examples, advance_examples, eviction
 from fedspectra.learning.examples.eviction import find_touched_examples
 from fedspectra.learning.label_log import find_account_rows, has_transfers
 from fedspectra.protocol.model import TrainingSpec
@@ -113,3 +113,20 @@ def test_byte_bound_keeps_old_examples_and_prefers_fraud(monkeypatch):
     table = list_examples(bounded)
     assert table["cutoff"].min() < get_time(28)
     assert np.mean(bounded.log.find_entries(table["key"])["label"]) > 0.3
+
+
+def test_labels_dated_after_the_last_transfer_are_trained_on():
+    accounts, transfers = TIMELINE.export_tables(56)
+    graph = build_graph(accounts.with_columns(labelled_at=get_time(1000)), transfers)
+    rows = np.flatnonzero(graph.labels == 1)
+    keys = graph.node_keys[graph.account_nodes[rows[has_transfers(graph, rows)]]]
+    assert draw_training_keys(graph, None, label=1) == set(keys[keys % 100 >= 10].tolist()) != set()
+
+
+def test_first_undated_labels_are_dated_by_the_closure_of_their_accounts():
+    graph = TIMELINE.build_snapshot(84, is_dated=False)
+    entries = advance_examples(Examples(), graph, None, MODEL).log.entries
+    late = entries[entries["is_late"]]
+    expected = TIMELINE.accounts["labelled_at"].to_numpy()[find_account_rows(graph, late["key"])]
+    assert len(late) > 10
+    assert 0 < np.median(expected - late["time"]) < 4 * 86_400

@@ -37,6 +37,7 @@ from fedspectra.protocol.model import ModelSpec
 logger = logging.getLogger(__name__)
 
 COHORT_SIZE = 16_384
+_STATIC_COHORT_SIZE = 2048
 _COHORTS_PER_DELAY = 6
 _MIN_WINDOW_SHARE = 0.24
 """An example shows at least this share of a window. A share of 1/4 would fix the weekday."""
@@ -159,7 +160,11 @@ def _capture_new_labels(
     new = log.entries[np.isnan(examples.log.find_entries(log.entries["key"])["time"])]
     if new["is_static"].any():
         source = _create_source(graph, log, log, model)
-        yield source.capture_segment(log.window.end, new["key"][new["is_static"]])
+        yield source.capture_segment(
+            log.window.end,
+            new["key"][new["is_static"]],
+            0 if len(examples.log.entries) else _STATIC_COHORT_SIZE,
+        )
     late = new[new["is_late"]]
     if len(late) == 0 or examples.log.window is None:
         return

@@ -8,9 +8,9 @@ The ZIP container has a checksum for each array.
 """
 
 import fcntl
+import io
 import logging
 import os
-import zipfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -116,11 +116,14 @@ class ExampleStore:
     def _read_arrays(self, name: str) -> dict[str, NDArray[Any]] | None:
         """Return the arrays of the file `name`, or warn and return None if it is damaged."""
         path = self._get_path(name)
+        # An error of the file system may be transient, so it must not count as damage.
+        content = io.BytesIO(path.read_bytes() if path.exists() else b"")
         try:
-            with path.open("rb") as file:
-                arrays = dict(np.load(file))
+            arrays = dict(np.load(content))
             version = int(arrays["format_version"])
-        except (FileNotFoundError, EOFError, KeyError, ValueError, zipfile.BadZipFile) as error:
+        except MemoryError:
+            raise
+        except Exception as error:  # Damaged ZIP and NPY headers raise many types.
             logger.warning("%s is damaged, so its training examples are lost: %s", path, error)
             return None
         if version != FORMAT_VERSION:

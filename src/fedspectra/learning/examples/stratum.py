@@ -12,9 +12,10 @@ from fedspectra.learning.examples.eviction import find_touched_examples
 from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import restore_inputs
 from fedspectra.learning.inputs.subgraphs import Indices, Subgraph, concatenate_subgraphs
-from fedspectra.learning.label_log import CLOSURE_WINDOW_SHARE, find_account_rows
+from fedspectra.learning.label_log import find_account_rows
 from fedspectra.learning.labels import HELD_OUT_PERCENT, allocate_sample
 
+_OUTDATED_WINDOW_SHARE = 0.2
 _RECENT_DELAY_SHARE = 1 / 3
 """A label of this age, as a share of the label delay, has half the weight of a new one."""
 
@@ -44,7 +45,8 @@ class StoredStratum:
 
         lead_times = (entries["time"] - table["cutoff"]) / log.label_delay
         # Until the window has moved on, the current graph shows a static label's example.
-        is_outdated = ages > CLOSURE_WINDOW_SHARE * log.window.length
+        has_moved = log.window.start - table["start"] > _OUTDATED_WINDOW_SHARE * log.window.length
+        is_outdated = has_moved | ~entries["is_static"]
         is_due = np.where(entries["is_late"], lead_times > 0, (lead_times >= 0) & is_outdated)
         self._cases = cases = np.flatnonzero(
             is_valid & (self._labels > 0) & is_due & (lead_times < 1) & (table["activity"] > 0)
