@@ -67,7 +67,6 @@ def add_interval(
     other_findings: Sequence[Finding] = (),
 ) -> None:
     """Add the scores of `interval` to `bank`'s accumulators, and open or close its incident."""
-    recovered_at = None
     for name in sorted({*interval.scores, *bank.accumulators}):
         statistic, accumulator = STATISTICS.get(name), bank.accumulators.get(name)
         if statistic is None or statistic.source != source:
@@ -89,16 +88,14 @@ def add_interval(
                 )
         threshold = context.get_threshold(name)
         accumulator = add_score(accumulator, statistic, threshold, score, interval)
-        if accumulator and accumulator.recovery < statistic.closing_slots:
+        if accumulator:
             bank.accumulators[name] = accumulator
         else:
             bank.accumulators.pop(name, None)
-            recovered_at = accumulator.recovered_at if accumulator else recovered_at
-            if accumulator and source == SLOT_SOURCE:
-                end_recovering_alarms(bank, statistic)
     if source == SLOT_SOURCE:
         record_agreement(bank, interval)
 
+    recovered_at = _end_recovered_alarms(bank)
     for name, level in _compute_levels(bank.accumulators, context).items():
         if level >= 1 and not STATISTICS[name].is_supporting:
             bank.accumulators[name] = replace(bank.accumulators[name], is_alarmed=True)
@@ -129,6 +126,21 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
         )
         findings.append(finding)
     return findings
+
+
+def _end_recovered_alarms(bank: BankState) -> int | None:
+    """Remove `bank`'s accumulators whose fault has ended, and return the time of that end."""
+    accumulators = [(STATISTICS[name], each) for name, each in sorted(bank.accumulators.items())]
+    if any(statistic.is_verdict and not each.is_alarmed for statistic, each in accumulators):
+        return None
+    times = []
+    for statistic, accumulator in accumulators:
+        if accumulator.recovery >= statistic.closing_slots:
+            bank.accumulators.pop(statistic.name, None)
+            times.append(accumulator.recovered_at)
+            if statistic.source == SLOT_SOURCE:
+                end_recovering_alarms(bank, statistic)
+    return max((time for time in times if time is not None), default=None)
 
 
 def _compute_levels(

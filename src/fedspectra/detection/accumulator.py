@@ -56,6 +56,7 @@ def add_score(
     max_total = threshold if statistic.is_supporting else MAX_LEVEL * threshold
     rate_weight = interval.weight / (score.standard_error or 1.0)
     rate = score.rate or min(score.deviation * score.standard_error, 1.0)
+    rate = 1.0 if statistic.is_verdict else rate
     rate_sum = accumulator.rate_sum + rate_weight * rate
     rate_weight += accumulator.rate_weight
     return replace(

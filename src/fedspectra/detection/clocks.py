@@ -35,8 +35,9 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The usual value of `latest_time` minus the consortium's clock, just after a delivery."""
     jump: int = 0
     """The bank's last `FeedStatus.clock_jump`."""
-    has_delivered: bool = False
-    """Whether the last report had new rows."""
+    has_advanced: bool = False
+    has_jumped: bool = False
+    """Whether the last report changed `latest_time`, and `jump`."""
     is_shifted: bool = False
     """Whether the last delivery's offset differs from the usual one by its jump."""
 
@@ -58,7 +59,8 @@ def observe_feed(
         reported_at=now,
         latest_time=feed.latest_time,
         jump=feed.clock_jump,
-        has_delivered=has_delivered,
+        has_advanced=previous.latest_time not in (None, feed.latest_time),
+        has_jumped=previous.jump != feed.clock_jump,
     )
     pause = now - previous.delivered_at
     period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
@@ -98,14 +100,14 @@ def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
 
 def align_clock(clock: FeedClock, now: int) -> FeedClock:
     """Return a contributor's `clock`, compared with the time `now` at the end of its round."""
-    if clock.latest_time is None or not clock.has_delivered:
+    if clock.latest_time is None or not clock.has_advanced:
         return clock
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    is_explained = abs(clock.jump) >= MIN_SHIFT and abs(shift - clock.jump) < MIN_SHIFT // 2
+    is_explained = clock.has_jumped and abs(shift - clock.jump) < MIN_SHIFT // 3
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return replace(clock, is_shifted=True)
-    # Following jitter too would let all offsets drift together.
-    step = 0 if abs(shift) <= _JITTER else max(min(shift, _OFFSET_STEP), -_OFFSET_STEP)
+    # A feed can be late for a while, but not early. Following jitter would let all offsets drift.
+    step = 0 if abs(shift) <= _JITTER else max(shift, -_OFFSET_STEP)
     return replace(clock, is_shifted=False, offset=clock.offset + step)

@@ -48,6 +48,19 @@ def get_open_incident(incidents: Sequence[Incident]) -> Incident | None:
     return incidents[-1] if incidents and incidents[-1].is_open else None
 
 
+def compute_faulty_share(
+    incidents: Sequence[Incident], start_time: float, end_time: float
+) -> float:
+    """Return the share of the rows from `start_time` to `end_time` that `incidents` affected."""
+    faulty_seconds = 0.0
+    for incident in incidents:
+        # The rows of a pause either arrive late, or make the incident a drop.
+        if incident.started_at and not incident.is_accepted and incident.kind != "stale":
+            duration = (incident.ended_at or end_time) - max(incident.started_at, start_time)
+            faulty_seconds += incident.rate * max(duration, 0)
+    return faulty_seconds / max(end_time - start_time, 1)
+
+
 def update_incidents(
     incidents: tuple[Incident, ...],
     findings: Sequence[Finding],

@@ -4,6 +4,7 @@ from fedspectra.detection.statistic import Statistic
 
 _REPLAY_ADVICE = "Check whether the export re-reads rows, retries them, or joins a table 1:n."
 _JOIN_ADVICE = "Check the export's account joins, and whether test traffic reaches production."
+_SWAP_ADVICE = "Check whether the sender and receiver columns have been exchanged."
 _FILTER_ADVICE = "Check the export's filters, and that every shard and partition is read."
 
 STREAM_STATISTICS = (
@@ -20,6 +21,7 @@ STREAM_STATISTICS = (
         meaning="Rows repeat the accounts, the amount and the timestamp of an earlier row.",
         kind="duplicate",
         advice=_REPLAY_ADVICE,
+        max_deviation=10.0,
         min_error=0.003,
     ),
     Statistic(
@@ -27,15 +29,16 @@ STREAM_STATISTICS = (
         meaning="Rows repeat the accounts and the amount of a row of the last 5 minutes.",
         kind="duplicate",
         advice=_REPLAY_ADVICE,
-        min_error=0.005,
+        max_deviation=5.0,
+        min_error=0.006,
     ),
     Statistic(
         name="new_pairs",
         meaning="More rows than usual are between accounts that have no history with each other.",
         kind="phantom",
         advice=_JOIN_ADVICE,
-        max_deviation=4.0,
-        min_error=0.04,
+        threshold=7.0,
+        min_error=0.06,
         has_common_mode=True,
     ),
     Statistic(
@@ -43,8 +46,8 @@ STREAM_STATISTICS = (
         meaning="More rows than usual are between accounts that are rarely active.",
         kind="phantom",
         advice=_JOIN_ADVICE,
-        max_deviation=4.0,
-        min_error=0.04,
+        threshold=7.0,
+        min_error=0.06,
         has_common_mode=True,
     ),
     Statistic(
@@ -59,7 +62,8 @@ STREAM_STATISTICS = (
         meaning="More numbers than usual are missing from the sequence of transfer ids.",
         kind="drop",
         advice="Look up some missing ids in the source system, and check the export's filters.",
-        min_error=0.03,
+        threshold=7.0,
+        min_error=0.015,
     ),
     Statistic(
         name="time_gaps",
@@ -73,15 +77,18 @@ STREAM_STATISTICS = (
         meaning="The feed paused, and the rows of the pause have not arrived.",
         kind="drop",
         advice="Export the rows of the pause again.",
-        threshold=7.0,
-        min_error=0.1,
+        threshold=6.0,
+        drift=0.0,
+        closing_slots=1.0,
+        is_verdict=True,
     ),
     Statistic(
         name="silent_accounts",
         meaning="Some of the bank's busy accounts have no rows any more.",
         kind="drop",
         advice=_FILTER_ADVICE,
-        min_error=0.02,
+        drift=0.75,
+        min_error=0.035,
         has_common_mode=True,
     ),
     Statistic(
@@ -89,15 +96,24 @@ STREAM_STATISTICS = (
         meaning="Some busy accounts at other banks have no rows any more.",
         kind="drop",
         advice=_FILTER_ADVICE,
-        min_error=0.03,
+        drift=0.75,
+        min_error=0.05,
         has_common_mode=True,
+    ),
+    Statistic(
+        name="silent_shards",
+        meaning="The accounts whose ids have certain remainders have no rows any more.",
+        kind="drop",
+        advice=_FILTER_ADVICE,
+        min_error=0.03,
     ),
     Statistic(
         name="silent_banks",
         meaning="Several counterparty banks have no rows any more.",
         kind="drop",
         advice=_FILTER_ADVICE,
-        min_error=0.02,
+        drift=0.75,
+        min_error=0.035,
         has_common_mode=True,
     ),
     Statistic(
@@ -121,8 +137,16 @@ STREAM_STATISTICS = (
         name="reversed_roles",
         meaning="Accounts that only ever receive are sending, and the reverse.",
         kind="swapped",
-        advice="Check whether the sender and receiver columns have been exchanged.",
+        advice=_SWAP_ADVICE,
         min_error=0.05,
+        has_common_mode=True,
+    ),
+    Statistic(
+        name="reversed_pairs",
+        meaning="Money flows the other way between accounts that have paid each other before.",
+        kind="swapped",
+        advice=_SWAP_ADVICE,
+        min_error=0.2,
         has_common_mode=True,
     ),
     Statistic(
@@ -145,7 +169,7 @@ CLOCK_STATISTICS = (
         advice="Check that the export job runs, and the client's log for a failed ingest.",
         source=CLOCK_SOURCE,
         threshold=22.0,
-        closing_slots=9.0,
+        closing_slots=1.0,
         half_trust_level=0.2,
     ),
     Statistic(

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from fedspectra.detection.incidents import Finding, get_open_incident
+from fedspectra.detection.incidents import Finding, compute_faulty_share, get_open_incident
 from fedspectra.detection.state import BankState
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
@@ -22,23 +22,11 @@ def compute_trust(
     if get_open_incident(bank.incidents):
         trust, max_trust = policy.flagged_trust, 1.0
     else:
-        share = (
-            _compute_faulty_share(bank, contribution.feed.window_start) if contribution.feed else 0
-        )
+        share = 0.0
+        if contribution.feed and bank.data_time:
+            window_start = contribution.feed.window_start
+            share = compute_faulty_share(bank.incidents, window_start, bank.data_time)
         trust = max(1 - share / DISTRUSTED_SHARE, policy.flagged_trust)
         max_trust = min((finding.trust for finding in findings), default=1.0)
     repaired_share = 1 - min(max(unrepaired_share, 0.0), 1.0)
     return min(trust + repaired_share * max(policy.repaired_trust - trust, 0.0), max_trust)
-
-
-def _compute_faulty_share(bank: BankState, window_start: int) -> float:
-    """Return the share of the window's rows that the bank's closed incidents have affected."""
-    if bank.data_time is None or bank.data_time <= window_start:
-        return 0.0
-    faulty_seconds = 0.0
-    for incident in bank.incidents:
-        # The rows of a pause either arrive late, or make the incident a drop.
-        if incident.ended_at is not None and not incident.is_accepted and incident.kind != "stale":
-            started_at = max(incident.started_at or incident.ended_at, window_start)
-            faulty_seconds += incident.rate * max(incident.ended_at - started_at, 0)
-    return faulty_seconds / (bank.data_time - window_start)

@@ -15,7 +15,7 @@ from fedspectra.signature.stream.slots import Floats
 from fedspectra.signature.stream.summaries import Summaries
 
 MIN_HISTORY_SLOT_COUNT = SLOTS_PER_DAY
-BACKTEST_LEVEL = 0.4
+BACKTEST_LEVEL = 0.45
 """Errors are widened until the history accumulates at most this share of a threshold."""
 _MIN_EXPOSED_SLOT_COUNT = 100
 _SEGMENT_COUNT = 6
@@ -62,9 +62,11 @@ class Baseline(msgspec.Struct, frozen=True):
         deviations = baseline.standardize(summaries, np.zeros(shape)).values
         for index, statistic in enumerate(STREAM_STATISTICS):
             ceiling = ceilings.get(statistic.name)
-            if ceiling is not None and not baseline.rates[index, 0] <= ceiling:
+            if statistic.is_verdict:
+                baseline.rates[index, 0] = baseline.tolerances[index, 0] = 0
+            elif ceiling is not None and not baseline.rates[index, 0] <= ceiling:
                 baseline.rates[index, 0] = ceiling
-                baseline.tolerances[index] = math.hypot(ceiling, statistic.min_error)
+                baseline.tolerances[index] = math.hypot(ceiling / 3, statistic.min_error)
             else:
                 baseline.scales[index] = _fit_scale(deviations[:, index], statistic)
         return baseline
@@ -116,7 +118,7 @@ def _find_peak(deviations: Floats, drift: float, max_deviation: float) -> float:
     for deviation in deviations:
         total = max(total + min(max(deviation, -max_deviation), max_deviation) - drift, 0.0)
         peak = max(peak, total)
-        if total < 0.9 * peak:
+        if total < 0.5 * peak:
             completed_peak = peak
     return completed_peak
 

@@ -23,6 +23,8 @@ class Calendar(msgspec.Struct, frozen=True):
     """`[2, SLOTS_PER_DAY]`: the routine rows on a weekday and at the weekend, without batches."""
     pauses: Floats
     """`[SLOTS_PER_DAY]`: the longest run of empty slots that began within 3 hours of the slot."""
+    pause_row_count: float
+    """The rows that were expected during the third largest pause. Two may have been outages."""
 
     @classmethod
     def fit(cls, history: Rows, is_healthy_slot: Mask) -> Self:
@@ -43,7 +45,10 @@ class Calendar(msgspec.Struct, frozen=True):
         pauses = np.zeros(SLOTS_PER_DAY)
         occupied = np.flatnonzero((history.sum_by_slot(history.is_current) > 0) | ~is_healthy_slot)
         np.maximum.at(pauses, day_slots[occupied[:-1]], np.diff(occupied) - 1.0)
-        return cls(row_counts, _view_neighbors(pauses, _PAUSE_RADIUS).max(axis=1))
+        expected = np.cumsum(row_counts[day_kinds, day_slots])
+        missing_counts = np.append(expected[occupied[1:] - 1] - expected[occupied[:-1]], [0, 0, 0])
+        pauses = _view_neighbors(pauses, _PAUSE_RADIUS).max(axis=1)
+        return cls(row_counts, pauses, float(np.sort(missing_counts)[-3]))
 
     def predict_row_counts(self, edges: Floats) -> Floats:
         """Return the routine rows of a whole slot at each interval between `edges`."""

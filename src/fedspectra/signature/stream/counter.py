@@ -72,8 +72,9 @@ def _add_keys(
                 break
             if last_positions[candidate] < last_positions[entry]:
                 entry = candidate
-        tags[entry], last_positions[entry] = tag, positions[index]
-        last_counts[entry] = count + is_counted[index]
+        if is_counted[index]:
+            tags[entry], last_positions[entry] = tag, positions[index]
+            last_counts[entry] = count + 1
         distances[index], counts[index] = distance, count
     return distances, counts
 

@@ -7,7 +7,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from fedspectra.detection.incidents import get_open_incident
+from fedspectra.detection.incidents import compute_faulty_share, get_open_incident
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
@@ -33,9 +33,11 @@ PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 _WARM_UP_SLOT_COUNT = 24
 _PARTIAL_SLOT_WEIGHT = 0.25
 _MAX_ACCOUNT_GROWTH = 1.03
-_NOVELTY_INDICES = [
-    STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs", "dense_block")
+_PAIR_INDICES = [STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs")]
+_ACCOUNT_INDICES = [
+    STATISTIC_INDICES[name] for name in ("dense_block", "silent_accounts", "silent_counterparties")
 ]
+_MAX_FAULTY_LOOKBACK_SHARE = 0.03
 
 
 class MonitorState(msgspec.Struct, kw_only=True):
@@ -144,12 +146,12 @@ class StreamMonitor:
         sample, rows = delivery
         moments = state.profile.measure_rows(sample, rows, bool(get_open_incident(incidents)))
         summaries = create_summaries(rows, moments)
-        # The accounts that a merger brings have no history, so all their pairs look invented.
-        if graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count:
-            summaries["moments"][:, _NOVELTY_INDICES] = 0
         state.clock = rows.slots.clock
         state.recent.append(summaries)
         deviations = state.baseline.standardize(summaries, state.stratum_means)
+        unreliable = self._list_unreliable_statistics(graph, incidents)
+        summaries["moments"][:, unreliable] = 0
+        deviations.values[:, unreliable] *= 0
         edges = rows.slots.edges
         weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
         intervals = create_intervals(edges, deviations, weight, graph.snapshot)
@@ -180,6 +182,17 @@ class StreamMonitor:
         state.history, state.recent = summaries[is_healthy][-MAX_SLOT_COUNT:], []
         state.baseline = Baseline.fit(state.history, state.profile.ceilings)
         state.excluded_periods = periods
+
+    def _list_unreliable_statistics(self, graph: Graph, incidents: Sequence[Incident]) -> list[int]:
+        """Return the statistics that compare new rows with rows that are no longer a reference."""
+        state = self.state
+        # The accounts that a merger brings have no history, so all their pairs look invented.
+        if graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count:
+            return _PAIR_INDICES + _ACCOUNT_INDICES
+        duration = SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot
+        distorting = [each for each in incidents if each.kind in ("duplicate", "drop", "swapped")]
+        share = compute_faulty_share(distorting, state.clock.time - duration, state.clock.time)
+        return _PAIR_INDICES if share > _MAX_FAULTY_LOOKBACK_SHARE else []
 
     def _is_partial_slot(self, edges: Floats, row_count: int) -> bool:
         """Return whether a delivery has less than half of a slot's duration and of its rows."""

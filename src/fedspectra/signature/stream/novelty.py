@@ -63,19 +63,28 @@ class NoveltyModel(msgspec.Struct, frozen=True):
             )
         return is_small, ~is_small
 
-    def measure_rows(self, rows: Rows, strata: tuple[Mask, Mask]) -> dict[str, Moments]:
-        """Sum each value's excess over its cell's mean, relative to that mean, per stratum."""
+    def measure_rows(
+        self, rows: Rows, strata: tuple[Mask, Mask], surge_shares: Floats
+    ) -> dict[str, Moments]:
+        """Sum each value's excess over its cell's mean, relative to that mean, per stratum.
+
+        `surge_shares` is each slot's share of rows far beyond the expected ones. A batch of monthly
+        payments is such a surge, and its pairs are older than the lookback, so it widens the error.
+        """
         moments = {}
         masks = [rows.is_ordinary & rows.has_lookback & stratum for stratum in strata]
         for name, (values, cells) in self._compute_values(rows).items():
             means, variances = self.means[name], self.variances[name]
             weights = (variances > 0) / np.maximum(means, _MIN_CELL_MEAN)
             residuals = weights[cells] * (values - means[cells])
+            # An invented row is a new pair, and has about twice the mean value of dormancy.
+            effects = (weights * (1 - means) if name == "new_pairs" else weights > 0)[cells]
             variances = (weights**2 * variances)[cells]
             for index, mask in enumerate(masks):
-                variance = rows.sum_by_slot(variances * mask)
+                exposure = rows.sum_by_slot(effects * mask)
+                variance = rows.sum_by_slot(variances * mask) + (surge_shares * exposure) ** 2 / 2
                 total = rows.sum_by_slot(residuals * mask)
-                moments[f"{name}/{index}"] = Moments(total, variance, variance)
+                moments[f"{name}/{index}"] = Moments(total, exposure, variance)
         return moments
 
     def _compute_values(self, rows: Rows) -> dict[str, tuple[Floats, NDArray[np.intp]]]:
@@ -91,5 +100,5 @@ class NoveltyModel(msgspec.Struct, frozen=True):
                 rows.is_new_pair.astype(float),
                 cells + _COARSE_CELL_COUNT * activity_cells,
             ),
-            "dormant_pairs": (rows.is_new_pair / np.sqrt(np.sqrt(products)), cells),
+            "dormant_pairs": (is_new / np.sqrt(np.sqrt(products)), cells),
         }

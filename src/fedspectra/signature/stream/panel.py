@@ -9,14 +9,21 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
-from fedspectra.graph.ids import compute_node_keys, mix_codes
+from fedspectra.graph.ids import compute_node_keys, mix_codes, recover_codes
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import Floats, Mask
 
-GROUP_NAMES = ("silent_accounts", "silent_counterparties", "silent_banks", "silent_channels")
-"""Own accounts and external ones, as sender or receiver; counterparty banks by direction; and the
-combinations of direction and channel."""
-BANK_GROUP, CHANNEL_GROUP = 2, 3
+GROUP_NAMES = (
+    "silent_accounts",
+    "silent_counterparties",
+    "silent_shards",
+    "silent_channels",
+    "silent_banks",
+)
+"""The kinds of slices: own accounts, external accounts, own account ids modulo `_SHARD_MODULUS`,
+channels and counterparty banks. Each direction is a slice of its own."""
+ACCOUNT_GROUP_COUNT, CHANNEL_GROUP = 2, 3
+_SHARD_MODULUS = 120
 _MAX_SLICE_COUNT = 4096
 _MIN_ROW_COUNT = 30
 _MIN_ROWS_PER_SLOT = 0.02
@@ -45,8 +52,8 @@ class Panel(msgspec.Struct, frozen=True):
         min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)
         all_keys, candidates = list_slice_keys(history), []
         for column in range(all_keys.shape[1]):
-            row_groups = np.full(len(used_rows), CHANNEL_GROUP if column == 2 else BANK_GROUP)
-            if column < 2:
+            row_groups = np.full(len(used_rows), column)
+            if column < ACCOUNT_GROUP_COUNT:
                 row_groups = 1 - history.is_own[used_rows, column]
             for group in range(len(GROUP_NAMES)):
                 keys, counts = np.unique_counts(all_keys[used_rows[row_groups == group], column])
@@ -68,7 +75,7 @@ class Panel(msgspec.Struct, frozen=True):
 
 
 def list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
-    """Return `[n, 3 or 4]`: the keys of each row's sender, receiver, channel and counterparty bank.
+    """Return `[n, 4 or 5]`: the keys of each row's sender, receiver, shard, channel and bank.
 
     The key of an account in one role is the complement of its key in the other.
     """
@@ -76,7 +83,11 @@ def list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
     transfers, channels = rows.transfers, rows.is_own[:, 0] + 2 * rows.is_own[:, 1]
     if transfers.channel is not None:
         channels = channels * 256 + transfers.channel
-    columns = [senders, ~receivers, mix_codes(channels.view(np.uint64) + np.uint64(1 << 63))]
+    own_ids = recover_codes(np.where(rows.is_own[:, 0], senders, receivers))
+    shards = own_ids % _SHARD_MODULUS * 2 + rows.is_own[:, 0]
+    # No account has an id this close to the smallest integer.
+    codes = (shards + (-(1 << 63) + (1 << 20)), channels + -(1 << 63))
+    columns = [senders, ~receivers, *(mix_codes(each.view(np.uint64)) for each in codes)]
     if transfers.src_bank is not None and transfers.dst_bank is not None:
         bank_keys = _hash_bank_codes(rows.bank_codes)
         columns.append(

@@ -17,12 +17,18 @@ from fedspectra.signature.stream.gaps import (
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.novelty import NoveltyModel
 from fedspectra.signature.stream.panel import Panel, list_slice_keys
-from fedspectra.signature.stream.roles import measure_roles
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
-from fedspectra.signature.stream.silence import Silence, find_presence
+from fedspectra.signature.stream.silence import (
+    Silence,
+    count_directions,
+    find_presence,
+    measure_exposures,
+)
 from fedspectra.signature.stream.slots import Floats, Mask
 from fedspectra.signature.stream.volume import create_volume_state, measure_volume
+
+_SURGE_MULTIPLE = 1.8
 
 
 class Profile(msgspec.Struct, kw_only=True):
@@ -35,6 +41,7 @@ class Profile(msgspec.Struct, kw_only=True):
     calendar: Calendar | None
     """None if the timestamps are dates."""
     median_row_count: float
+    direction_shares: Floats
     panel: Panel
     silence: Silence
     volume_state: Floats
@@ -50,6 +57,8 @@ class Profile(msgspec.Struct, kw_only=True):
         _, exposure = _measure_exposure(history, calendar, median_row_count, create_volume_state())
         panel = Panel.fit(history, is_healthy)
         presence = find_presence(history, panel, panel.find_slices(list_slice_keys(history)))
+        direction_shares = count_directions(history).sum(axis=1) / max(counts.sum(), 1)
+        exposures = measure_exposures(history, direction_shares, exposure * is_healthy_slot)
         return cls(
             ceilings=fit_ceilings(history),
             novelty=NoveltyModel.fit(history, is_healthy),
@@ -57,8 +66,9 @@ class Profile(msgspec.Struct, kw_only=True):
             id_sequence=fit_id_sequence(sample, history.slots, is_healthy_slot),
             calendar=calendar,
             median_row_count=median_row_count,
+            direction_shares=direction_shares,
             panel=panel,
-            silence=Silence.fit(panel, presence, exposure * is_healthy_slot),
+            silence=Silence.fit(panel, presence, exposures),
             volume_state=create_volume_state(),
             last_seconds=np.empty(0),
         )
@@ -77,15 +87,23 @@ class Profile(msgspec.Struct, kw_only=True):
         slices = self.panel.find_slices(keys)
         presence = find_presence(rows, self.panel, slices)
         moments |= measure_duplicates(rows)
-        moments |= self.novelty.measure_rows(rows, strata)
-        moments |= measure_roles(rows, self.panel, keys, slices, strata)
-        moments |= self.silence.measure_slots(self.panel, presence, exposure, is_incident_open)
+        moments |= self.novelty.measure_rows(rows, strata, self._measure_surge(rows))
+        exposures = measure_exposures(rows, self.direction_shares, exposure)
+        moments |= self.silence.measure_slots(self.panel, presence, exposures, is_incident_open)
         moments["time_gaps"], self.last_seconds = measure_time_gaps(rows, self.last_seconds)
         if self.id_sequence is not None:
             moments["id_gaps"] = measure_id_gaps(sample, rows.slots, self.id_sequence)
         if self.amount_quantiles is not None and rows.transfers.amount is not None:
             moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
         return moments
+
+    def _measure_surge(self, rows: Rows) -> Floats:
+        """Return the share of each slot's routine rows that is far beyond its usual number."""
+        usual_counts = np.full(rows.slots.count, self.median_row_count)
+        if self.calendar is not None:
+            usual_counts = self.calendar.predict_row_counts(rows.slots.edges)
+        counts = np.maximum(rows.sum_by_slot(rows.is_routine), 1)
+        return np.maximum(1 - _SURGE_MULTIPLE * (usual_counts + 3) / counts, 0)
 
 
 def _measure_exposure(
@@ -94,6 +112,6 @@ def _measure_exposure(
     """Return the moments of the volume, and each slot's routine rows without any surge or batch."""
     counts = rows.sum_by_slot(rows.is_routine)
     if calendar is None:
-        return {}, np.minimum(counts, median_row_count / 2)
+        return {}, np.minimum(counts, median_row_count)
     moments, expected = measure_volume(rows, calendar, volume_state)
     return moments, np.minimum(counts, expected)

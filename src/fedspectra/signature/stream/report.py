@@ -25,6 +25,8 @@ from fedspectra.signature.stream.baseline import Deviations
 from fedspectra.signature.stream.slots import Floats
 
 _DEVIATION_RANGE = (-3.0, 8.0)
+_CONCLUSIVE_DEVIATION = 30.0
+"""It is published as 10, which lets a single part of identical rows open an incident."""
 _MIN_RATE_DEVIATION = 3.0
 """A rate over its deviation is the exact standard error, so a healthy slot has no rate."""
 
@@ -49,7 +51,8 @@ def create_intervals(
     edges: Floats, deviations: Deviations, weight: float, snapshot: int
 ) -> list[Interval]:
     """Return an interval for each slot between `edges`, with rounded `deviations`."""
-    values = (np.rint(4 * deviations.values.clip(*_DEVIATION_RANGE)) / 4 + 0.0).tolist()
+    rounded = np.rint(4 * deviations.values.clip(*_DEVIATION_RANGE)) / 4
+    values = (rounded + 2.0 * (deviations.values >= _CONCLUSIVE_DEVIATION)).tolist()
     errors = (2 ** np.rint(np.log2(deviations.standard_errors).clip(-8, 4))).tolist()
     rates = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.rates, 0).tolist()
     times = [round_time(edge) for edge in edges.tolist()]

@@ -19,7 +19,7 @@ def measure_roles(
     slices: NDArray[np.int16],
     strata: tuple[Mask, Mask],
 ) -> dict[str, Moments]:
-    """Count the reversed rows of one-way accounts per stratum, and the rows of dense blocks.
+    """Count the reversed rows of one-way accounts and of pairs, and the rows of dense blocks.
 
     `keys` are the rows' slice keys, and `slices` their indices in `panel`. In a dense block, both
     endpoints have had far more partners within the hour than they usually have rows. Only small
@@ -38,5 +38,10 @@ def measure_roles(
         is_routine = stratum & rows.is_routine
         moments[f"reversed_roles/{index}"] = Moments(
             rows.sum_by_slot(is_reversed & is_routine), rows.sum_by_slot(is_one_way & is_routine)
+        )
+        is_routine &= rows.has_lookback
+        moments[f"reversed_pairs/{index}"] = Moments(
+            rows.sum_by_slot(rows.is_new_pair & rows.has_known_reverse & is_routine),
+            rows.sum_by_slot((~rows.is_new_pair | rows.has_known_reverse) & is_routine),
         )
     return moments

@@ -43,8 +43,9 @@ class Rows:
     """Number of such rows in about the last day."""
     has_repeated_id: Mask
     has_lookback: Mask
-    """Whether a whole lookback precedes the row, which the next two fields need."""
+    """Whether a whole lookback precedes the row, which the next three fields need."""
     is_new_pair: Mask
+    has_known_reverse: Mask
     activities: Floats
     """`[n, 2]`: the endpoint's rows in about the last third of the lookback."""
     partner_counts: Floats
@@ -104,7 +105,12 @@ class RowIndex:
             delays, _ = self._ids.add_keys(hash_rows(transfers, ("amount", "transfer_key")), times)
             has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
 
-        pair_distances, _ = self._pairs.add_keys(hash_rows(transfers, ()), numbers)
+        reversed_rows = Transfers(transfers.row, transfers.dst, transfers.src)
+        pair_keys = np.column_stack([hash_rows(transfers, ()), hash_rows(reversed_rows, ())])
+        distances, _ = self._pairs.add_keys(
+            pair_keys.ravel(), numbers.repeat(2), np.arange(pair_keys.size) % 2 == 0
+        )
+        pair_distances = distances[::2]
         # A pair counts once per period, so a block whose pairs recur stays visible.
         is_partner = pair_distances > numbers % self._partner_distance
         _, partner_counts = self._partners.add_keys(
@@ -131,6 +137,7 @@ class RowIndex:
             has_repeated_id=has_repeated_id,
             has_lookback=numbers > self._lookback,
             is_new_pair=pair_distances > self._lookback,
+            has_known_reverse=distances[1::2] <= self._lookback,
             activities=activities,
             partner_counts=partner_counts.reshape(-1, 2),
             is_routine=is_routine,

@@ -10,14 +10,15 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
-from fedspectra.signature.stream.panel import BANK_GROUP, CHANNEL_GROUP, GROUP_NAMES, Panel
+from fedspectra.signature.stream.panel import ACCOUNT_GROUP_COUNT, CHANNEL_GROUP, GROUP_NAMES, Panel
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import Floats, Mask
 
-_PRIOR_ODDS = 0.03
+_PRIOR_ODDS = 0.1
 """That a slice is lost, when it has just had a row."""
 _IGNORED_SLICE_COUNT = 2.0
 """One account or counterparty, which is two slices, can pause for reasons of its own."""
+_MIN_DIRECTION_SHARE = 0.1
 _GROUP_COUNT = len(GROUP_NAMES)
 _MAX_ACCOUNT_AGE, _MAX_FEED_AGE = SLOTS_PER_DAY, 7 * SLOTS_PER_DAY
 """Silent slots after which an account, and a bank or channel, count as closed."""
@@ -34,32 +35,53 @@ class Silence(msgspec.Struct, frozen=True):
     """Length of the run outside incidents."""
 
     @classmethod
-    def fit(cls, panel: Panel, presence: Mask, exposure: Floats) -> Self:
-        """Fit the rates to a history's `[slot, slice]` `presence` and per-slot `exposure`.
+    def fit(cls, panel: Panel, presence: Mask, exposures: Floats) -> Self:
+        """Fit the rates to a history's `[slot, slice]` `presence` and `measure_exposures`.
 
         The rate of a slice whose rows come in bursts is lowered until its longest run is likely.
         """
-        presence, exposure = presence[exposure > 0], exposure[exposure > 0]
         slice_count = presence.shape[1]
-        rates = np.zeros(slice_count)
-        if len(exposure):
-            counts = presence.sum(axis=0)
+        rates, is_channel = np.zeros(slice_count), panel.groups == CHANNEL_GROUP
+        for is_selected, exposure in zip((~is_channel, is_channel), exposures, strict=True):
+            if not exposure.any():
+                continue
+            selected, exposure = presence[np.ix_(exposure > 0, is_selected)], exposure[exposure > 0]
+            counts = selected.sum(axis=0)
             grid = np.geomspace(1e-4, 1e3, 100) / exposure.mean()
             levels = np.quantile(exposure, (np.arange(50) + 0.5) / 50)
             shares = -np.expm1(-grid[:, None] * levels).mean(axis=1)
-            rates = np.interp(counts / (len(exposure) + 3), shares, grid)
-            rates = np.where(panel.groups == CHANNEL_GROUP, panel.shares[:-1], rates)
-            longest_runs = rates * _find_longest_runs(presence, exposure)
-            rates /= np.maximum(longest_runs / (np.log(counts + 2) + 1), 1)
+            fitted = np.interp(counts / (len(exposure) + 3), shares, grid)
+            fitted = np.where(is_channel[is_selected], panel.shares[:-1][is_selected], fitted)
+            longest_runs = fitted * _find_longest_runs(selected, exposure)
+            rates[is_selected] = fitted / np.maximum(longest_runs / (np.log(counts + 2) + 1), 1)
         return cls(rates, np.zeros(slice_count), np.full(slice_count, _MAX_FEED_AGE, np.int32))
 
     def measure_slots(
-        self, panel: Panel, presence: Mask, exposure: Floats, is_incident_open: bool
+        self, panel: Panel, presence: Mask, exposures: Floats, is_incident_open: bool
     ) -> dict[str, Moments]:
         """Count, per group, the overdue slices that are again absent, and advance the runs."""
         runs = (self.rates, self.expected_counts, self.ages)
-        sums = _track_runs(*runs, panel.groups, presence, exposure, is_incident_open)
+        sums = _track_runs(*runs, panel.groups, presence, exposures, is_incident_open)
         return {name: Moments(*sums[group]) for group, name in enumerate(GROUP_NAMES)}
+
+
+def count_directions(rows: Rows) -> Floats:
+    """Return `[2, slot]`: the routine rows that own accounts sent, and the other routine rows."""
+    is_outbound = rows.is_own[:, 0]
+    return np.array(
+        [rows.sum_by_slot(rows.is_routine & each) for each in (is_outbound, ~is_outbound)]
+    )
+
+
+def measure_exposures(rows: Rows, direction_shares: Floats, exposure: Floats) -> Floats:
+    """Return `[2, slot]`: the volume that the quieter direction implies, and `exposure`.
+
+    On a local holiday only the bank's own customers pay less, and no slice but a channel may take
+    that for a loss.
+    """
+    is_major = direction_shares > _MIN_DIRECTION_SHARE
+    implied = count_directions(rows)[is_major] / direction_shares[is_major, None]
+    return np.array([np.minimum(implied.min(axis=0, initial=np.inf), exposure), exposure])
 
 
 def find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> Mask:
@@ -89,18 +111,20 @@ def _track_runs(
     ages: NDArray[np.int32],
     groups: NDArray[np.uint8],
     presence: Mask,
-    exposure: Floats,
+    exposures: Floats,
     is_incident_open: bool,
 ) -> Floats:
     """Return `[group, field of Moments, slot]`. A slice weighs its probability of being lost."""
-    sums = np.zeros((_GROUP_COUNT, 3, len(exposure)))
-    for slot in range(len(exposure)):
+    sums = np.zeros((_GROUP_COUNT, 3, len(presence)))
+    for slot in range(len(presence)):
         for index, group in enumerate(groups):
-            is_present, expected_count = presence[slot, index], rates[index] * exposure[slot]
-            is_open = ages[index] < (_MAX_ACCOUNT_AGE if group < BANK_GROUP else _MAX_FEED_AGE)
+            is_present = presence[slot, index]
+            expected_count = rates[index] * exposures[int(group == CHANNEL_GROUP), slot]
+            max_age = _MAX_ACCOUNT_AGE if group < ACCOUNT_GROUP_COUNT else _MAX_FEED_AGE
+            is_open = ages[index] < max_age
             if is_open and group == CHANNEL_GROUP:
                 # Channels are few and large, so they count by their rows.
-                odds = _PRIOR_ODDS * math.exp(min(expected_counts[index] + expected_count, 30))
+                odds = _PRIOR_ODDS**3 * math.exp(min(expected_counts[index] + expected_count, 30))
                 sums[group, 0, slot] += odds / (1 + odds) * expected_count * (not is_present)
                 sums[group, 1, slot] += expected_count
             elif is_open:
@@ -114,7 +138,8 @@ def _track_runs(
             else:
                 expected_counts[index] += expected_count
                 ages[index] += not is_incident_open
-        for group in range(CHANNEL_GROUP):
+        for group in range(_GROUP_COUNT):
             total = sums[group, 0, slot]
-            sums[group, 0, slot] = min(total, max(total - _IGNORED_SLICE_COUNT, total / 4))
+            if group != CHANNEL_GROUP and total > 0:
+                sums[group, 0, slot] = max(total - _IGNORED_SLICE_COUNT, total / 4)
     return sums

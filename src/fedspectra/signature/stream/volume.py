@@ -16,6 +16,8 @@ _MIN_MISSING_COUNT = 40
 _CATCH_UP_SLOT_COUNT = 6
 _MIN_RECOVERED_SHARE = 0.4
 _PAUSE_FIELD_COUNT = 6
+_NO_PAUSE, _BEGUN, _PENDING, _LOST = -1.0, 0.5, 0.0, 8.0
+"""Deviations. The total is positive from a pause's first slot, which makes that the onset."""
 
 
 def create_volume_state() -> Floats:
@@ -34,12 +36,11 @@ def measure_volume(
     # Daylight saving time skips an hour of the night.
     is_night = (edges[:-1] + HOUR_SECONDS / 2) % DAY_SECONDS < 4 * HOUR_SECONDS
     pauses = np.maximum(calendar.predict_pauses(edges), is_night * HOUR_SECONDS / SLOT_SECONDS)
-    missing_counts = _track_pauses(counts, expected, pauses, state[:_PAUSE_FIELD_COUNT])
+    min_count = _MIN_MISSING_COUNT + 4 * calendar.pause_row_count
+    verdicts = _track_pauses(counts, expected, pauses, min_count, state[:_PAUSE_FIELD_COUNT])
     moments = {
         "volume": Moments(np.maximum(expected - counts, -expected / 2), expected, expected),
-        "missing_backlog": Moments(
-            missing_counts, np.where(missing_counts, missing_counts, counts)
-        ),
+        "missing_backlog": Moments(verdicts, np.full(len(counts), _LOST)),
     }
     return moments, expected
 
@@ -65,26 +66,32 @@ def _track_level(counts: Floats, seasonal_counts: Floats, ratios: Floats) -> Flo
 
 
 @compile_kernel
-def _track_pauses(counts: Floats, expected: Floats, pauses: Floats, state: Floats) -> Floats:
-    """Return the rows of an unusual pause, in the two slots after its backlog was due."""
-    missing_counts = np.zeros(len(counts))
+def _track_pauses(
+    counts: Floats, expected: Floats, pauses: Floats, min_count: float, state: Floats
+) -> Floats:
+    """Return each slot's deviation. A pause is unusual beyond its `pauses` and `min_count` rows."""
+    verdicts = np.full(len(counts), _NO_PAUSE)
     length, routine_length, missing, age, recovered, capacity = state
     for slot in range(len(counts)):
-        if expected[slot] <= 0:
-            continue
         is_empty = counts[slot] <= _EMPTY_SHARE * expected[slot]
+        if expected[slot] <= 0:
+            verdicts[slot] = _PENDING
+            continue
         if is_empty and age == 0:
+            verdicts[slot] = _PENDING if length else _BEGUN
             routine_length = routine_length if length else pauses[slot]
             length, missing = length + 1, missing + expected[slot]
             continue
-        is_unusual = length > routine_length + 1 and missing >= _MIN_MISSING_COUNT
         age, capacity = age + 1, capacity + expected[slot]
         recovered += counts[slot] - expected[slot]
-        is_lost = recovered < _MIN_RECOVERED_SHARE * min(missing, capacity)
-        if is_unusual and is_lost and age >= _CATCH_UP_SLOT_COUNT:
-            missing_counts[slot] = missing
-        if not (is_unusual and is_lost) or age > _CATCH_UP_SLOT_COUNT:
-            length = missing = age = recovered = capacity = 0.0
+        is_unusual = length > routine_length + 1 and missing >= min_count
+        if is_unusual and recovered < _MIN_RECOVERED_SHARE * missing:
+            verdicts[slot] = _PENDING
+            if age < _CATCH_UP_SLOT_COUNT:
+                continue
+            is_lost = recovered < _MIN_RECOVERED_SHARE * capacity
+            verdicts[slot] = _LOST if is_lost else _NO_PAUSE
+        length = missing = age = recovered = capacity = 0.0
     state[0], state[1], state[2] = length, routine_length, missing
     state[3], state[4], state[5] = age, recovered, capacity
-    return missing_counts
+    return verdicts
