@@ -1,7 +1,8 @@
 """Runs the bank's monitor on each feed, and then the detector on all their reports."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -75,6 +76,11 @@ def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
     without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame())
     totals = count_feed_totals(feed, graph, member_ids) if member_ids else []
     return BankRun(without_rows, contributions, score_volume_monitor(feed), totals)
+
+
+def read_and_report(read_feed: Callable[..., Feed], bank: Path | str, member_ids: Sequence[str] = ()) -> BankRun:
+    """Return `report_feed` of `read_feed(bank)`, so that only a worker process holds the rows."""
+    return report_feed(read_feed(bank), member_ids)
 
 
 def decide_consortium(runs: list[BankRun], policy: WeightingPolicy) -> None:

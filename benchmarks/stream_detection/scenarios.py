@@ -81,7 +81,7 @@ def apply_scenario(feed: Feed, bank_index: int, seed: int) -> Feed:
         counts = [count // 3 for count in feed.account_counts[:first]]
         feed = replace(feed, account_counts=(*counts, *feed.account_counts[first:]))
     if name in BENIGN_EVENTS:
-        rows = _add_benign_event(feed, name, first, rng)
+        rows = add_benign_event(feed, name, first, rng)
         return replace(feed, transfers=rows.sort("step", maintain_order=True), event=name)
 
     true_rows = feed.transfers.filter(_STEP.is_between(first, last))
@@ -102,7 +102,7 @@ def apply_scenario(feed: Feed, bank_index: int, seed: int) -> Feed:
     return replace(feed, transfers=rows.sort("step", maintain_order=True), incidents=(incident,))
 
 
-def _add_benign_event(feed: Feed, name: str, first: int, rng: np.random.Generator) -> pl.DataFrame:
+def add_benign_event(feed: Feed, name: str, first: int, rng: np.random.Generator) -> pl.DataFrame:
     """Return the rows of `feed` with the event `name` from step `first`."""
     rows, has_begun = feed.transfers, _STEP >= first  # noqa: SIM300
     draws = pl.Series(rng.random(len(rows)))

@@ -10,6 +10,8 @@ MAX_LEVEL = 4.0
 """A total stops growing at this multiple of its threshold; a supporting one at the threshold."""
 MAX_FAULT_DEVIATION = 4.0
 """A deviation above half of this is never evidence that a fault has ended."""
+_EPSILON = 1e-9
+"""Keeps every sum finite and every divisor positive, whatever a bank reports."""
 
 
 class Accumulator(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -43,7 +45,7 @@ def add_score(
     deviation = max(min(score.deviation, statistic.max_deviation), -statistic.max_deviation)
     increment = interval.weight * (deviation - statistic.drift)
     if accumulator is None:
-        if increment <= 0:
+        if increment < _EPSILON:
             return None
         accumulator = Accumulator(first_snapshot=interval.snapshot, started_at=interval.start_time)
     recovery = 0.0
@@ -54,7 +56,7 @@ def add_score(
     elif accumulator.total + increment <= 0:
         return None
     max_total = threshold if statistic.is_supporting else MAX_LEVEL * threshold
-    rate_weight = interval.weight / (score.standard_error or 1.0)
+    rate_weight = interval.weight / max(score.standard_error or 1.0, _EPSILON)
     rate = score.rate or min(score.deviation * score.standard_error, 1.0)
     rate = 1.0 if statistic.is_verdict else rate
     rate_sum = accumulator.rate_sum + rate_weight * rate

@@ -23,8 +23,9 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """One feed's progress. Times are on the consortium's clock."""
 
     reported_at: int
+    """The time at the start of the round of the last report."""
     delivered_at: int
-    """The time of the last report that had new rows."""
+    """The time at the end of the round of the last report that had new rows."""
     pauses: tuple[int, ...] = ()
     """The last times between such reports."""
     longest_pause: int = 0
@@ -35,6 +36,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The usual value of `latest_time` minus the consortium's clock, just after a delivery."""
     jump: int = 0
     """The bank's last `FeedStatus.clock_jump`."""
+    has_delivered: bool = False
+    """Whether the last report had new rows, or was one that cannot be stale."""
     has_advanced: bool = False
     has_jumped: bool = False
     """Whether the last report changed `latest_time`, and `jump`."""
@@ -59,21 +62,19 @@ def observe_feed(
         reported_at=now,
         latest_time=feed.latest_time,
         jump=feed.clock_jump,
+        has_delivered=has_delivered or feed.max_pause is None,
         has_advanced=previous.latest_time not in (None, feed.latest_time),
         has_jumped=previous.jump != feed.clock_jump,
     )
     pause = now - previous.delivered_at
     period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
-    if has_delivered or feed.max_pause is None:
-        clock = replace(
-            clock,
-            delivered_at=now,
-            pauses=(*clock.pauses, pause)[-_PAUSE_COUNT:] if pause else clock.pauses,
-            longest_pause=max(clock.longest_pause - pause // 24, pause),
-        )
+    if clock.has_delivered:
         scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if clock.is_shifted else _HEALTHY}
-        weight = 1.0 if clock.is_shifted else max(min(pause, period) / SLOT_SECONDS, 1.0)
-        return clock, replace(template, weight=weight, scores=scores)
+        if clock.is_shifted:
+            onset = template.start_time and template.start_time - max(clock.jump, 0)
+            return clock, replace(template, start_time=onset, scores=scores)
+        weight = max(min(pause, period) / SLOT_SECONDS, 1.0)
+        return clock, replace(template, start_time=template.end_time, weight=weight, scores=scores)
 
     # A bank that has only dates cannot tell its routine pauses from its history.
     routine_pause = max(feed.max_pause, clock.longest_pause if feed.latest_time is None else 0)
@@ -100,6 +101,13 @@ def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
 
 def align_clock(clock: FeedClock, now: int) -> FeedClock:
     """Return a contributor's `clock`, compared with the time `now` at the end of its round."""
+    if clock.has_delivered and (pause := now - clock.delivered_at):
+        clock = replace(
+            clock,
+            delivered_at=now,
+            pauses=(*clock.pauses, pause)[-_PAUSE_COUNT:],
+            longest_pause=max(clock.longest_pause - pause // 24, pause),
+        )
     if clock.latest_time is None or not clock.has_advanced:
         return clock
     if clock.offset is None:

@@ -1,7 +1,6 @@
 """The record of a fault that a person is asked to act on."""
 
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.evidence import DataTime
 from fedspectra.protocol.signature import FaultKind
 
 
@@ -19,10 +18,10 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     first_snapshot: int
     opened_version: int
     closed_version: int | None = None
-    started_at: DataTime | None = None
+    started_at: int | None = None
     """Estimated onset."""
-    detected_at: DataTime | None = None
-    ended_at: DataTime | None = None
+    detected_at: int | None = None
+    ended_at: int | None = None
     """Estimated time from which the rows were right again."""
     is_accepted: bool = False
     """An operator closed it: the rows since `started_at` are the bank's new baseline."""

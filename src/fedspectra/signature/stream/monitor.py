@@ -60,6 +60,8 @@ class MonitorState(msgspec.Struct, kw_only=True):
     excluded_periods: list[tuple[int | None, int | None]]
     """The incidents that the baseline was fitted without."""
     stratum_means: Floats
+    delivery_slot_counts: tuple[int, ...] = ()
+    """Of the last three deliveries."""
     account_count: int
     """When the profile was fitted."""
 
@@ -87,7 +89,7 @@ class StreamMonitor:
         edges = rows.slots.edges
         is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
         profile = Profile.fit(sample, rows, is_healthy, reader.plan.is_date_only)
-        if any(incident.is_accepted for incident in incidents):
+        if any(each.is_accepted and each.kind == "duplicate" for each in incidents):
             profile.ceilings = {}
         summaries = create_summaries(rows, profile.measure_rows(sample, rows, False))
         lifetime = min(max(int(is_healthy.sum()), _WARM_UP_SLOT_COUNT), PROFILE_LIFETIME)
@@ -147,6 +149,7 @@ class StreamMonitor:
         moments = state.profile.measure_rows(sample, rows, bool(get_open_incident(incidents)))
         summaries = create_summaries(rows, moments)
         state.clock = rows.slots.clock
+        state.delivery_slot_counts = (*state.delivery_slot_counts[-2:], rows.slots.count)
         state.recent.append(summaries)
         deviations = state.baseline.standardize(summaries, state.stratum_means)
         unreliable = self._list_unreliable_statistics(graph, incidents)
@@ -164,6 +167,9 @@ class StreamMonitor:
             pause = 100 / state.plan.rows_per_slot
         else:
             pause = state.profile.calendar.predict_pauses(np.full(2, clock.time))[0]
+        # The coordinators need two pauses to learn an export period of more than an hour.
+        if (period := min(state.delivery_slot_counts, default=0)) > HOUR_SECONDS / SLOT_SECONDS + 1:
+            pause = max(pause, period)
         return FeedStatus(
             window_start=HOUR_SECONDS * round(window_start / HOUR_SECONDS),
             latest_time=None if state.plan.is_date_only else round_time(clock.latest_time),

@@ -95,10 +95,8 @@ class NoveltyModel(msgspec.Struct, frozen=True):
         levels = _ACTIVITY_EDGES.searchsorted(rows.activities)
         activity_cells = levels[:, 0] * (len(_ACTIVITY_EDGES) + 1) + levels[:, 1]
         products = (rows.activities[:, 0] + 1) * (rows.activities[:, 1] + 1)
+        is_new = (rows.is_new_pair & ~rows.has_known_reverse).astype(np.float64)
         return {
-            "new_pairs": (
-                rows.is_new_pair.astype(float),
-                cells + _COARSE_CELL_COUNT * activity_cells,
-            ),
+            "new_pairs": (is_new, cells + _COARSE_CELL_COUNT * activity_cells),
             "dormant_pairs": (is_new / np.sqrt(np.sqrt(products)), cells),
         }

@@ -43,7 +43,12 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
 
 def list_row_incidents(incidents: Sequence[Incident]) -> list[Incident]:
     """Return those of `incidents` during which transfers were wrong or missing."""
-    return [each for each in incidents if each.kind not in ("labels", "features")]
+    return [
+        each
+        for each in incidents
+        if each.kind not in ("labels", "features")
+        and not (each.kind == "stale" and each.is_accepted)
+    ]
 
 
 def find_healthy_slots(starts: Floats, ends: Floats, incidents: Sequence[Incident]) -> Mask:

@@ -1,0 +1,114 @@
+"""The bank's monitor and the coordinators' detector together, on replayed streams."""
+
+import copy
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import polars as pl
+import pytest
+
+from benchmarks.stream_detection.replay import decide_consortium, report_feed
+from benchmarks.stream_detection.scenarios import WHOLE_FEED_FAULTS, add_benign_event
+from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.signature.stream import reader
+from tests.signature.stream.feeds import HISTORY_END, create_feed
+
+STEP = pl.col("step")
+FAULTS = WHOLE_FEED_FAULTS | {
+    "wrong_join": (
+        ("phantom",),
+        lambda rows, _: rows.with_columns(pl.col("dst").reverse().over(pl.col("dst") < 10_000)),
+    ),
+    "lost_remainder": (("drop",), lambda rows, _: rows.filter(pl.col("src") % 4 > 0)),
+    "truncated_parts": (("drop",), lambda rows, _: rows.filter(pl.col("timestamp") % 300 < 200)),
+}
+
+
+@cache
+def report_healthy_bank(seed, **settings):
+    return report_feed(create_feed(seed, **settings))
+
+
+def replay_rows(rows, **settings):
+    """Return the run of a bank that delivers `rows`, beside two healthy banks."""
+    feed = replace(create_feed(**settings), transfers=rows.sort("step", maintain_order=True))
+    peers = [copy.deepcopy(report_healthy_bank(seed, **settings)) for seed in (1, 2)]
+    decide_consortium(runs := [report_feed(feed), *peers], WeightingPolicy())
+    assert not any(peer.incidents for peer in peers)
+    return runs[0]
+
+
+def replay_fault(name, first_step, last_step, **settings):
+    feed, is_faulty = create_feed(**settings), STEP.is_between(first_step, last_step)
+    faulty_rows = FAULTS[name][1](feed.transfers.filter(is_faulty), feed.account_ids)
+    return replay_rows(pl.concat([feed.transfers.filter(~is_faulty), faulty_rows]), **settings)
+
+
+@pytest.mark.parametrize("name", FAULTS)
+def test_fault_is_one_incident_of_its_kind_that_closes_after_the_fix(name):
+    run = replay_fault(name, 10, 45)
+    (incident,) = run.incidents.values()
+    assert incident.kind in FAULTS[name][0]
+    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= 900
+    assert incident.opened_version <= 34 and 45 < incident.closed_version <= 58
+    assert max(run.trusts[incident.opened_version : 46]) == 0.01
+
+
+def test_dead_feed_loses_trust_within_30_minutes_and_is_stale_within_2_hours():
+    run = replay_fault("dead_feed", 10, 72)
+    assert run.trusts[12] == 1 and run.trusts[15] < 0.5
+    assert [(each.kind, each.opened_version) for each in run.incidents.values()] == [("stale", 32)]
+
+
+def test_single_repeated_part_is_an_incident():
+    (incident,) = replay_fault("every_part_twice", 10, 10).incidents.values()
+    assert (incident.kind, incident.opened_version, incident.rate) == ("duplicate", 10, 1.0)
+
+
+def test_duplicates_that_span_the_history_are_found_with_the_first_part():
+    assert all(replay_fault("every_part_twice", 0, 72).flags[1:])
+
+
+@pytest.mark.parametrize("name", ["every_part_twice", "lost_inbound", "swapped"])
+def test_fault_that_fills_the_window_stays_one_incident_and_closes_after_the_fix(name):
+    run = replay_fault(name, 10, 660, history_days=2, step_count=700)
+    (incident,) = run.incidents.values()
+    assert 660 < incident.closed_version <= 673
+    assert run.trusts[-1] == 0.01, "the window is still full of faulty rows"
+
+
+@pytest.mark.parametrize(
+    "name", ["volume_triples", "late_parts", "uneven_parts", "outage", "backfill"]
+)
+def test_benign_event_is_no_incident(name):
+    rows = add_benign_event(create_feed(), name, 10, np.random.default_rng(0))
+    assert not replay_rows(rows).incidents
+
+
+def test_fall_in_volume_alone_lowers_trust_and_is_no_incident():
+    rows = create_feed().transfers
+    run = replay_rows(rows.filter(STEP.lt(10) | (np.random.default_rng(0).random(len(rows)) < 0.5)))
+    assert not run.incidents and min(run.trusts) == 0.5
+
+
+def test_unsorted_rows_with_missing_and_absurd_timestamps_are_no_incident():
+    rows = create_feed().transfers.sample(fraction=1, shuffle=True, seed=0)
+    residue = pl.int_range(pl.len()) % 200
+    times = residue.replace_strict({0: None, 1: 0, 2: 253402300799}, default=pl.col("timestamp"))
+    assert not replay_rows(rows.with_columns(timestamp=times)).incidents
+
+
+def test_bank_with_dates_only_is_flagged_only_while_it_duplicates():
+    rows = create_feed().transfers.with_columns(pl.col("timestamp") // 86_400 * 86_400)
+    run = replay_rows(pl.concat([rows, rows.filter(STEP.is_between(10, 30)).gather_every(5)]))
+    (incident,) = run.incidents.values()
+    assert incident.kind == "duplicate"
+    assert 10 <= incident.opened_version <= 13 and 30 < incident.closed_version <= 42
+
+
+def test_sample_of_a_large_bank_shows_the_same_fault(monkeypatch):
+    report_healthy_bank(1), report_healthy_bank(2)
+    monkeypatch.setattr(reader, "MAX_SAMPLE_ROW_COUNT", 50_000)
+    (incident,) = replay_fault("every_part_twice", 10, 30).incidents.values()
+    assert (incident.kind, incident.rate) == ("duplicate", pytest.approx(1, abs=0.1))
