@@ -78,7 +78,9 @@ def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
     return BankRun(without_rows, contributions, score_volume_monitor(feed), totals)
 
 
-def read_and_report(read_feed: Callable[..., Feed], bank: Path | str, member_ids: Sequence[str] = ()) -> BankRun:
+def read_and_report(
+    read_feed: Callable[..., Feed], bank: Path | str, member_ids: Sequence[str] = ()
+) -> BankRun:
     """Return `report_feed` of `read_feed(bank)`, so that only a worker process holds the rows."""
     return report_feed(read_feed(bank), member_ids)
 

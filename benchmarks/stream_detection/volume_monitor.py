@@ -39,7 +39,7 @@ def score_volume_monitor(feed: Feed) -> dict[str, np.ndarray]:
             repeated = rows.filter(~pl.struct(columns).hash().is_first_distinct())["step"]
             scores[name] = np.bincount(repeated.to_numpy(), minlength=len(steps)) * (steps > 0)
     times = rows["timestamp"][: int(part_counts[0])].drop_nulls().to_numpy()
-    if np.any(times % 86_400):
+    if np.any(times % 86_400) and feed.start_time - np.median(times) > 2 * 86_400:
         ages = ((feed.start_time - times) // SLOT_SECONDS).clip(0, 40 * SLOTS_PER_DAY).astype(int)
         counts = np.concatenate([np.bincount(ages)[::-1], part_counts[1:]])
         hourly_counts = np.convolve(counts, np.ones(STEPS_PER_HOUR))

@@ -23,7 +23,9 @@ def format_statistics():
     groups = defaultdict(list)
     for name, each in STATISTICS.items():
         numbers = [f"{getattr(each, field):g}" for field in NUMBER_FIELDS]
-        marks = format_marks(common=each.has_common_mode, supporting=each.is_supporting)
+        marks = format_marks(
+            common=each.has_common_mode, supporting=each.is_supporting, verdict=each.is_verdict
+        )
         groups[" | ".join([each.kind, each.source, *numbers, marks])].append(f"`{name}`")
     return "".join(f"| {', '.join(names)} | {cells} |\n" for cells, names in groups.items())
 

@@ -19,7 +19,10 @@ class Bank:
             accounts=directory / "accounts.parquet", transfers=directory / "parts"
         )
         self.restart()
-        self.append_part(0)
+        history = self.feed.transfers.filter(step=0).drop("step")
+        history[:5000].write_parquet(directory / "parts" / "0.parquet")
+        history[5000:].write_parquet(directory / "parts" / "0_rest.parquet")
+        self.record_snapshot()
 
     def restart(self):
         self.graphs = GraphStore(self.directory / "graphs")
@@ -83,7 +86,7 @@ def test_rewritten_part_is_not_scored_again_and_leaves_no_gap(bank):
     assert list_scored_steps(bank.append_part(3)) == [1, 2, 3]
 
 
-def test_expiry_of_the_history_changes_no_position(bank):
+def test_expiry_of_the_oldest_part_changes_no_position(bank):
     bank.append_part(1)
     (bank.directory / "parts" / "0.parquet").unlink()
     assert list_scored_steps(bank.append_part(2)) == [1, 2]

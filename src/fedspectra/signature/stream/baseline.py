@@ -11,8 +11,9 @@ from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.signature.stream.panel import GROUP_NAMES
 from fedspectra.signature.stream.slots import Floats
-from fedspectra.signature.stream.summaries import Summaries
+from fedspectra.signature.stream.summaries import STATISTIC_INDICES, Summaries
 
 MIN_HISTORY_SLOT_COUNT = SLOTS_PER_DAY
 BACKTEST_LEVEL = 0.45
@@ -22,8 +23,10 @@ _SEGMENT_COUNT = 6
 _BLOCK_SLOT_COUNT = 6
 _SCALE_STEP = 1.1
 _STRATUM_MEMORY = 0.85
-_MAX_STRATUM_DIFFERENCE = 0.7
+_MAX_MEAN_DIFFERENCE, _MAX_DIFFERENCE = 0.7, 3.0
+"""By how much a stratum's moving average, and its deviation, may exceed the other's."""
 _MAX_DEVIATION = 10.0
+_PANEL_INDICES = [STATISTIC_INDICES[name] for name in GROUP_NAMES]
 
 
 class Deviations(NamedTuple):
@@ -33,7 +36,8 @@ class Deviations(NamedTuple):
     """NaN where the statistic has no exposure or no baseline."""
     rates: Floats
     standard_errors: Floats
-    """Those of a slot whose row count is rounded to a power of 4, so they can be published."""
+    recent_means: Floats
+    """Moving averages of `values`."""
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -59,6 +63,9 @@ class Baseline(msgspec.Struct, frozen=True):
                 baseline.rates[cell], baseline.tolerances[cell] = _fit_rate(moments[:, *cell])
         for index, statistic in enumerate(STREAM_STATISTICS):
             baseline.tolerances[index] = np.hypot(baseline.tolerances[index], statistic.min_error)
+        # The panel has the slices that happened to be busy, so they are too rarely silent in
+        # the history that it was selected on.
+        baseline.rates[_PANEL_INDICES] = np.maximum(baseline.rates[_PANEL_INDICES], -0.01)
         deviations = baseline.standardize(summaries, np.zeros(shape)).values
         for index, statistic in enumerate(STREAM_STATISTICS):
             ceiling = ceilings.get(statistic.name)
@@ -77,11 +84,9 @@ class Baseline(msgspec.Struct, frozen=True):
         A fault moves both strata, so one that has recently deviated much more is left out.
         `stratum_means`, `[statistic, stratum]`, has those recent deviations and is advanced.
         """
-        row_counts = np.maximum(summaries["row_count"], 1).astype(np.float64)
-        coarsening = 4 ** np.rint(np.log2(row_counts) / 2) / row_counts
         parameters = (self.rates, self.tolerances, self.scales)
         moments = summaries["moments"].astype(np.float64)
-        return Deviations(*_standardize(*parameters, moments, coarsening, stratum_means))
+        return Deviations(*_standardize(*parameters, moments, stratum_means))
 
 
 def _fit_rate(moments: Floats) -> tuple[float, float]:
@@ -129,32 +134,38 @@ def _standardize(
     tolerances: Floats,
     scales: Floats,
     moments: Floats,
-    coarsening: Floats,
     stratum_means: Floats,
 ) -> Floats:
-    results = np.full((3, len(moments), len(rates)), np.nan)
+    """Return the fields of `Deviations`, from `[slot, statistic, stratum, field]` `moments`."""
+    results, deviations = np.full((4, len(moments), len(rates)), np.nan), np.empty(2)
     for slot in range(len(moments)):
         for index, means in enumerate(stratum_means):
             for stratum in range(2):
                 total, exposure, variance = moments[slot, index, stratum]
                 rate, spread = rates[index, stratum], tolerances[index, stratum] * exposure
+                error = math.sqrt(1 + variance + max(rate, 0.0) * exposure + spread**2)
+                deviations[stratum] = (total - rate * exposure) / error
                 if exposure > 0 and not math.isnan(rate):
-                    error = math.sqrt(1 + variance + max(rate, 0.0) * exposure + spread**2)
-                    deviation = min(max((total - rate * exposure) / error, -1.5), _MAX_DEVIATION)
-                    means[stratum] += (1 - _STRATUM_MEMORY) * (deviation - means[stratum])
-            residual = exposure = variance = spread = 0.0
+                    bounded = min(max(deviations[stratum], -1.5), _MAX_DEVIATION)
+                    means[stratum] += (1 - _STRATUM_MEMORY) * (bounded - means[stratum])
+            # A comparison with the NaN of a missing stratum is false.
+            difference, excluded = deviations[1] - deviations[0], -1
+            if abs(difference) > _MAX_DIFFERENCE:
+                excluded = int(difference > 0)
+            elif abs(means[1] - means[0]) > _MAX_MEAN_DIFFERENCE and not math.isnan(difference):
+                excluded = int(means[1] > means[0])
+            residual = exposure = variance = spread = mean = 0.0
             for stratum in range(2):
                 sums, rate = moments[slot, index, stratum], rates[index, stratum]
-                is_alone = math.isnan(rates[index, 1 - stratum])
-                is_used = is_alone or means[stratum] < means[1 - stratum] + _MAX_STRATUM_DIFFERENCE
-                if is_used and not math.isnan(rate):
+                if stratum != excluded and not math.isnan(rate):
                     residual, exposure = residual + sums[0] - rate * sums[1], exposure + sums[1]
                     variance += sums[2] + max(rate, 0.0) * sums[1]
                     spread += tolerances[index, stratum] * sums[1]
+                    mean = max(mean, means[stratum])
             if exposure > 0:
-                factor, scale = coarsening[slot], scales[index]
-                coarse_error = math.sqrt(1 + factor * variance + (factor * spread) ** 2) / factor
-                results[0, slot, index] = residual / (scale * math.sqrt(1 + variance + spread**2))
+                error = scales[index] * math.sqrt(1 + variance + spread**2)
+                results[0, slot, index] = residual / error
                 results[1, slot, index] = residual / exposure
-                results[2, slot, index] = scale * coarse_error / exposure
+                results[2, slot, index] = error / exposure
+                results[3, slot, index] = mean / scales[index]
     return results

@@ -146,7 +146,8 @@ class StreamMonitor:
             return ()
         self._update_baseline(incidents)
         sample, rows = delivery
-        moments = state.profile.measure_rows(sample, rows, bool(get_open_incident(incidents)))
+        incident = get_open_incident(incidents)
+        moments = state.profile.measure_rows(sample, rows, incident is not None)
         summaries = create_summaries(rows, moments)
         state.clock = rows.slots.clock
         state.delivery_slot_counts = (*state.delivery_slot_counts[-2:], rows.slots.count)
@@ -157,7 +158,8 @@ class StreamMonitor:
         deviations.values[:, unreliable] *= 0
         edges = rows.slots.edges
         weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
-        intervals = create_intervals(edges, deviations, weight, graph.snapshot)
+        alarms = incident.evidence if incident else ()
+        intervals = create_intervals(edges, deviations, weight, graph.snapshot, alarms)
         return merge_intervals(intervals, SLOTS_PER_DAY)
 
     def describe_feed(self, window_start: float) -> FeedStatus:

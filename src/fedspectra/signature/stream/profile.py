@@ -17,6 +17,7 @@ from fedspectra.signature.stream.gaps import (
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.novelty import NoveltyModel
 from fedspectra.signature.stream.panel import Panel, list_slice_keys
+from fedspectra.signature.stream.roles import measure_roles
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.silence import (
@@ -57,11 +58,13 @@ class Profile(msgspec.Struct, kw_only=True):
         _, exposure = _measure_exposure(history, calendar, median_row_count, create_volume_state())
         panel = Panel.fit(history, is_healthy)
         presence = find_presence(history, panel, panel.find_slices(list_slice_keys(history)))
-        direction_shares = count_directions(history).sum(axis=1) / max(counts.sum(), 1)
-        exposures = measure_exposures(history, direction_shares, exposure * is_healthy_slot)
+        novelty = NoveltyModel.fit(history, is_healthy)
+        directions = count_directions(history, novelty.split_strata(history)[0])
+        direction_shares = directions.sum(axis=1) / max(counts.sum(), 1)
+        exposures = measure_exposures(directions, direction_shares, exposure * is_healthy_slot)
         return cls(
             ceilings=fit_ceilings(history),
-            novelty=NoveltyModel.fit(history, is_healthy),
+            novelty=novelty,
             amount_quantiles=fit_amount_quantiles(history, is_healthy),
             id_sequence=fit_id_sequence(sample, history.slots, is_healthy_slot),
             calendar=calendar,
@@ -88,7 +91,10 @@ class Profile(msgspec.Struct, kw_only=True):
         presence = find_presence(rows, self.panel, slices)
         moments |= measure_duplicates(rows)
         moments |= self.novelty.measure_rows(rows, strata, self._measure_surge(rows))
-        exposures = measure_exposures(rows, self.direction_shares, exposure)
+        moments |= measure_roles(rows, self.panel, keys, slices, strata)
+        exposures = measure_exposures(
+            count_directions(rows, strata[0]), self.direction_shares, exposure
+        )
         moments |= self.silence.measure_slots(self.panel, presence, exposures, is_incident_open)
         moments["time_gaps"], self.last_seconds = measure_time_gaps(rows, self.last_seconds)
         if self.id_sequence is not None:

@@ -2,8 +2,8 @@
 
 import math
 import secrets
-from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from statistics import fmean, median_low
 
 import msgspec
 import numpy as np
@@ -27,6 +27,7 @@ from fedspectra.signature.stream.slots import Floats
 _DEVIATION_RANGE = (-3.0, 8.0)
 _CONCLUSIVE_DEVIATION = 30.0
 """It is published as 10, which lets a single part of identical rows open an incident."""
+_MIN_MEAN = 0.7
 _MIN_RATE_DEVIATION = 3.0
 """A rate over its deviation is the exact standard error, so a healthy slot has no rate."""
 
@@ -48,12 +49,22 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def create_intervals(
-    edges: Floats, deviations: Deviations, weight: float, snapshot: int
+    edges: Floats,
+    deviations: Deviations,
+    weight: float,
+    snapshot: int,
+    alarms: Collection[str] = (),
 ) -> list[Interval]:
-    """Return an interval for each slot between `edges`, with rounded `deviations`."""
+    """Return an interval for each slot between `edges`, with rounded `deviations`.
+
+    Standard errors would tell the row count. So only the scores that can accumulate have one, and
+    those of the statistics `alarms`, which need it to close the open incident.
+    """
     rounded = np.rint(4 * deviations.values.clip(*_DEVIATION_RANGE)) / 4
     values = (rounded + 2.0 * (deviations.values >= _CONCLUSIVE_DEVIATION)).tolist()
-    errors = (2 ** np.rint(np.log2(deviations.standard_errors).clip(-8, 4))).tolist()
+    has_error = (deviations.values >= _MIN_RATE_DEVIATION) | (deviations.recent_means > _MIN_MEAN)
+    has_error |= np.array([statistic.name in alarms for statistic in STREAM_STATISTICS])
+    errors = (has_error * 2 ** np.rint(np.log2(deviations.standard_errors).clip(-8, 4))).tolist()
     rates = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.rates, 0).tolist()
     times = [round_time(edge) for edge in edges.tolist()]
     return [
@@ -89,22 +100,16 @@ def merge_intervals(intervals: Sequence[Interval], max_count: int) -> tuple[Inte
 
 def _merge_group(group: Sequence[Interval]) -> Interval:
     """Return one interval with the mean scores of `group`, and the sum of its weights."""
-    sums: dict[str, list[float]] = defaultdict(lambda: [0.0, 0.0, 0.0])
-    for interval in group:
-        for name, score in interval.scores.items():
-            precision = interval.weight / score.standard_error
-            sums[name][0] += interval.weight * score.deviation
-            sums[name][1] += precision
-            sums[name][2] += precision * (score.rate or score.deviation * score.standard_error)
     weight = sum(interval.weight for interval in group)
-    scores = {
-        name: Score(
-            round(deviation / weight, 2),
-            round(weight / precision, 4),
-            round(min(max(rate / precision, 0.0), 1.0), 3),
-        )
-        for name, (deviation, precision, rate) in sums.items()
-    }
+    scores = {}
+    for name in {name: None for interval in group for name in interval.scores}:
+        members = [(each.weight, each.scores[name]) for each in group if name in each.scores]
+        deviation = round(sum(share * score.deviation for share, score in members) / weight, 2)
+        scores[name] = Score(deviation)
+        if measured := [score for _, score in members if score.standard_error]:
+            rate = fmean(each.rate or each.deviation * each.standard_error for each in measured)
+            error = median_low(each.standard_error for each in measured)
+            scores[name] = Score(deviation, error, round(min(max(rate, 0.0), 1.0), 3))
     return replace(
         group[0],
         token=group[-1].token,

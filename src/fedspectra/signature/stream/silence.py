@@ -65,22 +65,21 @@ class Silence(msgspec.Struct, frozen=True):
         return {name: Moments(*sums[group]) for group, name in enumerate(GROUP_NAMES)}
 
 
-def count_directions(rows: Rows) -> Floats:
-    """Return `[2, slot]`: the routine rows that own accounts sent, and the other routine rows."""
-    is_outbound = rows.is_own[:, 0]
-    return np.array(
-        [rows.sum_by_slot(rows.is_routine & each) for each in (is_outbound, ~is_outbound)]
-    )
+def count_directions(rows: Rows, is_small: Mask) -> Floats:
+    """Return `[2, slot]`: the outbound and the inbound routine rows that `is_small` selects."""
+    is_outbound, is_counted = rows.is_own[:, 0], rows.is_routine & is_small
+    return np.array([rows.sum_by_slot(is_counted & each) for each in (is_outbound, ~is_outbound)])
 
 
-def measure_exposures(rows: Rows, direction_shares: Floats, exposure: Floats) -> Floats:
+def measure_exposures(counts: Floats, direction_shares: Floats, exposure: Floats) -> Floats:
     """Return `[2, slot]`: the volume that the quieter direction implies, and `exposure`.
 
     On a local holiday only the bank's own customers pay less, and no slice but a channel may take
-    that for a loss.
+    that for a loss. `counts` is `count_directions`, and `direction_shares` its usual share of the
+    routine rows.
     """
     is_major = direction_shares > _MIN_DIRECTION_SHARE
-    implied = count_directions(rows)[is_major] / direction_shares[is_major, None]
+    implied = counts[is_major] / direction_shares[is_major, None]
     return np.array([np.minimum(implied.min(axis=0, initial=np.inf), exposure), exposure])
 
 

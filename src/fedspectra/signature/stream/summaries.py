@@ -17,7 +17,6 @@ SUMMARY_DTYPE = np.dtype(
     [
         ("start", np.float64),
         ("end", np.float64),
-        ("row_count", np.float32),
         # By statistic, stratum and field of `Moments`. Without strata, the second is empty.
         ("moments", np.float32, (len(STREAM_STATISTICS), 2, len(Moments._fields))),
     ]
@@ -32,7 +31,6 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
     """Return the summaries of the slots of `rows`, given `Profile.measure_rows` of them."""
     summaries = np.zeros(rows.slots.count, SUMMARY_DTYPE)
     summaries["start"], summaries["end"] = rows.slots.edges[:-1], rows.slots.edges[1:]
-    summaries["row_count"] = np.bincount(rows.slot_indices, minlength=rows.slots.count)
     target = summaries["moments"].transpose(1, 3, 2, 0)
     for key, values in moments.items():
         name, _, stratum = key.partition("/")

@@ -74,7 +74,7 @@ def _track_pauses(
     length, routine_length, missing, age, recovered, capacity = state
     for slot in range(len(counts)):
         is_empty = counts[slot] <= _EMPTY_SHARE * expected[slot]
-        if expected[slot] <= 0:
+        if expected[slot] <= 0 and is_empty:
             verdicts[slot] = _PENDING
             continue
         if is_empty and age == 0:
