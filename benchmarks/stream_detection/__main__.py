@@ -43,8 +43,10 @@ def report_consortium(
 ) -> list[BankRun]:
     """Return the banks' reports. `source` is a seed, a dataset, or the days of history."""
     if suite == "generated":
-        sizes = (6, 72, 3000) if arguments.quick else (len(scenarios.SCENARIOS), 576, 60_000)
-        feeds = scenarios.generate_feeds(source, *sizes[:2], min_account_count=sizes[2], size_ratio=8)
+        sizes = (12, 72, 5000) if arguments.quick else (len(scenarios.SCENARIOS), 576, 60_000)
+        feeds = scenarios.generate_feeds(
+            source, *sizes[:2], min_account_count=sizes[2], size_ratio=8
+        )
         feeds = (scenarios.apply_scenario(feed, index, source) for index, feed in enumerate(feeds))
         return list(executor.map(report_feed, feeds))
     if suite == "traffic":

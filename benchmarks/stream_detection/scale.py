@@ -62,7 +62,9 @@ def measure_bank(dataset: Dataset) -> dict:
             report = stream.record_snapshot(snapshot, ())
         if index == 0:
             result["backtest_seconds"] = time.perf_counter() - started_at
-            result["steady_gib"], result["peak_gib"] = np.divide(tracemalloc.get_traced_memory(), 2**30)
+            result["steady_gib"], result["peak_gib"] = np.divide(
+                tracemalloc.get_traced_memory(), 2**30
+            )
             tracemalloc.stop()
     deviations = [score.deviation for each in report.intervals for score in each.scores.values()]
     return result | {

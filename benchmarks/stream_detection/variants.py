@@ -57,7 +57,7 @@ def evaluate_variants(
             outcomes.setdefault(name, []).append(measures)
             if name in ("own table", "reconciled"):
                 false_incidents += [
-                    f"{run.feed.bank_id} {each.opened_version}-{each.closed_version} {each.evidence}"
+                    f"{run.feed.bank_id} at {each.opened_version}: {each.evidence}"
                     for each in run.incidents.values()
                     if each.opened_version in summary.find_false_alarms(run, flags)
                 ]

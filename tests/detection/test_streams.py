@@ -50,7 +50,9 @@ def test_fault_is_one_incident_of_its_kind_that_closes_after_the_fix(name):
     run = replay_fault(name, 10, 45)
     (incident,) = run.incidents.values()
     assert incident.kind in FAULTS[name][0]
-    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= 900
+    # A slice is overdue only once a few of its rows are missing.
+    max_error = 3600 if name in ("lost_sender_shard", "lost_remainder") else 900
+    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= max_error
     assert incident.opened_version <= 34 and 45 < incident.closed_version <= 58
     assert max(run.trusts[incident.opened_version : 46]) == 0.01
 

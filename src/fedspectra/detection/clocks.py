@@ -77,7 +77,7 @@ def observe_feed(
         return clock, replace(template, start_time=template.end_time, weight=weight, scores=scores)
 
     # A bank that has only dates cannot tell its routine pauses from its history.
-    routine_pause = max(feed.max_pause, clock.longest_pause if feed.latest_time is None else 0)
+    routine_pause = max(feed.max_pause or 0, clock.longest_pause if feed.latest_time is None else 0)
     overdue = min(pause - period - routine_pause, now - previous.reported_at, MAX_ROUND_SECONDS)
     if overdue <= 0:
         return clock, None

@@ -9,6 +9,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.repair import repair_window
 from fedspectra.signature import compute_signature
+from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
 
@@ -21,6 +22,8 @@ def compile_kernels() -> None:
     snapshot = next(iter(generate_consortium(settings))).snapshots[0]
     graph = build_graph(snapshot.accounts, snapshot.transfers)
     compute_signature(graph, graph)
+    monitor, _ = StreamMonitor.fit(graph, graph.row_count - 10, ())
+    monitor.add_rows(graph, graph.row_count - 10, graph.row_count, ())
     model = ModelSpec(feature_names=graph.feature_names)
     parameters = create_initial_parameters(model, seed=0)
     train_update(graph, parameters, model, TrainingSpec(local_steps=1), seed=0)

@@ -1,4 +1,4 @@
-"""A small bank with a week of history, and then a part every 5 minutes."""
+"""A small bank with some days of history, and then a part every 5 minutes."""
 
 from functools import cache
 
@@ -12,7 +12,7 @@ ACCOUNT_COUNT = 3000
 
 
 @cache
-def create_feed(seed=0, step_count=72, history_days=7, rows_per_slot=80):
+def create_feed(seed=0, step_count=72, history_days=4, rows_per_slot=80):
     """Customers pay their usual merchants, and receive money from their usual senders."""
     rng = np.random.default_rng(seed)
     slots = np.arange(-288 * history_days, step_count)

@@ -38,6 +38,7 @@ _ACCOUNT_INDICES = [
     STATISTIC_INDICES[name] for name in ("dense_block", "silent_accounts", "silent_counterparties")
 ]
 _MAX_FAULTY_LOOKBACK_SHARE = 0.03
+_MAX_SWAPPED_LOOKBACK_SHARE = 0.3
 
 
 class MonitorState(msgspec.Struct, kw_only=True):
@@ -200,6 +201,8 @@ class StreamMonitor:
         duration = SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot
         distorting = [each for each in incidents if each.kind in ("duplicate", "drop", "swapped")]
         share = compute_faulty_share(distorting, state.clock.time - duration, state.clock.time)
+        if share > _MAX_SWAPPED_LOOKBACK_SHARE:
+            return [*_PAIR_INDICES, STATISTIC_INDICES["reversed_pairs"]]
         return _PAIR_INDICES if share > _MAX_FAULTY_LOOKBACK_SHARE else []
 
     def _is_partial_slot(self, edges: Floats, row_count: int) -> bool:

@@ -23,7 +23,8 @@ GROUP_NAMES = (
 """The kinds of slices: own accounts, external accounts, own account ids modulo `_SHARD_MODULUS`,
 channels and counterparty banks. Each direction is a slice of its own."""
 ACCOUNT_GROUP_COUNT, CHANNEL_GROUP = 2, 3
-_SHARD_MODULUS = 120
+_SHARD_MODULUS = 80
+"""A multiple of the usual numbers of shards: 2, 4, 5, 8, 10 and 16."""
 _MAX_SLICE_COUNT = 4096
 _MIN_ROW_COUNT = 30
 _MIN_ROWS_PER_SLOT = 0.02

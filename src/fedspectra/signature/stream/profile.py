@@ -109,7 +109,8 @@ class Profile(msgspec.Struct, kw_only=True):
         if self.calendar is not None:
             usual_counts = self.calendar.predict_row_counts(rows.slots.edges)
         counts = np.maximum(rows.sum_by_slot(rows.is_routine), 1)
-        return np.maximum(1 - _SURGE_MULTIPLE * (usual_counts + 3) / counts, 0)
+        shares: Floats = np.maximum(1 - _SURGE_MULTIPLE * (usual_counts + 3) / counts, 0)
+        return shares
 
 
 def _measure_exposure(

@@ -17,7 +17,7 @@ from fedspectra.signature.stream.slots import (
     is_calendar_time,
 )
 
-MAX_SAMPLE_ROW_COUNT = 12_000_000
+MAX_SAMPLE_ROW_COUNT = 8_000_000
 MAX_LOOKBACK_SLOT_COUNT = 14 * SLOTS_PER_DAY
 _PROBE_COUNT = 1024
 
@@ -34,7 +34,7 @@ class ReadPlan(NamedTuple):
     @classmethod
     def create(cls, graph: Graph, start: int, stop: int) -> Self:
         """Return the plan for a history of the rows `start:stop`."""
-        stride = 1 << max(math.ceil(math.log2((stop - start) / MAX_SAMPLE_ROW_COUNT)), 0)
+        stride = math.ceil((stop - start) / MAX_SAMPLE_ROW_COUNT)
         row_count = (stop - start) / stride
         # The standard deviation of a uniform distribution is its span over sqrt(12).
         times = probe_times(graph, start, stop)

@@ -10,6 +10,7 @@ from fedspectra.graph.ids import mix_codes
 from fedspectra.graph.row_keys import hash_rows
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
 from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats, Mask, Slots
@@ -51,8 +52,8 @@ class Rows:
     partner_counts: Floats
     """`[n, 2]`: its distinct partners in this role in about the last hour."""
     is_routine: Mask
-    """Whether the row is current, and neither endpoint is far busier than usual. A payroll, a
-    sale or a billing run is such a burst."""
+    """Whether the row is current and no copy, and neither endpoint is far busier than usual. A
+    payroll, a sale or a billing run is such a burst."""
     is_ordinary: Mask
     """Whether it is routine, and neither endpoint has several percent of the recent rows."""
 
@@ -121,7 +122,11 @@ class RowIndex:
         usual_shares = activities / self._activities.decay_distance
         recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers)
         recent_shares = (recent_counts - 2) / (_BURST_MULTIPLE * self._bursts.decay_distance)
-        is_routine = is_current & _holds_for_both(recent_shares <= usual_shares)
+        is_routine = (
+            is_current
+            & (copy_delays > SLOT_SECONDS)
+            & _holds_for_both(recent_shares <= usual_shares)
+        )
         return Rows(
             slots=slots,
             transfers=transfers,

@@ -25,7 +25,7 @@ class Sample:
 
 
 def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
-    """Sample one in `stride` pairs and id blocks of the rows `start:stop`; a power of 2."""
+    """Sample one in `stride` pairs and id blocks of the rows `start:stop`."""
     if stride == 1:
         is_sampled = np.ones(stop - start, np.bool_)
         return Sample(graph.slice_transfers(start, stop, _COLUMNS), is_sampled, is_sampled)
@@ -34,7 +34,7 @@ def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
         chunk = graph.slice_transfers(start + first, start + last, ("transfer_key",))
         ids = np.empty(0, np.uint64) if chunk.transfer_key is None else chunk.transfer_key
         columns = [view_read_only(each) for each in (graph.node_keys, chunk.src, chunk.dst, ids)]
-        flags = _flag_rows(np.uint64(stride - 1), *columns)
+        flags = _flag_rows(np.uint64(2**32 // stride), *columns)
         selected = np.flatnonzero(flags)
         return chunk.row[selected], flags[selected]
 
@@ -45,17 +45,17 @@ def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
 
 @compile_kernel
 def _flag_rows(
-    mask: np.uint64,
+    limit: np.uint64,
     node_keys: NDArray[np.uint64],
     src: NDArray[np.uint32],
     dst: NDArray[np.uint32],
     ids: NDArray[np.uint64],
 ) -> NDArray[np.uint8]:
-    """Return, per row, 1 if its pair is sampled plus 2 if its id is."""
+    """Return, per row, 1 if its pair's 32-bit hash is below `limit`, plus 2 if its id's is."""
     flags = np.empty(len(src), np.uint8)
     for row in range(len(src)):
         pair_key = node_keys[src[row]] + (node_keys[dst[row]] >> np.uint64(20))
-        flags[row] = pair_key & mask == 0
+        flags[row] = pair_key & np.uint64(2**32 - 1) < limit
     for row in range(len(ids)):
-        flags[row] += 2 * (mix_bits(ids[row] >> np.uint64(ID_BLOCK_BITS)) & mask == 0)
+        flags[row] += 2 * (mix_bits(ids[row] >> np.uint64(ID_BLOCK_BITS)) >> np.uint64(32) < limit)
     return flags

@@ -16,8 +16,10 @@ from fedspectra.signature.stream.slots import Floats, Mask
 
 _PRIOR_ODDS = 0.1
 """That a slice is lost, when it has just had a row."""
-_IGNORED_SLICE_COUNT = 2.0
-"""One account or counterparty, which is two slices, can pause for reasons of its own."""
+_IGNORED_SLICE_COUNTS = (1.5, 2.0, 0.0, 0.0, 2.0)
+"""By group. One account or counterparty can pause for reasons of its own."""
+_REGULAR_PROBABILITY = 0.25
+"""A lost slice counts as 1 if it is this likely to be in a slot. A rarer one counts less."""
 _MIN_DIRECTION_SHARE = 0.1
 _GROUP_COUNT = len(GROUP_NAMES)
 _MAX_ACCOUNT_AGE, _MAX_FEED_AGE = SLOTS_PER_DAY, 7 * SLOTS_PER_DAY
@@ -128,9 +130,10 @@ def _track_runs(
                 sums[group, 1, slot] += expected_count
             elif is_open:
                 probability = 1 - math.exp(-expected_count)
-                weight = _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
+                size = min(probability / _REGULAR_PROBABILITY**2, 1 / probability)
+                weight = size * _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
                 sums[group, 0, slot] += weight * (probability - is_present)
-                sums[group, 1, slot] += probability
+                sums[group, 1, slot] += size * probability
                 sums[group, 2, slot] += weight**2 * probability * (1 - probability)
             if is_present:
                 expected_counts[index], ages[index] = 0.0, 0
@@ -139,6 +142,5 @@ def _track_runs(
                 ages[index] += not is_incident_open
         for group in range(_GROUP_COUNT):
             total = sums[group, 0, slot]
-            if group != CHANNEL_GROUP and total > 0:
-                sums[group, 0, slot] = max(total - _IGNORED_SLICE_COUNT, total / 4)
+            sums[group, 0, slot] = min(total, max(total - _IGNORED_SLICE_COUNTS[group], total / 4))
     return sums

@@ -151,7 +151,8 @@ class StreamStore:
                 return
             self._monitor, self._graph = monitor, snapshot
 
-        if stop <= MAX_SAMPLE_ROW_COUNT:
+        # Without a monitor the snapshot has no scores, which is worth a longer wait.
+        if stop <= MAX_SAMPLE_ROW_COUNT // (16 if must_fit else 1):
             scan_rows()
         else:
             self._scan = self._executor.submit(use_background_pool()(scan_rows))
