@@ -76,7 +76,8 @@ def test_duplicates_that_span_the_history_are_found_with_the_first_part():
 def test_fault_that_fills_the_window_stays_one_incident_and_closes_after_the_fix(name):
     run = replay_fault(name, 10, 660, history_days=2, step_count=700)
     (incident,) = run.incidents.values()
-    assert 660 < incident.closed_version <= 673
+    # Each silent account has to have a row again, which takes a little over an hour here.
+    assert 660 < incident.closed_version <= 678
     assert run.trusts[-1] == 0.01, "the window is still full of faulty rows"
 
 

@@ -14,7 +14,7 @@ from fedspectra.signature.stream.panel import ACCOUNT_GROUP_COUNT, CHANNEL_GROUP
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import Floats, Mask
 
-_PRIOR_ODDS = 0.1
+_PRIOR_ODDS = 0.025
 """That a slice is lost, when it has just had a row."""
 _IGNORED_SLICE_COUNTS = (1.5, 2.0, 0.0, 0.0, 2.0)
 """By group. One account or counterparty can pause for reasons of its own."""
@@ -125,16 +125,18 @@ def _track_runs(
             is_open = ages[index] < max_age
             if is_open and group == CHANNEL_GROUP:
                 # Channels are few and large, so they count by their rows.
-                odds = _PRIOR_ODDS**3 * math.exp(min(expected_counts[index] + expected_count, 30))
+                odds = _PRIOR_ODDS**2 * math.exp(min(expected_counts[index] + expected_count, 30))
                 sums[group, 0, slot] += odds / (1 + odds) * expected_count * (not is_present)
                 sums[group, 1, slot] += expected_count
             elif is_open:
                 probability = 1 - math.exp(-expected_count)
                 size = min(probability / _REGULAR_PROBABILITY**2, 1 / probability)
-                weight = size * _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
-                sums[group, 0, slot] += weight * (probability - is_present)
+                belief = _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
+                sums[group, 0, slot] += size * belief * (probability - is_present)
                 sums[group, 1, slot] += size * probability
-                sums[group, 2, slot] += weight**2 * probability * (1 - probability)
+                # A slice that is certainly overdue is no longer a source of noise.
+                variance = (1 - belief) * probability * (1 - probability)
+                sums[group, 2, slot] += (size * belief) ** 2 * variance
             if is_present:
                 expected_counts[index], ages[index] = 0.0, 0
             else:

@@ -3,8 +3,6 @@
 import statistics
 from dataclasses import dataclass, field
 
-from tests.faults.checker.detector.evidence import clip_value
-
 FAULTY, HEALTHY = [2, 0, 1], [-6, 0, 0]
 
 
@@ -15,6 +13,7 @@ class Clock:
     pauses: list[int] = field(default_factory=list)
     longest_pause: int = 0
     feed: dict = field(default_factory=dict)
+    previous_feed: dict = field(default_factory=dict)
     has_delivered: bool = False
     offset: int | None = None
     is_shifted: bool = False
@@ -24,16 +23,21 @@ class Clock:
     ) -> dict | None:
         """Return `interval` with the report's weight and scores, or None if it is no evidence."""
         pause, absence = now - self.delivered_at, now - self.reported_at
-        self.feed, self.has_delivered, self.reported_at = feed, has_delivered, now
+        self.previous_feed, self.feed, self.reported_at = self.feed, feed, now
+        self.has_delivered = has_delivered or feed.get("max_pause") is None
         period = statistics.median_low(self.pauses) if len(self.pauses) >= 2 else 3600
-        if has_delivered or feed.get("max_pause") is None:
-            self.delivered_at = now
-            self.pauses = [each for each in (*self.pauses, pause) if each][-5:]
-            self.longest_pause = max(self.longest_pause - pause // 24, pause)
-            if self.is_shifted:
-                return interval | {"scores": {"feed_age": HEALTHY, "clock_offset": FAULTY}}
-            scores = {"feed_age": HEALTHY, "clock_offset": HEALTHY}
-            return interval | {"scores": scores, "weight": max(min(pause, period) / 300, 1)}
+        if self.has_delivered and self.is_shifted:
+            start_time = interval["start_time"]
+            return interval | {
+                "scores": {"feed_age": HEALTHY, "clock_offset": FAULTY},
+                "start_time": start_time and start_time - max(feed.get("clock_jump", 0), 0),
+            }
+        if self.has_delivered:
+            return interval | {
+                "scores": {"feed_age": HEALTHY, "clock_offset": HEALTHY},
+                "weight": max(min(pause, period) / 300, 1),
+                "start_time": interval["end_time"],
+            }
         routine = max(feed["max_pause"], self.longest_pause * (feed.get("latest_time") is None))
         if (overdue := min(pause - period - routine, absence, 3600)) <= 0:
             return None
@@ -50,13 +54,17 @@ class Clock:
         return self.feed["latest_time"] - self.offset
 
     def align_offset(self, now: int) -> None:
-        if not self.has_delivered or self.feed.get("latest_time") is None:
+        if self.has_delivered and (pause := now - self.delivered_at) > 0:
+            self.delivered_at, self.pauses = now, [*self.pauses, pause][-5:]
+            self.longest_pause = max(self.longest_pause - pause // 24, pause)
+        times = {feed.get("latest_time") for feed in (self.previous_feed, self.feed)}
+        if len(times - {None}) < 2:
             return
         if self.offset is None:
             self.offset = self.feed["latest_time"] - now
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
-        is_explained = abs(jump) >= 5400 and abs(shift - jump) < 2700
+        is_explained = jump != self.previous_feed.get("clock_jump", 0) and abs(shift - jump) < 1800
         self.is_shifted = abs(shift) >= 5400 and (self.is_shifted or is_explained)
         if not self.is_shifted and abs(shift) > 900:
-            self.offset += clip_value(shift, -60, 60)
+            self.offset += max(shift, -60)

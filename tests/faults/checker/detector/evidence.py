@@ -77,7 +77,7 @@ class EvidenceRecord:
         return intervals[start:]
 
     def add_interval(self, source: str, interval: dict, current: Round, others: list) -> None:
-        ended_at, scores = None, interval.get("scores", {})
+        scores = interval.get("scores", {})
         end_time = interval.get("end_time") or 0
         for name, statistic in sorted(STATISTICS.items()):
             accumulator = self.accumulators.get(name)
@@ -99,16 +99,26 @@ class EvidenceRecord:
             _add_score(accumulator, statistic, current.factor, interval, (z, error, rate))
             if accumulator.total <= 0:
                 del self.accumulators[name]
-            elif accumulator.recovery >= statistic.closing_slots:
-                ended_at = self.accumulators.pop(name).recovered_at
-                if source == "reconciliation":
-                    self._end_related_alarms(statistic.kind)
         if source == "reconciliation":
             self._record_agreement(scores, end_time)
+        ended_at = self._delete_recovered()
         for finding in self.list_findings(current):
             self.accumulators[finding.name].is_alarmed |= finding.level >= 1
         ended_at = interval.get("end_time") if ended_at is None else ended_at
         self.update_incident(self.list_findings(current) + others, ended_at)
+
+    def _delete_recovered(self) -> int | None:
+        """Return the latest `recovered_at` of the deleted accumulators."""
+        items, times = sorted(self.accumulators.items()), set()
+        if any("verdict" in STATISTICS[name].marks and not each.is_alarmed for name, each in items):
+            return None
+        for name, each in items:
+            if each.recovery >= STATISTICS[name].closing_slots:
+                self.accumulators.pop(name, None)
+                times.add(each.recovered_at)
+                if STATISTICS[name].source == "reconciliation":
+                    self._end_related_alarms(STATISTICS[name].kind)
+        return max(times - {None}, default=None)
 
     def _end_related_alarms(self, kind: str) -> None:
         for name, each in [*self.accumulators.items()]:
@@ -186,6 +196,7 @@ def _find_by_time(intervals: list[dict], time: int | None) -> int:
 
 def _add_score(accumulator: Accumulator, statistic, factor: float, interval: dict, score) -> None:
     (z, error, rate), weight = score, interval.get("weight", 1)
+    rate = 1 if "verdict" in statistic.marks else rate
     limit = statistic.max_deviation
     step = weight * (clip_value(z, -limit, limit) - statistic.drift)
     if not accumulator.recovery:
