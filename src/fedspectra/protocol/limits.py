@@ -25,3 +25,4 @@ PROGRESS_INTERVAL = 0.3
 """Seconds between the interim replies that show that a replica is working on a request."""
 INACTIVITY_TIMEOUT = 1.25
 """Seconds without a received byte after which a client tries another replica."""
+MAX_INACTIVITY_TIMEOUT = 10.0

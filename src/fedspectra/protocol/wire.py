@@ -1,13 +1,18 @@
 """The messages of the HTTP protocol. docs/protocol.md describes the endpoints."""
 
 import importlib.metadata
+from collections.abc import Mapping
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.errors import ProtocolError
-from fedspectra.protocol.limits import MAX_METADATA_BYTES
+from fedspectra.protocol.limits import (
+    INACTIVITY_TIMEOUT,
+    MAX_INACTIVITY_TIMEOUT,
+    MAX_METADATA_BYTES,
+)
 from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
@@ -29,6 +34,7 @@ ADMISSION_HEADER = "Fedspectra-Admission"
 DUPLICATE_HEADER = "Fedspectra-Duplicate-Client"
 INSTANCE_HEADER = "Fedspectra-Instance"
 KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"
+TIMEOUT_HEADER = "Fedspectra-Inactivity-Timeout"
 MODEL_LENGTH_HEADER = "Fedspectra-Model-Length"
 SIGNATURE_HEADER = "Fedspectra-Signature"
 
@@ -133,6 +139,14 @@ class RejectedError(ProtocolError):
         super().__init__(message)
         self.code = code
         self.round = round
+
+
+def read_inactivity_timeout(headers: Mapping[str, str]) -> float:
+    """Return the seconds in `TIMEOUT_HEADER` within their limits, or else the default."""
+    try:
+        return min(max(INACTIVITY_TIMEOUT, float(headers[TIMEOUT_HEADER])), MAX_INACTIVITY_TIMEOUT)
+    except (KeyError, ValueError):
+        return INACTIVITY_TIMEOUT
 
 
 def format_update_id(client_id: ClientId, base_version: int) -> str:

@@ -13,14 +13,19 @@ from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
-from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
-from fedspectra.protocol.wire import ErrorReply, RejectedError, decode_reply
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
+from fedspectra.protocol.wire import (
+    TIMEOUT_HEADER,
+    ErrorReply,
+    RejectedError,
+    decode_reply,
+    read_inactivity_timeout,
+)
 from fedspectra.transport.pool import ConnectionPool, Response
 from fedspectra.transport.proxy import find_proxy
 
 logger = logging.getLogger(__name__)
 
-_MAX_INACTIVITY_TIMEOUT = 10.0
 _MIN_BACKOFF = 0.1
 _MAX_BACKOFF = 3.0
 _PROBE_INTERVAL = 5.0
@@ -73,6 +78,7 @@ class Transport:
         ]
         self.last_contact_at: float | None = None
         """Unix time of the latest reply of any replica."""
+        self._advised_timeout = INACTIVITY_TIMEOUT
         self._pool_index = 0
         self._probe: asyncio.Task[None] | None = None
 
@@ -107,16 +113,17 @@ class Transport:
 
         async def attempt_request(pool: ConnectionPool, inactivity_timeout: float) -> Response:
             send_request = partial(pool.send_request, inactivity_timeout=inactivity_timeout)
+            all_headers = {**(headers or {}), TIMEOUT_HEADER: f"{inactivity_timeout:g}"}
             if upload:
                 if upload.needs_admission or failures:
-                    response = await send_request("GET", upload.admission_path, [], headers)
+                    response = await send_request("GET", upload.admission_path, [], all_headers)
                     if response.status not in (204, 404):  # Release 0.1.0 has no admission.
                         return response
                 logger.info(
                     "%s: uploading %d bytes with SHA-256 %s to %s",
                     *(self.kit.name, len(body), upload.digest, pool.url + path),
                 )
-            return await send_request(method, path, [body], headers)
+            return await send_request(method, path, [body], all_headers)
 
         try:
             async with asyncio.timeout(timeout):
@@ -139,7 +146,7 @@ class Transport:
         attempt_request: Callable[[ConnectionPool, float], Awaitable[Response]],
         failures: dict[str, str],
     ) -> Response:
-        inactivity_timeout, backoff = INACTIVITY_TIMEOUT, _MIN_BACKOFF
+        inactivity_timeout, backoff = self._advised_timeout, _MIN_BACKOFF
         warned_at = time.monotonic()
         failure_count = timeout_count = 0
         while True:
@@ -152,6 +159,8 @@ class Transport:
                 timeout_count += isinstance(error, TimeoutError)
             else:
                 self.last_contact_at = time.time()
+                self._advised_timeout = read_inactivity_timeout(response.headers)
+                inactivity_timeout = max(inactivity_timeout, self._advised_timeout)
                 if response.status == 429:
                     await asyncio.sleep(random.uniform(0.5, 1))
                     continue
@@ -170,7 +179,7 @@ class Transport:
                 backoff = min(2 * backoff, _MAX_BACKOFF)
                 if timeout_count:
                     # No replica answered, so the silent ones may be overloaded and not dead.
-                    inactivity_timeout = min(2 * inactivity_timeout, _MAX_INACTIVITY_TIMEOUT)
+                    inactivity_timeout = min(2 * inactivity_timeout, MAX_INACTIVITY_TIMEOUT)
                 timeout_count = 0
 
     def _select_next_replica(self, failed_index: int) -> None:

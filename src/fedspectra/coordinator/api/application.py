@@ -24,7 +24,7 @@ from fedspectra.coordinator.upgrade import check_upgraded
 from fedspectra.pki.identity import Identity
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
-from fedspectra.protocol.wire import INSTANCE_HEADER, RejectedError
+from fedspectra.protocol.wire import INSTANCE_HEADER, TIMEOUT_HEADER, RejectedError
 
 _ROUTES: list[Route] = [
     route
@@ -69,6 +69,11 @@ class Application:
             response = create_error_response(RejectedError("invalid", str(error)))
         except (StorageError, UnavailableError) as error:
             response = create_error_response(RejectedError("unavailable", str(error)))
+        if request.identity.role == "bank" and self._replica.is_caught_up:
+            timeout = self._replica.load.get_inactivity_timeout(
+                len(self._replica.state.enrollments)
+            )
+            response.headers[TIMEOUT_HEADER] = f"{timeout:.3g}"
         self._context.response_counts[response.status] += 1
         return response
 

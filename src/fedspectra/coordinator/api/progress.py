@@ -1,22 +1,27 @@
 """Interim replies, which let a client tell a working replica from a silent one."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 
 from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.protocol.errors import UnavailableError
-from fedspectra.protocol.limits import PROGRESS_INTERVAL
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, PROGRESS_INTERVAL
+from fedspectra.protocol.wire import read_inactivity_timeout
+
+_TICK_INTERVAL = 0.05
+"""Short, because one burst of interim replies to all banks would overflow a slow link's queue."""
 
 
 @dataclass(slots=True)
 class _Progress:
     deadline: asyncio.Timeout
     check_availability: Callable[[], None]
+    check_at: float
+    reply_at: float = 0.0
     failure: str | None = None
-    skips_tick: bool = True
-    """A request is reported at every second tick, so a quick one is never reported."""
 
 
 class ProgressReporter:
@@ -35,7 +40,9 @@ class ProgressReporter:
 
         If `check_availability` raises `UnavailableError` meanwhile, so does this call.
         """
-        progress = self._pending[request] = _Progress(asyncio.timeout(None), check_availability)
+        progress = self._pending[request] = _Progress(
+            asyncio.timeout(None), check_availability, time.monotonic() + PROGRESS_INTERVAL
+        )
         try:
             async with progress.deadline:
                 return await response
@@ -47,18 +54,21 @@ class ProgressReporter:
     async def run(self) -> None:
         """Send interim replies, and end the requests that must move, until cancelled."""
         while True:
-            await asyncio.sleep(PROGRESS_INTERVAL / 2)
+            await asyncio.sleep(_TICK_INTERVAL)
+            now = time.monotonic()
             for request, progress in self._pending.items():
-                if progress.failure is None:
-                    _report_progress(request, progress)
+                if progress.check_at < now + _TICK_INTERVAL and progress.failure is None:
+                    _report_progress(request, progress, now)
 
 
-def _report_progress(request: Request, progress: _Progress) -> None:
+def _report_progress(request: Request, progress: _Progress, now: float) -> None:
+    progress.check_at = now + PROGRESS_INTERVAL
     try:
         progress.check_availability()
     except UnavailableError as error:
         progress.failure = str(error)
         progress.deadline.reschedule(0)
-    if not progress.skips_tick and request.headers.get("Prefer") == "processing":
+    if now >= progress.reply_at and request.headers.get("Prefer") == "processing":
         request.send_interim_reply(HTTPStatus.PROCESSING)
-    progress.skips_tick = not progress.skips_tick
+        slowdown = read_inactivity_timeout(request.headers) / INACTIVITY_TIMEOUT
+        progress.reply_at = now + (slowdown - 1) * PROGRESS_INTERVAL

@@ -12,7 +12,8 @@ from fedspectra.coordinator.health import HealthMonitor
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL = 0.1
-_RETRY_DELAY = 1.0
+_TRANSFER_TIMEOUT = 0.8
+_RETRY_DELAY = 0.3
 """etcd drops writes during a transfer, so attempts must not follow each other directly."""
 
 
@@ -21,14 +22,18 @@ async def transfer_leadership_while_slow(member: EtcdMember, health: HealthMonit
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
         slowness = health.load.slowness
-        if not (member.is_leader and slowness.cause and slowness.is_lasting):
+        if (
+            not (member.is_leader and slowness.cause and slowness.is_lasting)
+            or health.load.is_disk_bound()
+        ):
             continue
         successor = next(filter(health.is_healthy, health.rank_peers()), None)
         # The change of the leader aborts this request too.
-        with contextlib.suppress(EtcdError):
+        with contextlib.suppress(EtcdError, TimeoutError):
             for each in (await member.gateway.call("cluster/member/list", {}))["members"]:
                 if successor and each.get("name") == successor:
                     request = {"targetID": each["ID"]}
                     logger.info("transferring etcd's leadership to %s", successor)
-                    await member.gateway.call("maintenance/transfer-leadership", request)
+                    async with asyncio.timeout(_TRANSFER_TIMEOUT):
+                        await member.gateway.call("maintenance/transfer-leadership", request)
         await asyncio.sleep(_RETRY_DELAY)

@@ -16,6 +16,7 @@ PROBE_PATH = "/peer/report"
 _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 5.0
 _SILENCE_PERIOD = 0.4
+_STALL_DELAY = 0.35
 _RECENT_PERIOD = 1.5
 _QUEUE_DELAY_LIMIT = 0.02
 _QUEUED_PROBE_COUNT = 3
@@ -77,6 +78,11 @@ class PeerLink:
         """Return whether the probe in progress is slow. The peer's event loop may be the cause."""
         delay = self._get_probe_age() - _LOOP_ITERATION_COUNT * self._get_loop_lag()
         return _LOSS_DELAY_LIMIT < delay - self._round_trip_limit < _MAX_OVERDUE_PERIOD
+
+    def is_stalled(self) -> bool:
+        """Return whether probes take so long that etcd's heartbeats would miss their timeout."""
+        is_slow = self.is_congested or self._get_probe_age() > self._round_trip_limit
+        return is_slow and self.estimate_round_trip() > self._round_trip_limit + _STALL_DELAY
 
     def estimate_round_trip(self) -> float:
         """Return the round trip that two recent probes exceeded, or the probe in progress has."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -9,12 +10,16 @@ from collections.abc import Callable, Mapping
 from fedspectra.coordinator.load.links import LoadReport, PeerLink
 from fedspectra.coordinator.load.pacing import Pacer
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, PROGRESS_INTERVAL
 from fedspectra.transport import ConnectionPool
 
 logger = logging.getLogger(__name__)
 
 _LAG_SAMPLE_COUNT = 6
 _IDLE_PERIOD = 1.0
+_STALL_MEMORY = 10.0
+_INTERIM_REPLY_BYTES = 150
+_INTERIM_REPLY_SHARE = 0.04
 _UNPACED_RATE = 50e6
 """Bytes per second at which a round's uploads pass within etcd's election timeout."""
 
@@ -31,10 +36,11 @@ class LoadMonitor:
         self.links = {
             name: PeerLink(pool, self.get_loop_lag, self._is_idle) for name, pool in pools.items()
         }
-        self.replicated_at = -float("inf")
+        self.replicated_at = -math.inf
         """When a file last moved to or from a peer, on the clock of `time.monotonic`."""
         self._pools = pools
         self._is_aggregator = False
+        self._stalled_at = -math.inf
         self._get_disk_delay = get_disk_delay
         self._sampled_at = time.monotonic()
         self._cpu_time = time.process_time()
@@ -48,6 +54,13 @@ class LoadMonitor:
     def is_link_limited(self) -> bool:
         """Return whether admission and compression are worth their round trip and CPU time."""
         return bool(self.links) and min(self.uploads.rate, self.downloads.rate) < _UNPACED_RATE
+
+    def get_inactivity_timeout(self, bank_count: int) -> float:
+        """Return the timeout at which interim replies to `bank_count` banks fill 4% of the link."""
+        rates = [each.rate for each in (self.uploads, self.downloads) if each.was_lowered()]
+        byte_count = _INTERIM_REPLY_BYTES * bank_count / (len(self.links) + 1)
+        interval = byte_count / (_INTERIM_REPLY_SHARE * min(rates, default=math.inf))
+        return max(INACTIVITY_TIMEOUT * interval / PROGRESS_INTERVAL, INACTIVITY_TIMEOUT)
 
     def list_reports(self) -> list[LoadReport]:
         """Return the latest report of each peer that answers."""
@@ -86,24 +99,29 @@ class LoadMonitor:
         self._sampled_at, self._cpu_time = now, cpu_time
 
     def _adjust_rates(self, aggregator_link: PeerLink | None) -> None:
-        # Every upload crosses the aggregator's link, so the aggregator sets the rate for all.
-        if aggregator_link and aggregator_link.report:
-            self.uploads.rate = aggregator_link.report.upload_rate
-        elif not (aggregator_link or self._is_aggregator):
-            self.uploads.rate = self.downloads.rate
-        self._is_aggregator = aggregator_link is None
-        self.uploads.peer_queued_bytes = sum(
-            link.report.queued_upload_bytes
-            for link in self.links.values()
-            if link.report and not link.is_silent()
-        )
-        # This replica's own link is congested if the paths to all of its live peers are.
-        own_links = [link for link in self.links.values() if link.report]
+        # This replica's own link is at fault if the paths to all of its live peers are slow.
+        own_links, now = [link for link in self.links.values() if link.report], time.monotonic()
+        self._share_upload_rate(aggregator_link, now - self._stalled_at < _STALL_MEMORY)
+        is_stalled = bool(own_links) and all(link.is_stalled() for link in own_links)
         upload_links = [aggregator_link] if aggregator_link else own_links
         for pacer, links in ((self.uploads, upload_links), (self.downloads, own_links)):
             is_slow = bool(links) and all(each.is_congested or each.is_overdue() for each in links)
             is_congested = is_slow and any(each.is_congested for each in links)
+            if is_stalled:
+                self._stalled_at, is_slow, is_congested = now, True, False
+                pacer.restart()
             pacer.adjust_rate(SAMPLE_INTERVAL, is_slow, is_congested)
+
+    def _share_upload_rate(self, aggregator_link: PeerLink | None, has_stalled: bool) -> None:
+        """Every upload crosses the aggregator's link, so the aggregator sets the rate for all."""
+        uploads = self.uploads
+        if aggregator_link and (report := aggregator_link.report):
+            uploads.rate = min(uploads.rate if has_stalled else math.inf, report.upload_rate)
+        elif not (aggregator_link or self._is_aggregator or has_stalled):
+            uploads.rate = self.downloads.rate
+        self._is_aggregator = aggregator_link is None
+        reports = (link.report for link in self.links.values() if not link.is_silent())
+        uploads.peer_queued_bytes = sum(each.queued_upload_bytes for each in reports if each)
 
     def _compare_delays(self) -> None:
         links, previous_cause = self.links.values(), self.slowness.cause

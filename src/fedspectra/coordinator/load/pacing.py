@@ -48,6 +48,17 @@ class Pacer:
         self._lowered_at = -math.inf
         self._waits: deque[float] = deque(maxlen=_RECENT_TRANSFER_COUNT)
 
+    def restart(self) -> None:
+        """Search for the rate from below, as at the start, unless it is that low already."""
+        if self.rate > 2 * _INITIAL_RATE:
+            self.rate, self._growth_rate = _INITIAL_RATE, _MAX_GROWTH_RATE
+            self._lowered_at = time.monotonic()
+            self._history.clear()
+
+    def was_lowered(self) -> bool:
+        """Return whether congestion has ever lowered `rate`, which then describes the link."""
+        return math.isfinite(self._lowered_at)
+
     def is_idle(self) -> bool:
         """Return whether no transfer has started recently."""
         return not self._history or self._history[-1][0] < time.monotonic() - _IDLE_PERIOD

@@ -18,7 +18,7 @@ _HOLD_PERIODS = (15.0, 120.0, 1200.0)
 """A replica without work shows no delay, so it tries again after these periods in turn."""
 _RELAPSE_PERIOD = 1200.0
 _SLOW_DISK_PERIOD = 10.0
-_DRAIN_PERIOD = 5.0
+_DRAIN_PERIOD = 4.0
 
 
 class SlownessTracker:
@@ -79,6 +79,6 @@ class SlownessTracker:
         excess_wait = max(peer_wait - _HEALTHY_DOWNLOAD_WAIT, 0.0)
         for name, tolerance in _TOLERANCES.items():
             peer_delay = statistics.median_high(each.peak_delays.get(name, 0.0) for each in reports)
-            if self._get_recent_delay(name) > 2 * peer_delay + tolerance + excess_wait:
+            if self._get_recent_delay(name) > 2 * peer_delay + tolerance + 2 * excess_wait:
                 return name
         return None
