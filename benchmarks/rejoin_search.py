@@ -31,7 +31,7 @@ def list_bounds(is_quick: bool) -> list[Bounds]:
     # On 5 replicas, a restore is combined only with the faults that change what a disk proves.
     pairs = list(product(["restore", "discarding restore"], ["rollback", "empty disk"]))
     pairs += [pair[::-1] for pair in pairs]
-    return bounds if is_quick else bounds + [Bounds(5, 1, pair) for pair in pairs]
+    return bounds if is_quick else [Bounds(5, 1, pair) for pair in pairs] + bounds
 
 
 def run_search(bounds: Bounds) -> tuple[SearchResult, float]:

@@ -102,15 +102,16 @@ with later data never discards it, however late it returns.
 
 `--discard-later-data` extends the limit to the end of the current term, which was the previous default.
 The objection that survivors would block a backup on a new machine stands, and is now the intent: the
-operator moves their `etcd/` away. Requiring every replica to answer would be simpler still, but two of
+operator moves their `etcd/` away. Requiring every answer even after a lost majority would be simpler still, but two of
 three machines would have to be replaced before any round commits.
 
-Three rules went away or changed, each after a counterexample of the exhaustive search:
+Four rules went away or changed, each after a counterexample of the exhaustive search:
 
 | Sequence | Change |
 |---|---|
 | Of 5 replicas, one is rolled back and runs, one is restored, and one joins the restore. The running member's veto sent the rest back to the old cluster, which had lost all three copies of a version | A running member no longer vetoes. If it commits, it has later data |
 | The founder is rolled back to before the joins, and elects itself. The others followed it, or waited for the operator | Nobody follows a tentative member once one is confirmed, and the founder rejoins empty |
+| Of 3 replicas, the restored one had been rolled back, one lags and one is silent. The restore took effect without a version that only the silent one had | "All but one answer with data" became "all answer" |
 | That founder and a healthy member stopped each other without end | A founder stops nobody |
 
 Reading the survivor had two more holes. `--force-new-cluster` drops the entries after the member's own

@@ -73,4 +73,11 @@ Bounding the depth would spend it on recovery steps, so the search bounds faults
 recovery run to its end. That also gives a check of progress. The first model let every commit choose its
 quorum and every replica pause before a join, and had passed 32,000 states for one fault on 5 replicas when
 it was stopped. Counting a partial quorum as a write, and pausing one replica at a time, gave 14,000 in all.
-Its findings are in [restore-fencing.md](restore-fencing.md#survivors-do-veto).
+
+Besides [four findings about restores](restore-fencing.md#survivors-do-veto), the deeper run had two on 5
+replicas that the test suite's depth had missed:
+
+| Sequence | Change |
+|---|---|
+| A restored replica and one that joined it counted as empty, and a rolled-back one then formed a quorum with a lagging and a silent one | A quorum with only empty replicas outside it needs every answer |
+| A learner that awaits its promotion looks like a voter. Two voters stopped each other in turn and kept the learner | The choice among the blocking sets is random |

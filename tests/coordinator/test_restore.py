@@ -98,7 +98,7 @@ async def test_older_backup_keeps_a_revocation_that_the_replica_knows(cluster):
         cluster.configs[0], 2, cluster.directory / "backup", discard_later_data=True
     )
     assert restored.version == 1
-    await cluster.start_replicas(0, 1)
+    await cluster.start_replicas(0, 1, 2)
     assert [bank.revoked for bank in (await cluster.get_status()).clients] == [False, True, True]
 
 

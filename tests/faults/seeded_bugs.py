@@ -53,7 +53,7 @@ def publish_skewed_weights(encode_weights):
 SEEDED_BUGS = {
     create_bug.__name__: ("fedspectra." + target, create_bug)
     for target, create_bug in [
-        ("coordinator.etcd.start_rule:can_start", start_without_admission),
+        ("coordinator.etcd.decisions:can_start", start_without_admission),
         ("coordinator.storage.disk:DiskStore.read_blob", skip_blob_verification),
         ("coordinator.rounds.admission:decide_admission", forget_high_water_mark),
         ("coordinator.pipeline.aggregation:split_into_blocks", merge_half_of_the_updates),

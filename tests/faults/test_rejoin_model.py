@@ -14,6 +14,7 @@ SEARCHES = {
         Bounds(3, 1, kinds)
         for kinds in [
             ("restore", "rollback"),
+            ("rollback", "restore"),
             ("empty disk", "restore"),
             ("discarding restore", "empty disk"),
         ]

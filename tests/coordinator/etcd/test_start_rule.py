@@ -4,7 +4,7 @@ from itertools import combinations, combinations_with_replacement, product
 
 import pytest
 
-from fedspectra.coordinator.etcd.start_rule import can_bootstrap, can_start, find_blocking_members
+from fedspectra.coordinator.etcd.start_rule import can_bootstrap, can_start, find_blocking_sets
 from fedspectra.coordinator.etcd.status import MemberStatus
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
 
@@ -107,6 +107,7 @@ def test_member_that_reaches_all_others_can_complete_a_quorum(names):
     """Whatever the logs, stopping the blocking members admits it and leaves a majority voting."""
     for lengths in product((1, 2, 3), repeat=len(names)):
         logs, running = dict(zip(names, lengths, strict=True)), set(names[1:])
-        running -= set(find_blocking_members("a", create_statuses(logs, running, names), names))
+        if not can_start("a", statuses := create_statuses(logs, running, names), names):
+            running -= set(find_blocking_sets("a", statuses, names)[0])
         assert len(running) >= len(names) // 2
         assert can_start("a", create_statuses(logs, running, names), names)

@@ -116,18 +116,30 @@ def _replace_disk(
     world: World, index: int, disk: Disk, fault: str, description: str
 ) -> Iterator[Step]:
     """Yield the step, unless docs/guarantees.md excludes it: a rollback beside too many faults."""
+    may_halt = world.may_halt or _interrupts_restore(world, index)
     replica = world.replicas[index].kill_process().write_disk(disk, disk_fault=fault)
     world = world.replace_replicas({index: replica})
     epoch = max(world.serving_epochs)
-    intact = [r for r in world.replicas if not r.disk_fault and r.disk.state.epoch == epoch]
+    intact = [
+        r
+        for r in world.replicas
+        if r.disk.is_usable and not r.disk_fault and r.disk.state.epoch == epoch
+    ]
     is_majority_lost = len(intact) < world.majority
     rollback_count = [r.disk_fault for r in world.replicas].count("rolled back")
     if rollback_count <= (0 if is_majority_lost else 1):
-        voter_count = sum(r.disk.is_usable and not r.roles[-1].is_learner for r in intact)
+        voter_count = sum(not r.roles[-1].is_learner for r in intact)
         yield Step(
             description,
             world._replace(
                 has_lost_majority=world.has_lost_majority or is_majority_lost,
-                may_halt=world.may_halt or voter_count < world.majority,
+                may_halt=may_halt or voter_count < world.majority,
             ),
         )
+
+
+def _interrupts_restore(world: World, index: int) -> bool:
+    """Return whether replica `index` and another hold a tentative restore: a documented halt."""
+    epoch = world.replicas[index].disk.state.epoch
+    members = [each for each in world.replicas if each.disk.state.epoch == epoch]
+    return epoch not in world.serving_epochs and sum(each.disk.is_usable for each in members) > 1

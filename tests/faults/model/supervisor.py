@@ -7,7 +7,7 @@ from itertools import combinations
 import msgspec
 
 from fedspectra.coordinator.etcd import decisions
-from fedspectra.coordinator.etcd.decisions import Bootstrap, Follow, Replace, Resume
+from fedspectra.coordinator.etcd.decisions import Bootstrap, Follow, Replace, Resume, Unblock
 from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord
 from fedspectra.coordinator.etcd.membership import ClusterMember, find_other_learner
 from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
@@ -120,12 +120,15 @@ def _apply_decision(
     match decision:
         case Bootstrap() if any(r.disk.log and not r.disk.state.is_joining for r in world.replicas):
             raise ViolationError(f"{index} creates a new cluster beside existing data")
-        case Resume(blocking_names=()):
+        case Resume():
             yield Step(f"{index} starts", _start_etcd(world, index), is_recovery)
-        case Resume(blocking_names):
-            stopped = {int(name): world.replicas[int(name)].stop_etcd() for name in blocking_names}
-            result = _start_etcd(world.replace_replicas(stopped), index)
-            yield Step(f"{index} stops {[*stopped]} and starts", result, is_recovery)
+        case Unblock(blocking_sets):
+            for blocking_names in blocking_sets:
+                stopped = {
+                    int(name): world.replicas[int(name)].stop_etcd() for name in blocking_names
+                }
+                result = _start_etcd(world.replace_replicas(stopped), index)
+                yield Step(f"{index} stops {[*stopped]} and starts", result, is_recovery)
         case Follow(_, status):
             yield from _iter_rejoins(world, index, status, is_recovery)
             # One replica at a time acts on a decision that has become outdated.

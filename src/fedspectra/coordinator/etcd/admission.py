@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import Collection
 
@@ -10,6 +11,7 @@ from fedspectra.coordinator.etcd.decisions import (
     Bootstrap,
     Follow,
     Resume,
+    Unblock,
     Wait,
     decide_rejoin,
     decide_start,
@@ -41,6 +43,7 @@ may hold a restore, which the quorum would cancel. No committed write depends on
 BLOCKED_TIMEOUT = 2.0
 """How long the voting members get to elect a leader before a member that they block stops them.
 It grows with each failed run of etcd, so that slow machines cannot stop each other forever."""
+_BLOCKED_REASON = "waiting for the voting replicas to elect a leader"
 _RETAINED_ENTRY_COUNT = 5000
 """etcd sends its database to a follower that lags by more entries."""
 
@@ -83,14 +86,19 @@ class MemberAdmission:
     async def _prepare_start(self) -> list[str]:
         data = await asyncio.to_thread(self._storage.read_data)
         decision, statuses = await self._decide_start(data)
-        if isinstance(decision, Resume):
-            timeout = BLOCKED_TIMEOUT * (1 + self.failed_run_count)
-            if decision.blocking_names and time.monotonic() - self._unblocked_at < timeout:
-                raise EtcdUnavailableError("waiting for the voting replicas to elect a leader")
+        blocking_names: tuple[str, ...] = ()
+        if isinstance(decision, Unblock):
+            if time.monotonic() - self._unblocked_at < BLOCKED_TIMEOUT * (
+                1 + self.failed_run_count
+            ):
+                raise EtcdUnavailableError(_BLOCKED_REASON)
+            # A fixed choice could always keep a learner, whose status looks like a voter's.
+            blocking_names = random.choice(decision.blocking_sets)
+        if isinstance(decision, Resume | Unblock):
             await self._check_snapshot_source(data, statuses.values())
             # Only statuses that were requested after this announcement permit a start.
             self.is_active = True
-            for name in decision.blocking_names:
+            for name in blocking_names:
                 await self._peers.call_peer(name, "stop", type(None))
             decision, _ = await self._decide_start(data, statuses.keys())
         self._unblocked_at = time.monotonic()
@@ -102,16 +110,16 @@ class MemberAdmission:
                 await self._replace_data(MemberState())
                 peer_urls = {replica.name: replica.peer_url for replica in self._config.replicas}
                 return create_cluster_flags(peer_urls, "new")
-            case Resume(blocking_names=()) if self.is_active:
-                return []
             case Resume():
-                raise EtcdUnavailableError("waiting for the voting replicas to elect a leader")
+                return []
+            case Unblock():
+                raise EtcdUnavailableError(_BLOCKED_REASON)
             case Wait(reason):
                 raise EtcdUnavailableError(reason)
 
     async def _decide_start(
         self, data: MemberData, expected_names: Collection[str] | None = None
-    ) -> tuple[Wait | Bootstrap | Resume | Follow, dict[str, MemberStatus]]:
+    ) -> tuple[Wait | Bootstrap | Resume | Unblock | Follow, dict[str, MemberStatus]]:
         """Request the peers' statuses, and return the decision with them."""
         statuses = await self._peers.fetch_statuses(expected_names)
         own_status = describe_member(data, self.failures, is_active=False, has_leader=False)

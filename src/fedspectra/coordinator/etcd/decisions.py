@@ -13,7 +13,7 @@ from fedspectra.coordinator.etcd.restore_rule import (
     has_later_data,
     select_epoch,
 )
-from fedspectra.coordinator.etcd.start_rule import can_bootstrap, find_blocking_members
+from fedspectra.coordinator.etcd.start_rule import can_bootstrap, can_start, find_blocking_sets
 from fedspectra.coordinator.etcd.status import MemberData, MemberState, MemberStatus
 from fedspectra.coordinator.etcd.wal import NO_LOG
 
@@ -32,9 +32,14 @@ class Bootstrap:
 
 @dataclass(frozen=True)
 class Resume:
-    """Start on the present data, but not while one of the members `blocking_names` votes."""
+    """Start on the present data."""
 
-    blocking_names: tuple[str, ...] = ()
+
+@dataclass(frozen=True)
+class Unblock:
+    """Stop the members of any one of `blocking_sets`, whose votes prevent a start."""
+
+    blocking_sets: tuple[tuple[str, ...], ...]
 
 
 @dataclass(frozen=True)
@@ -59,7 +64,7 @@ def decide_start(
     *,
     is_founder: bool,
     awaits_silent_replicas: bool,
-) -> Wait | Bootstrap | Resume | Follow:
+) -> Wait | Bootstrap | Resume | Unblock | Follow:
     """Return the next step of the stopped member `name`.
 
     `statuses` has the replicas that answered, `name` included. `is_founder` is from the member's
@@ -77,12 +82,12 @@ def decide_start(
     silent_names = ", ".join(other for other in replica_names if other not in statuses)
     has_voter = any(status.is_voting for status in members.values())
     if members[name].has_log and not (awaits_silent_replicas and silent_names and not has_voter):
-        if is_founder and sum(status.has_log for status in members.values()) == 1:
+        is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
+        if is_only_member or can_start(name, members, replica_names):
             return Resume()
-        blocking_names = find_blocking_members(name, members, replica_names)
         # A founder's log may predate every join, in which case its vote replaces no other.
-        if blocking_names is not None and not (blocking_names and is_founder):
-            return Resume(blocking_names)
+        if not is_founder and (blocking_sets := find_blocking_sets(name, members, replica_names)):
+            return Unblock(tuple(blocking_sets))
     reason = "waiting for the replicas with the latest data to form a quorum"
     if silent_names:
         reason = f"no quorum, and no answer from {silent_names}"

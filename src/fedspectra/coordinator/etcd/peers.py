@@ -135,7 +135,8 @@ class PeerClient:
         names = set(expected_names or self._pools)
         statuses = await self.call_peers("status", MemberStatus, names.issubset)
         has_leader = any(status.has_leader for status in statuses.values())
-        if 0 < len(statuses) < self._majority and not has_leader:
+        lacks_logs = sum(status.has_log for status in statuses.values()) < self._majority
+        if 0 < len(statuses) < len(self._pools) and lacks_logs and not has_leader:
             with contextlib.suppress(EtcdUnavailableError):
                 relayed = await self.call_peer(
                     min(statuses), "peer-statuses", dict[str, MemberStatus]

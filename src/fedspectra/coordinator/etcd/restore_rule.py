@@ -66,7 +66,7 @@ def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> in
     """Return the epoch of the latest restore if it may take effect, else the latest confirmed one.
 
     `statuses` has the replicas that answered. A restore may take effect if none of them has later
-    data, and the confirmed epoch cannot have committed anything without their knowledge.
+    data, and either they are all replicas or the confirmed epoch has lost a majority of its logs.
     """
     confirmed = [s for s in statuses.values() if s.replaced_term is None]
     confirmed_epoch = max((s.epoch for s in confirmed), default=0)
@@ -75,6 +75,6 @@ def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> in
         return confirmed_epoch
     intact = [s for s in confirmed if s.epoch == confirmed_epoch and s.has_log]
     is_majority_lost = len(statuses) - len(intact) > replica_count // 2
-    # An empty replica may have had any change, and so may one whose disk was rolled back.
-    has_enough_logs = len(statuses) - len(confirmed) + len(intact) >= replica_count - 1
-    return max(confirmed_epoch, restore.epoch if is_majority_lost or has_enough_logs else 0)
+    if is_majority_lost or len(statuses) == replica_count:
+        return max(confirmed_epoch, restore.epoch)
+    return confirmed_epoch

@@ -53,18 +53,19 @@ def can_start(
     )
 
 
-def find_blocking_members(
+def find_blocking_sets(
     name: str, statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]
-) -> tuple[str, ...] | None:
-    """Return the voting members that must stop before `name` may start, shortest log first.
+) -> list[tuple[str, ...]]:
+    """Return each smallest set of voting members whose stop lets `name` complete a quorum.
 
-    Return None if that would leave no quorum. The arguments are those of `can_start`.
+    The arguments are those of `can_start`, which must be false for them.
     """
-    voters = [other for other, status in statuses.items() if other != name and status.is_voting]
-    voters.sort(key=lambda other: (statuses[other].position, other))
-    spare_count = max(len(voters) - len(replica_names) // 2, 0)
-    candidates = (tuple(voters[:count]) for count in range(spare_count + 1))
-    return next((c for c in candidates if can_start(name, statuses, replica_names, c)), None)
+    voters = sorted(other for other, s in statuses.items() if other != name and s.is_voting)
+    for count in range(1, len(voters) - len(replica_names) // 2 + 1):
+        candidates = combinations(voters, count)
+        if sets := [each for each in candidates if can_start(name, statuses, replica_names, each)]:
+            return sets
+    return []
 
 
 def _has_committed_writes(
@@ -78,4 +79,4 @@ def _has_committed_writes(
     if outside_logs := [position for position in outside if position != NO_LOG]:
         return best >= min(outside_logs)
     # If every replica outside is empty, waiting cannot bring back more than the quorum has.
-    return len(quorum) + len(outside) == replica_count
+    return len(statuses) == replica_count
