@@ -153,6 +153,7 @@ class EvidenceRecord:
                     for other, ratio in ratios.items()
                     if "supporting" in STATISTICS[other].marks
                     and STATISTICS[other].kind == statistic.kind
+                    and "reconciliation" not in statistic.source
                 ]
                 level /= 1 - max(supports, default=0) / 2
                 trust = clip_value(1.5 - level / statistic.half_trust_level, 0.25, 1)
