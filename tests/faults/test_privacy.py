@@ -87,7 +87,7 @@ async def test_bank_data_reaches_neither_the_wire_nor_a_coordinator_disk(tmp_pat
         for name, frame in frames.items():
             real_banks.write_table(tmp_path, bank, name, frame)
     accounts = {bank: frames["accounts"] for bank, frames in tables.items()}
-    settings = real_banks.create_settings(accounts, round_deadline=1.0)
+    settings = real_banks.create_settings(accounts, round_deadline=1.0, min_contributors=2)
 
     async with run_cluster(tmp_path, settings) as cluster:
         columns = {"src_bank": "src_bank", "dst_bank": "dst_bank"}

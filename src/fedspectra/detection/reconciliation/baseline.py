@@ -55,10 +55,7 @@ def learn_baseline(state: PairState, counts: Floats, is_new: Mask) -> None:
     state.own_sums = np.where(is_learned, retained + sums, state.own_sums)
     is_due = is_new & state.is_learning
     state.has_baseline |= is_due & ~state.has_daily_fault
-    # If a suspected fault is real, its fix must not look like the opposite fault.
-    suspected = 1.5 * days.get_shared_effect(np.nan_to_num(state.daily_effects[:, 0]))
-    suspected = (suspected * np.where(state.has_daily_fault, 0.4, ~has_baseline))[:, None]
-    tolerances = routine_effects + (np.stack([suspected, -suspected], -1) - 0.01).clip(0)
+    tolerances = routine_effects + _compute_structural_tolerances(state, has_baseline)[:, None]
     state.tolerances[is_due] = np.maximum(tolerances, DECAY * state.tolerances)[is_due]
     state.learned_slots[is_due] = state.current_slot
 
@@ -89,6 +86,18 @@ def compute_factors(own_sums: Floats) -> Floats:
 def swap_sides(values: Floats) -> Floats:
     """Return `values` [bank, direction, counterparty] as the counterparty has them."""
     return values.T[:, ::-1]
+
+
+def _compute_structural_tolerances(state: PairState, had_baseline: Mask) -> Floats:
+    """Return by [bank, missing or extra] how far a healthy bank's daily effect can move its slots.
+
+    A product that a bank does not export may be idle on the day that is learned, or on a later one.
+    And if the effect is a fault, its fix must not look like the opposite fault.
+    """
+    last_day, *_, all_days = days.get_shared_effect(np.nan_to_num(state.daily_effects)).T
+    idle = np.maximum(np.minimum(last_day, 0) - all_days, 0) * np.where(had_baseline, 1.5, 3)
+    fix = 1.5 * last_day * np.where(state.has_daily_fault, 0.4, ~had_baseline | (last_day < 0))
+    return np.asarray(np.stack([np.maximum(fix, idle), -fix], axis=-1) - 0.01, np.float32).clip(0)
 
 
 def _select_pairs(is_selected: Mask) -> Mask:

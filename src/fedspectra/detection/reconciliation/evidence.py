@@ -9,7 +9,8 @@ import numpy as np
 from fedspectra.detection.reconciliation import daily_rounds, slots
 from fedspectra.detection.reconciliation.effects import convert_to_rate
 from fedspectra.detection.reconciliation.reports import Report, select_channel
-from fedspectra.detection.reconciliation.slot_scores import score_counts, score_routing
+from fedspectra.detection.reconciliation.routing import score_routing
+from fedspectra.detection.reconciliation.slot_scores import score_counts
 from fedspectra.detection.reconciliation.state import Floats, Integers, PairState
 from fedspectra.detection.reconciliation.statistics import DAILY_DRIFT, MAX_DEVIATION
 from fedspectra.protocol.evidence import SLOT_SECONDS, Interval, Score
@@ -75,7 +76,7 @@ def score_slots(
             start_time=time,
             end_time=time + SLOT_SECONDS,
             scores={
-                name: _create_score(*each[row])
+                name: _create_score(bool(state.is_flagged[bank]), *each[row])
                 for name, each in values.items()
                 if math.isfinite(sum(each[row]))
             },
@@ -94,7 +95,7 @@ def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[In
             "extra_daily_rows": (fault.level * (effect > 0), effect),
         }
         scores = {
-            name: _create_score(DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, size)
+            name: _create_score(False, DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, size)
             for name, (level, size) in levels.items()
         }
         # Without an end time, a corrected export of the same days counts too.
@@ -108,11 +109,13 @@ def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[In
     return intervals
 
 
-def _create_score(deviation: float, standard_error: float, effect: float) -> Score:
-    """Return a score that is too coarse to give the bank's row count away."""
-    rate = convert_to_rate(effect) if deviation > 2 else 0.0
+def _create_score(
+    is_flagged: bool, deviation: float, standard_error: float, effect: float
+) -> Score:
+    """Return a rounded score. Rate over deviation shows the row count, so a healthy one has none."""
+    rate = convert_to_rate(effect) if deviation > (0 if is_flagged else 3) else 0.0
     return Score(
         round(min(max(deviation, MIN_DEVIATION), MAX_DEVIATION), 1),
-        standard_error and 2.0 ** round(math.log2(min(standard_error, 4))),
+        standard_error,
         rate and round(2 ** (round(4 * math.log2(rate)) / 4), 3),
     )
