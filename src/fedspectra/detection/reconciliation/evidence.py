@@ -112,7 +112,7 @@ def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[In
 def _create_score(
     is_flagged: bool, deviation: float, standard_error: float, effect: float
 ) -> Score:
-    """Return a rounded score. Rate over deviation shows the row count, so a healthy one has none."""
+    """Return a rounded score. A healthy one has no rate, which would show the row count."""
     rate = convert_to_rate(effect) if deviation > (0 if is_flagged else 3) else 0.0
     return Score(
         round(min(max(deviation, MIN_DEVIATION), MAX_DEVIATION), 1),

@@ -49,4 +49,4 @@ def score_routing(state: PairState, rows: Rows, estimate: Estimate, previous: Ro
     deviations = standardize_effects(lasting, tolerances, errors, coarsen_errors(errors))
     deviations[~is_valid.all(axis=1) | (observed.mean(axis=1) > MAX_OBSERVED_DISPERSION)] = np.nan
     # A row that moves between two pairs adds to the variance of both.
-    return RowScores(deviations, coarsen_errors(errors) / 2, (lasting - tolerances) / 2)
+    return RowScores(deviations, coarsen_errors(errors / 2), (lasting - tolerances) / 2)
