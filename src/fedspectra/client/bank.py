@@ -23,6 +23,7 @@ from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.detection.explanation import get_advice, summarize_fault
 from fedspectra.detection.incident_reports import create_reports, format_report
+from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
@@ -219,6 +220,10 @@ class Client:
             evidence,
             get_advice(diagnosis),
         )
+        if entry.incidents and (
+            text := describe_disagreement(entry.incidents[-1], entry.counterparty_counts)
+        ):
+            logger.warning("%s %s.", self.client_id, text)
 
 
 def run_client(config: ClientConfig) -> NoReturn:

@@ -87,7 +87,8 @@ class Record:
         header = msgspec.json.decode(body[8:data_start])
         data_end = data_start + max(tensor["data_offsets"][1] for tensor in header.values())
         return Payload(
-            safetensors.numpy.load(body[:data_end]), msgspec.json.decode(body[data_end:])
+            safetensors.numpy.load(body[:data_end]),
+            msgspec.json.decode(body[data_end:].partition(b"\0")[0]),
         )
 
     @functools.cached_property

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.transfers import CHANNELS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol import totals
@@ -37,8 +37,9 @@ def count_totals(
     member_indices = np.array([indices.get(code, -1) for code in graph.bank_codes], np.int32)
 
     def count_series(period_seconds: int, period_count: int) -> Series:
-        counts = np.zeros((2, period_count, 2, len(members)), np.int64)
-        return _fill_series(graph, timeline, member_indices, period_seconds, counts)
+        return _count_series(
+            graph, timeline, member_indices, period_seconds, (period_count, 2, len(members))
+        )
 
     has_slots = timeline.has_time_of_day
     return ControlTotals(
@@ -53,34 +54,46 @@ def count_totals(
     )
 
 
-def _fill_series(
+def _count_series(
     graph: Graph,
     timeline: Timeline,
     member_indices: NDArray[np.int32],
     period_seconds: int,
-    counts: NDArray[np.int64],
+    shape: tuple[int, int, int],
 ) -> Series:
-    """Count the latest complete periods into `counts`: [is instant, period, direction, member]."""
+    """Count the latest complete periods. `shape` is [period, direction, member]."""
     end = timeline.end_slot * SLOT_SECONDS // period_seconds
-    start_times = np.arange(end - counts.shape[1], end) * float(period_seconds)
+    start_times = np.arange(end - shape[0], end) * float(period_seconds)
     is_daily = period_seconds == DAY_SECONDS
     has_channel = graph.has_column("channel") and not is_daily
-    for start, stop in timeline.iter_blocks(start_times[0]):
-        rows = graph.slice_transfers(start, stop, ("timestamp", "src_bank", "dst_bank", "channel"))
-        assert (
-            rows.timestamp is not None and rows.src_bank is not None and rows.dst_bank is not None
-        )
-        _count_rows(
-            rows.timestamp,
-            rows.src_bank,
-            rows.dst_bank,
-            rows.channel if has_channel and rows.channel is not None else np.empty(0, np.uint8),
-            member_indices,
-            start_times[0] / timeline.unit_seconds,
-            period_seconds / timeline.unit_seconds,
-            is_daily,
-            counts,
-        )
+    blocks = list(timeline.iter_blocks(start_times[0]))
+
+    def count_blocks(first: int, last: int) -> NDArray[np.int64]:
+        counts = np.zeros((2, *shape), np.int64)
+        for start, stop in blocks[first:last]:
+            rows = graph.slice_transfers(
+                start, stop, ("timestamp", "src_bank", "dst_bank", "channel")
+            )
+            assert (
+                rows.timestamp is not None
+                and rows.src_bank is not None
+                and rows.dst_bank is not None
+            )
+            _count_rows(
+                rows.timestamp,
+                rows.src_bank,
+                rows.dst_bank,
+                rows.channel if has_channel and rows.channel is not None else np.empty(0, np.uint8),
+                member_indices,
+                start_times[0] / timeline.unit_seconds,
+                period_seconds / timeline.unit_seconds,
+                is_daily,
+                counts,
+            )
+        return counts
+
+    chunks = run_in_parallel(count_blocks, len(blocks), chunk_size=len(blocks) // 32 + 8)
+    counts = sum(chunks, np.zeros((2, *shape), np.int64))
     is_covered = (start_times + SLOT_SECONDS > timeline.start_time)[:, None, None]
 
     def encode_layer(layer: NDArray[np.int64]) -> bytes:
@@ -105,7 +118,10 @@ def _count_rows(
     includes_dates: bool,
     counts: NDArray[np.int64],
 ) -> None:
-    """Add each row that names exactly one other member to `counts`. `channels` may be empty."""
+    """Add each row that names exactly one other member to `counts`.
+
+    `counts` is [is instant, period, direction, member]. `channels` may be empty.
+    """
     stop_time = start_time + period_length * counts.shape[1]
     for row in range(len(timestamps)):
         time = timestamps[row]
