@@ -134,8 +134,6 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         "strict-reconfig-check": "false",
         "max-txn-ops": MAX_TRANSACTION_OPERATIONS,
         "max-request-bytes": MAX_REQUEST_BYTES,
-        # The log makes a write durable. Each commit of the database costs two more syncs.
-        "backend-batch-interval": "2s",
         "snapshot-count": 5000,
         "max-wals": 2,
         "logger": "zap",
