@@ -149,13 +149,17 @@ class Replica:
             for address in self.config.replicas
             for heartbeat in [health.heartbeats.get(address.name)]
         )
+        # After a restart, the chain has no entry of a bank that has been absent for long.
+        flagged_banks = {
+            each.bank_id for each in self.incidents.list_reports() if each.ended_at is None
+        }
         clients = tuple(
             ClientStatus(
                 client_id=client_id,
                 account_count=enrollment.account_count,
                 revoked=enrollment.revoked,
                 last_version=entry.version if entry else None,
-                flagged=entry.flagged if entry else None,
+                flagged=entry.flagged if entry else client_id in flagged_banks or None,
                 trust=entry.trust if entry else None,
                 diagnosis=entry.diagnosis if entry else None,
                 release=(entry.release or FIRST_RELEASE) if entry else None,
@@ -168,7 +172,9 @@ class Replica:
             replica=self.config.name,
             has_majority=self.is_ready,
             head=state.head.header,
-            round=describe_round(state, policy, decision, self.driver.clock.get_elapsed()),
+            round=describe_round(
+                state, policy, decision, self.driver.clock.get_age(), self.is_ready
+            ),
             replicas=replicas,
             clients=clients,
             duplicate_clients=tuple(sorted(self.find_duplicate_clients())),

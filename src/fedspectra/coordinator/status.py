@@ -7,11 +7,15 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.policy import RoundPolicy
 from fedspectra.protocol.status import RoundStatus
 
-_NAMED_CLIENT_COUNT = 3
+_NAMED_CLIENT_COUNT = 10
 
 
 def describe_round(
-    state: RoundState, policy: RoundPolicy, decision: SealDecision, elapsed: float
+    state: RoundState,
+    policy: RoundPolicy,
+    decision: SealDecision,
+    elapsed: float,
+    has_majority: bool,
 ) -> RoundStatus:
     """Return the status of the round in `state`, `elapsed` seconds after its start."""
     counts, enrolled = state.account_counts, max(state.enrolled_account_count, 1)
@@ -28,7 +32,9 @@ def describe_round(
 
     phase = "pacing" if elapsed < 0 and decision.phase != "aggregating" else decision.phase
     remaining = max(decision.due - elapsed, 0.0)
-    if phase == "pacing":
+    if not has_majority:
+        reason = "The round waits for a majority of the replicas."
+    elif phase == "pacing":
         reason = f"The round starts in {-elapsed:.0f} s."
     elif phase == "aggregating":
         reason = f"The round is sealed, and its {len(state.updates)} updates are being aggregated."
@@ -42,8 +48,8 @@ def describe_round(
         )
     elif phase == "quorum":
         reason = (
-            f"The {policy.quorum_percent}% quorum lacks {missing_share:.2%} of the enrolled "
-            f"accounts. Waiting for {name_clients(missing)}."
+            f"The {policy.quorum_percent}% quorum lacks {max(missing_share, 1e-4):.2%} of the "
+            f"enrolled accounts. Waiting for {name_clients(missing)}."
         )
     elif phase == "overdue_client":
         overdue = find_overdue_clients(state, policy.staleness_limit)

@@ -1,12 +1,15 @@
 """Gives the operator's browser access to the dashboard without a client certificate."""
 
 import contextlib
+import hmac
+import html
 import secrets
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 from aiohttp import web
 
+from fedspectra.pki.layout import PRIVATE_KEY
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.wire import RejectedError
@@ -16,14 +19,24 @@ _REQUEST_TIMEOUT = 10.0
 _FORWARDED_HEADERS = ("content-type", "content-security-policy", "cache-control")
 
 
+def _render_error(status: int, message: str) -> web.Response:
+    page = (
+        '<!doctype html><meta name="viewport" content="width=device-width"><title>fedspectra'
+        f'</title><p>{html.escape(message, quote=False)}<p><a href="./">← All banks</a>'
+    )
+    headers = {"Refresh": "5"} if status == 503 else {}
+    return web.Response(status=status, text=page, content_type="text/html", headers=headers)
+
+
 @contextlib.asynccontextmanager
 async def serve_dashboard(kit_directory: Path, port: int) -> AsyncIterator[str]:
     """Forward the dashboard's pages to a loopback port, and yield their URL.
 
-    The URL has a random token, because other local users and web pages can reach the port.
+    The URL has a secret token, because other local users and web pages can reach the port. It is
+    derived from the kit's key and the port, so that bookmarks survive a restart.
     """
     read_kit(kit_directory, "operator", "observer")
-    token = secrets.token_urlsafe(16)
+    key = (kit_directory / PRIVATE_KEY).read_bytes()
 
     async def forward_request(request: web.Request) -> web.Response:
         if not secrets.compare_digest(request.match_info["token"].encode(), token.encode()):
@@ -32,9 +45,9 @@ async def serve_dashboard(kit_directory: Path, port: int) -> AsyncIterator[str]:
         try:
             response = await transport.request("GET", path, timeout=_REQUEST_TIMEOUT)
         except RejectedError as error:
-            return web.Response(status=404 if error.code == "not_found" else 400, text=str(error))
-        except UnavailableError as error:
-            return web.Response(status=503, text=str(error))
+            return _render_error(404 if error.code == "not_found" else 400, str(error))
+        except UnavailableError:
+            return _render_error(503, "No replica answers. This page reloads until one does.")
         headers = {name: response.headers[name] for name in _FORWARDED_HEADERS}
         return web.Response(body=response.body, headers=headers)
 
@@ -45,6 +58,8 @@ async def serve_dashboard(kit_directory: Path, port: int) -> AsyncIterator[str]:
         await runner.setup()
         try:
             await web.TCPSite(runner, "127.0.0.1", port).start()
-            yield f"http://127.0.0.1:{runner.addresses[0][1]}/{token}/"
+            port = runner.addresses[0][1]
+            token = hmac.digest(key, f"dashboard {port}".encode(), "sha256")[:16].hex()
+            yield f"http://127.0.0.1:{port}/{token}/"
         finally:
             await runner.cleanup()

@@ -1,8 +1,9 @@
 """Charts as inline SVG. The style sheet gives them their colours."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from itertools import groupby
 from typing import Literal, NamedTuple
 
@@ -18,8 +19,17 @@ _SIZES: dict[ChartSize, tuple[int, int]] = {
     "medium": (370, 130),
     "small": (270, 110),
 }
-_LEFT, _RIGHT, _TOP, _BOTTOM = 44, 12, 8, 20
+_LEFT, _RIGHT, _TOP, _BOTTOM = 44, 18, 8, 20
 _MIN_SUSPICION = 0.1
+_TIME_FORMATS = ((600, "%T"), (86_400, "%R"), (4 * 86_400, "%a %R"), (math.inf, "%b %d"))
+
+
+class Timeline(NamedTuple):
+    """The horizontal axis of a page's charts. The keys are model versions."""
+
+    times: Mapping[int, float]
+    markers: Mapping[int, str]
+    flagged_versions: frozenset[int] = frozenset()
 
 
 class BankPoint(NamedTuple):
@@ -59,15 +69,14 @@ class _Axis:
 def draw_history(
     title: str,
     series: Series,
+    timeline: Timeline,
     size: ChartSize = "medium",
     *,
     reference: float | None = None,
-    band: tuple[float, float] | None = None,
-    flagged_versions: frozenset[int] = frozenset(),
     include: Sequence[float] = (),
     min_step: float = 1e-4,
 ) -> Markup:
-    """Return `series` as a line, with a dashed `reference`, a `band` and shaded flagged versions.
+    """Return `series` over `timeline` as a line with gaps, and a dashed `reference`.
 
     The vertical axis covers `include` too, and its ticks are at least `min_step` apart.
     """
@@ -75,27 +84,43 @@ def draw_history(
     if not points:
         return Markup('<p class="empty">No values in this range.</p>')
     width, height = _SIZES[size]
-    values = [*(value for _, value in points), *include, *(band or ())]
+    values = [*(value for _, value in points), *include]
     values += [] if reference is None else [reference]
     ticks = _choose_ticks(min(values), max(values), 2 if size == "small" else 4, min_step)
-    x = _Axis(series[0][0], series[-1][0], _LEFT, width - _RIGHT)
+    x = _Axis(timeline.times[series[0][0]], timeline.times[series[-1][0]], _LEFT, width - _RIGHT)
     y = _Axis(ticks[0], ticks[-1], height - _BOTTOM, _TOP)
-    versions = [version for version, _ in series]
-    parts = _draw_flagged_ranges(versions, flagged_versions, x, y)
-    if band:
-        parts.append(_draw_rectangle("band", x.start, x.end, *map(y.get_pixel, band[::-1])))
-    middle = [] if size == "small" else [(x.low + x.high) // 2]
-    version_ticks = sorted({x.low, x.high, *middle})
-    parts += _draw_axes(x, y, version_ticks, ticks, "v{:.0f}".format)
+    columns = {version: x.get_pixel(time) for version, time in timeline.times.items()}
+    parts = _draw_flagged_ranges(columns, timeline.flagged_versions, x, y)
+    middle = [] if size == "small" else [(x.low + x.high) / 2]
+    pattern = next(text for span, text in _TIME_FORMATS if x.high - x.low < span)
+    time_ticks = sorted({x.low, x.high, *middle})
+    parts += _draw_axes(
+        x, y, time_ticks, ticks, lambda time: datetime.fromtimestamp(time, UTC).strftime(pattern)
+    )
     if reference is not None:
         parts.append(f'<path class="reference" d="M{x.start} {y.get_pixel(reference)}H{x.end}"/>')
-    pixels = [(x.get_pixel(version), y.get_pixel(value)) for version, value in points]
-    # Only the two ends of a horizontal run are needed, and scores change once per snapshot.
-    runs = [list(run) for _, run in groupby(pixels, lambda pixel: pixel[1])]
-    corners = dict.fromkeys(pixel for run in runs for pixel in (run[0], run[-1]))
-    parts.append(f'<path class="line" d="M{" ".join(f"{a} {b}" for a, b in corners)}"/>')
-    parts.append(f'<circle class="end" cx="{pixels[-1][0]}" cy="{pixels[-1][1]}" r="3"/>')
+    for version, label in timeline.markers.items():
+        parts.append(
+            f'<path class="marker" d="M{columns[version]} {y.end}V{y.start}">'
+            f"<title>Version {version}: {escape(label)}</title></path>"
+        )
+    parts.append(f'<path class="line" d="{_trace_line(series, columns, y)}"/>')
+    version, value = points[-1]
+    parts.append(f'<circle class="end" cx="{columns[version]}" cy="{y.get_pixel(value)}" r="3"/>')
     return _wrap_svg(title, width, height, parts)
+
+
+def _trace_line(series: Series, columns: Mapping[int, int], y: _Axis) -> str:
+    """Return SVG path data with one subpath for each run of versions that have a value."""
+    commands, command = [], "M"
+    for row, run in groupby(
+        series, lambda point: None if point[1] is None else y.get_pixel(point[1])
+    ):
+        if row is not None:
+            versions = [version for version, _ in run]
+            commands.append(f"{command}{columns[versions[0]]} {row} {columns[versions[-1]]} {row}")
+        command = "M" if row is None else ""
+    return " ".join(commands)
 
 
 def draw_suspicions(banks: Sequence[BankPoint], threshold: float) -> Markup:
@@ -157,19 +182,19 @@ def _draw_axes(
 
 
 def _draw_flagged_ranges(
-    versions: Sequence[int], flagged_versions: frozenset[int], x: _Axis, y: _Axis
+    columns: Mapping[int, int], flagged_versions: frozenset[int], x: _Axis, y: _Axis
 ) -> list[str]:
-    half_step = (x.end - x.start) // (2 * max(len(versions) - 1, 1))
+    half_step = (x.end - x.start) // (2 * max(len(columns) - 1, 1))
     runs = [
         list(run)
-        for is_flagged, run in groupby(versions, flagged_versions.__contains__)
+        for is_flagged, run in groupby(columns, flagged_versions.__contains__)
         if is_flagged
     ]
     return [
         _draw_rectangle(
             "flagged-range",
-            max(x.get_pixel(run[0]) - half_step, x.start),
-            min(x.get_pixel(run[-1]) + half_step, x.end),
+            max(columns[run[0]] - half_step, x.start),
+            min(columns[run[-1]] + half_step, x.end),
             y.end,
             y.start,
         )

@@ -4,21 +4,32 @@ import asyncio
 from typing import Any
 from urllib.parse import urlencode
 
+import msgspec
+
 from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.dashboard import views
-from fedspectra.coordinator.dashboard.version_range import select_versions
+from fedspectra.coordinator.dashboard.summaries import (
+    BankState,
+    BankSummary,
+    VersionSummary,
+    classify_entry,
+    find_stale_feeds,
+)
+from fedspectra.coordinator.dashboard.version_range import VersionRange, select_versions
 from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.chain import Entry
-from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.notification import IncidentReport
+from fedspectra.protocol.status import ClusterStatus
 from fedspectra.protocol.wire import RejectedError, decode_message
-from fedspectra.weighting import describe_baselines
 
 ROUTES = RouteTable()
 
 _HEADER_SAMPLE_COUNT = 120
 _MANIFEST_SAMPLE_COUNT = 48
+_REPORT_TIMEOUT = 15.0
 
 
 @ROUTES.add_route("GET", "/dashboard/", *MONITORING_ROLES)
@@ -26,19 +37,18 @@ async def get_overview(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     version_range = select_versions(replica.chain.versions, request.query, _HEADER_SAMPLE_COUNT)
     async with context.dashboard_budget.spend_time():
-        headers = [await replica.read_header(version) for version in version_range.versions]
-        history = [
-            views.VersionSummary(
-                each.version, each.contributor_count, each.flagged_count, each.validation
-            )
-            for each in headers
-        ]
-        banks = list(_summarize_banks(replica).values())
-        content = await asyncio.to_thread(
-            views.render_overview, history, banks, replica.chain.latest.policy, _get_bank_url
-        )
+        status, history = replica.get_status(), await _read_history(replica, version_range)
+        banks = list((await _summarize_banks(replica, status)).values())
         return _render_page(
-            replica, "dashboard.html", content=content, version_range=version_range, client_id=None
+            replica,
+            status,
+            "dashboard.html",
+            content=await asyncio.to_thread(views.render_overview, history, banks, _get_bank_url),
+            version_range=version_range,
+            client_id=None,
+            banks=banks,
+            incidents=await _read_incidents(replica),
+            get_bank_url=_get_bank_url,
         )
 
 
@@ -49,24 +59,18 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
         raise RejectedError("not_found", f"bank {client_id[:64]!r} is not enrolled")
     version_range = select_versions(replica.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
     async with context.dashboard_budget.spend_time():
-        history = [
-            (version, _decode_entry(await replica.chain.read_entry(version, client_id)))
+        status, history = replica.get_status(), await _read_history(replica, version_range)
+        entries = {
+            version: _decode_entry(await replica.chain.read_entry(version, client_id))
             for version in version_range.versions
-        ]
-        latest, banks = replica.chain.latest, _summarize_banks(replica)
-        state = await replica.read_blob(latest.header.detector_state_digest)
-
-        def render_bank() -> str:
-            peers = [each.entry for each in banks.values() if each.entry and not each.revoked]
-            baseline = describe_baselines(state).get(client_id, {})
-            bands = views.compute_peer_bands(peers)
-            return views.render_bank(banks[client_id], history, baseline, bands, latest.policy)
-
-        content = await asyncio.to_thread(render_bank)
+        }
+        bank = (await _summarize_banks(replica, status))[client_id]
+        incidents = await _read_incidents(replica)
         return _render_page(
             replica,
+            status,
             "dashboard.html",
-            content=content,
+            content=await asyncio.to_thread(views.render_bank, bank, history, entries, incidents),
             version_range=version_range,
             client_id=client_id,
         )
@@ -74,24 +78,48 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", "/dashboard/round", *MONITORING_ROLES)
 async def get_round(context: ApiContext, request: Request) -> Response:
-    return _render_page(context.replica, "round.html", client_id=None)
+    return _render_page(context.replica, context.replica.get_status(), "round.html")
 
 
-def _summarize_banks(replica: Replica) -> dict[ClientId, views.BankSummary]:
-    latest = replica.chain.latest
+async def _read_history(replica: Replica, version_range: VersionRange) -> list[VersionSummary]:
+    headers = [await replica.read_header(version) for version in version_range.versions]
+    return [
+        VersionSummary(*(getattr(header, name) for name in VersionSummary._fields))
+        for header in headers
+    ]
+
+
+async def _read_incidents(replica: Replica) -> list[IncidentReport]:
+    """Without a majority etcd may not answer, so the acknowledgements are left out."""
+    return await replica.read_incidents() if replica.is_ready else replica.incidents.list_reports()
+
+
+def _find_awaited_banks(replica: Replica, status: ClusterStatus) -> tuple[ClientId, ...]:
+    """Return the banks whose absence keeps the round from its quorum."""
+    timeout = min(replica.chain.latest.policy.rounds.round_deadline, _REPORT_TIMEOUT)
+    is_stalled = status.round.phase == "quorum" and status.round.elapsed_seconds > timeout
+    return status.round.missing_clients if is_stalled and status.has_majority else ()
+
+
+async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[ClientId, BankSummary]:
+    latest, awaited_banks = replica.chain.latest, set(_find_awaited_banks(replica, status))
     oldest_recent_version = latest.header.version - latest.policy.rounds.staleness_limit
-    return {
-        client_id: views.BankSummary(
-            client_id,
-            enrollment.account_count,
-            entry.version if entry else None,
-            _decode_entry(entry),
-            revoked=enrollment.revoked,
-            is_active=entry is not None and entry.version >= oldest_recent_version,
+    detector_state = await replica.read_blob(latest.header.detector_state_digest)
+    stale_feeds, banks = await asyncio.to_thread(find_stale_feeds, detector_state), {}
+    for bank in status.clients:
+        entry = _decode_entry(stored := replica.chain.entries.get(bank.client_id))
+        state: BankState = "inactive"
+        if bank.revoked or bank.flagged:
+            state = "revoked" if bank.revoked else "flagged"
+        elif bank.client_id in awaited_banks:
+            state = "not reported"
+        elif stored and entry and stored.version >= oldest_recent_version:
+            state = classify_entry(entry, stale_feeds)
+        version = stored.version if stored else None
+        banks[bank.client_id] = BankSummary(
+            bank.client_id, bank.account_count, version, entry, state
         )
-        for client_id, enrollment in sorted(replica.state.enrollments.items())
-        for entry in [replica.chain.entries.get(client_id)]
-    }
+    return banks
 
 
 def _decode_entry(entry: Entry | None) -> Contributor | None:
@@ -102,9 +130,22 @@ def _get_bank_url(client_id: ClientId) -> str:
     return f"bank?{urlencode({'id': client_id})}"
 
 
-def _render_page(replica: Replica, template: str, **context: Any) -> Response:
-    policy = replica.chain.latest.policy
-    page = views.render_template(template, status=replica.get_status(), policy=policy, **context)
+def _render_page(
+    replica: Replica, status: ClusterStatus, template: str, **context: Any
+) -> Response:
+    state = (
+        status.head.version,
+        status.has_majority,
+        status.clients,
+        _find_awaited_banks(replica, status),
+    )
+    page = views.render_template(
+        template,
+        status=status,
+        policy=replica.chain.latest.policy,
+        state_key=compute_digest(msgspec.json.encode(state)),
+        **context,
+    )
     return Response(
         [page.encode()],
         "text/html; charset=utf-8",

@@ -17,20 +17,29 @@ class RoundClock:
         self._round: int | None = None
         self._chain = chain
         self._starts_at = 0.0
+        self._unobserved_time = 0.0
         self._update_count = 0
 
     def get_elapsed(self) -> float:
         """Return the time since the round's start, which is negative while it is paced."""
         return time.monotonic() - self._starts_at
 
+    def get_age(self) -> float:
+        """Return `get_elapsed` plus the part of the round before this replica started."""
+        return self.get_elapsed() + self._unobserved_time
+
     def observe_state(self, state: RoundState) -> None:
         """Note what has changed since the previous call."""
         if state.round != self._round:
-            delay = state.head.start_delay
+            delay, self._unobserved_time = state.head.start_delay, 0.0
             if self._round is None:
                 # This replica did not see the commit. A wrong wall clock can shift one round's
                 # start, within the interval.
-                delay -= min(max(time.time() - state.head.header.committed_at, 0.0), delay)
+                commit_age = max(time.time() - state.head.header.committed_at, 0.0)
+                delay, self._unobserved_time = (
+                    max(delay - commit_age, 0),
+                    max(commit_age - delay, 0),
+                )
             self._round, self._starts_at = state.round, time.monotonic() + delay
             self.arrivals, self.sealed_at, self._update_count = Arrivals(0.0, 0.0), None, 0
         elapsed = max(self.get_elapsed(), 0.0)

@@ -1,20 +1,26 @@
 """A simulation's self-contained report, made of the dashboard's views."""
 
+from collections import defaultdict
 from pathlib import Path
 from urllib.parse import quote
 
-from fedspectra.coordinator.dashboard.version_range import select_versions
-from fedspectra.coordinator.dashboard.views import (
+from fedspectra.coordinator.dashboard.summaries import (
     BankSummary,
     VersionSummary,
-    compute_peer_bands,
+    classify_entry,
+    find_stale_feeds,
+)
+from fedspectra.coordinator.dashboard.version_range import select_versions
+from fedspectra.coordinator.dashboard.views import (
     render_bank,
     render_overview,
     render_template,
 )
+from fedspectra.coordinator.incidents.log import find_changed_reports
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.manifest import Contributor, summarize_validation
+from fedspectra.protocol.manifest import Contributor, Manifest, summarize_validation
+from fedspectra.protocol.notification import IncidentReport
 from fedspectra.simulation.results.evaluation import Evaluation
 from fedspectra.simulation.results.evaluation_text import (
     OUTCOME_HEADINGS,
@@ -22,7 +28,6 @@ from fedspectra.simulation.results.evaluation_text import (
     format_outcome,
 )
 from fedspectra.simulation.results.layout import RunLayout
-from fedspectra.weighting import describe_baselines
 from fedspectra.weighting.verification import decode_manifest
 
 _SAMPLE_COUNT = 100
@@ -36,35 +41,29 @@ def write_report(run_directory: Path, evaluation: Evaluation | None = None) -> P
     if not versions:
         raise InputError(f"{run_directory}: no trained version to report on.")
     shown_versions = select_versions([0, *versions], {"first": "0"}, _SAMPLE_COUNT).versions
-    history = []
-    entries: dict[tuple[ClientId, int], Contributor] = {}
-    summaries: dict[ClientId, BankSummary] = {}
+    history, incidents = [], dict[str, IncidentReport]()
+    entries: dict[ClientId, dict[int, Contributor | None]] = defaultdict(
+        lambda: dict.fromkeys(shown_versions)
+    )
+    latest: dict[ClientId, tuple[int, Contributor]] = {}
     for version in versions:
-        head = decode_manifest(version, layout.get_manifest_path(version).read_bytes())
-        contributors = head.contributors
-        flagged_count = sum(each.flagged for each in contributors)
-        validation = summarize_validation(contributors)
-        history.append(VersionSummary(version, len(contributors), flagged_count, validation))
-        for each in contributors:
-            summaries[each.client_id] = BankSummary(
-                each.client_id, each.account_count, version, each
-            )
-        if version in shown_versions:
-            entries |= {(each.client_id, version): each for each in contributors}
+        head = decode_manifest(version, content := layout.get_manifest_path(version).read_bytes())
+        incidents |= find_changed_reports(incidents, content)
+        history.append(_summarize_version(head))
+        for each in head.contributors:
+            latest[each.client_id] = version, each
+            if version in shown_versions:
+                entries[each.client_id][version] = each
 
-    banks = [summaries[client_id] for client_id in sorted(summaries)]
-    baselines = describe_baselines(layout.get_state_path(head.detector_state_digest).read_bytes())
-    peer_bands = compute_peer_bands(head.contributors)
-    bank_pages = {
-        bank.client_id: render_bank(
-            bank,
-            [(version, entries.get((bank.client_id, version))) for version in shown_versions],
-            baselines.get(bank.client_id, {}),
-            peer_bands,
-            head.policy,
+    stale_feeds = find_stale_feeds(layout.get_state_path(head.detector_state_digest).read_bytes())
+    banks = [
+        BankSummary(
+            client_id, entry.account_count, version, entry, classify_entry(entry, stale_feeds)
         )
-        for bank in banks
-    }
+        for client_id, (version, entry) in sorted(latest.items())
+    ]
+    shown_history = [each for each in history if each.version in shown_versions]
+    reports = list(incidents.values())
     flagged_count = sum(bank.state == "flagged" for bank in banks)
     figures = [("Flagged banks", str(flagged_count), "in their last contribution")]
     page = render_template(
@@ -73,12 +72,28 @@ def write_report(run_directory: Path, evaluation: Evaluation | None = None) -> P
         figures=format_figures(evaluation) if evaluation else figures,
         outcome_headings=OUTCOME_HEADINGS,
         outcomes=[format_outcome(each) for each in evaluation.outcomes] if evaluation else [],
-        overview=render_overview(history, banks, head.policy, _get_bank_url),
-        bank_pages=bank_pages,
+        banks=banks,
+        incidents=reports,
+        overview=render_overview(history, banks, _get_bank_url),
+        bank_pages={
+            bank.client_id: render_bank(bank, shown_history, entries[bank.client_id], reports)
+            for bank in banks
+        },
         get_bank_url=_get_bank_url,
     )
     layout.report_path.write_text(page, encoding="utf-8")
     return layout.report_path
+
+
+def _summarize_version(manifest: Manifest) -> VersionSummary:
+    return VersionSummary(
+        manifest.version,
+        manifest.origin,
+        manifest.committed_at,
+        len(manifest.contributors),
+        sum(each.flagged for each in manifest.contributors),
+        summarize_validation(manifest.contributors),
+    )
 
 
 def _get_bank_url(client_id: ClientId) -> str:

@@ -1,17 +1,18 @@
 "use strict";
 const REFRESH_INTERVAL_MS = 5000;
 const collator = new Intl.Collator(undefined, { numeric: true });
-const view = { column: null, descending: false, filter: "" };
+const view = { column: null, descending: false, filter: "", ...JSON.parse(sessionStorage.getItem("view")) };
 
-function applyTableView() {
-  const table = document.getElementById("banks");
+// Sorts and filters the table of banks in `page`: this document, or one that a refresh fetched.
+function applyTableView(page) {
+  const table = page.getElementById("banks");
   if (!table) return;
-  document.getElementById("filter").value = view.filter;
   const rows = [...table.tBodies[0].rows];
   for (const row of rows) {
     const text = [...row.cells].slice(0, 3).map((cell) => cell.textContent).join(" ");
     row.hidden = !text.toLowerCase().includes(view.filter.toLowerCase());
   }
+  page.getElementById("no-match").hidden = !view.filter || rows.some((row) => !row.hidden);
   if (view.column === null) return;
   const headings = [...table.tHead.rows[0].cells];
   for (const heading of headings) heading.removeAttribute("aria-sort");
@@ -26,39 +27,62 @@ function applyTableView() {
   table.tBodies[0].replaceChildren(...keyedRows.map(([, row]) => row));
 }
 
+function changeView(changes) {
+  sessionStorage.setItem("view", JSON.stringify(Object.assign(view, changes)));
+  applyTableView(document);
+}
+
 document.addEventListener("click", (event) => {
   const heading = event.target.closest("#banks th");
   if (!heading) return;
   const isSorted = view.column === heading.cellIndex;
-  view.descending = isSorted ? !view.descending : heading.classList.contains("number");
-  view.column = heading.cellIndex;
-  applyTableView();
+  const descending = isSorted ? !view.descending : heading.classList.contains("number");
+  changeView({ column: heading.cellIndex, descending });
 });
 
 document.addEventListener("input", (event) => {
-  if (event.target.id !== "filter") return;
-  view.filter = event.target.value;
-  applyTableView();
+  if (event.target.id === "filter") changeView({ filter: event.target.value });
 });
 
-async function replaceElements(url, ids) {
+// Makes `node` equal to `source` in place, which keeps the focus, selection, input and scrolling.
+function updateNode(node, source) {
+  if (node.isEqualNode(source)) return;
+  if (node.nodeType !== Node.ELEMENT_NODE) {
+    node.nodeValue = source.nodeValue;
+    return;
+  }
+  source.toggleAttribute("open", node.hasAttribute("open"));
+  for (const name of node.getAttributeNames()) if (!source.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of source.attributes) node.setAttribute(name, value);
+  let next = node.firstChild;
+  for (const child of [...source.childNodes]) {
+    let match = next;
+    while (match && (match.nodeName !== child.nodeName || match.id !== child.id)) match = child.id && match.nextSibling;
+    if (match) updateNode(match, child);
+    if (match && match === next) next = next.nextSibling;
+    else node.insertBefore(match || child, next);
+  }
+  while (next?.nextSibling) next.nextSibling.remove();
+  next?.remove();
+}
+
+async function updateElements(url, ids) {
   const response = await fetch(url, { signal: AbortSignal.timeout(3 * REFRESH_INTERVAL_MS) });
   if (!response.ok) throw new Error(`${url}: status ${response.status}`);
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  for (const id of ids) document.getElementById(id).replaceWith(page.getElementById(id));
+  const focused = document.activeElement;
+  applyTableView(page);
+  for (const id of ids) updateNode(document.getElementById(id), page.getElementById(id));
+  focused.focus({ preventScroll: true }); // A row that moves loses the focus.
 }
 
-// The round panel is cheap and always refreshed. The history follows only a new version.
+// The round panel is cheap and always refreshed. The rest follows when its state key changes.
 async function refreshPage() {
   try {
     if (!document.hidden) {
-      await replaceElements("round", ["round"]);
+      await updateElements("round", ["round"]);
       const [round, history] = ["round", "history"].map((id) => document.getElementById(id));
-      const isTyping = document.activeElement.matches("input");
-      if (round.dataset.version !== history.dataset.version && !isTyping) {
-        await replaceElements(location.href, ["history", "subtitle"]);
-        applyTableView();
-      }
+      if (round.dataset.state !== history.dataset.state) await updateElements(location.href, ["main", "subtitle"]);
       document.getElementById("connection-error").hidden = true;
     }
   } catch {
@@ -67,4 +91,7 @@ async function refreshPage() {
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+const filter = document.getElementById("filter");
+if (filter) filter.value = view.filter;
+applyTableView(document);
 if (document.getElementById("round")) setTimeout(refreshPage, REFRESH_INTERVAL_MS);

@@ -1,0 +1,57 @@
+"""The plain data that the pages show."""
+
+from collections.abc import Container
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from fedspectra.detection.encoding import decode_state
+from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.manifest import Contributor, VersionOrigin
+from fedspectra.protocol.model import ValidationMetrics
+
+BankState = Literal[
+    "revoked", "flagged", "not reported", "inactive", "stale feed", "low trust", "healthy"
+]
+_LOW_TRUST = 0.75
+
+
+class VersionSummary(NamedTuple):
+    """One point of the consortium's history. The fields are those of its header."""
+
+    version: int
+    origin: VersionOrigin
+    committed_at: float
+    contributor_count: int
+    flagged_count: int
+    validation: ValidationMetrics
+
+
+@dataclass(frozen=True)
+class BankSummary:
+    """One bank, and its latest known contribution, which `version` counted."""
+
+    client_id: ClientId
+    account_count: int
+    version: int | None
+    entry: Contributor | None
+    state: BankState
+
+    @property
+    def style(self) -> str:
+        """The CSS class of the badge of `state`."""
+        return self.state if self.state in ("revoked", "flagged", "healthy") else "warning"
+
+
+def find_stale_feeds(detector_state: bytes) -> set[ClientId]:
+    """Return the banks whose feed is older than their usual pauses explain."""
+    banks = decode_state(detector_state).banks
+    return {client_id for client_id, bank in banks.items() if "feed_age" in bank.accumulators}
+
+
+def classify_entry(entry: Contributor, stale_feeds: Container[ClientId]) -> BankState:
+    """Return the state of a bank that takes part in the rounds."""
+    if entry.flagged:
+        return "flagged"
+    if entry.trust >= _LOW_TRUST:
+        return "healthy"
+    return "stale feed" if entry.client_id in stale_feeds else "low trust"
