@@ -37,7 +37,8 @@ def format_status(status: "ClusterStatus") -> str:
     auprc = "" if head.validation.auprc is None else f", AUPRC {head.validation.auprc:.3f}"
     banks = [client for client in status.clients if not client.revoked]
     flagged = [
-        f"{bank.client_id} (trust {bank.trust:.2g})"
+        bank.client_id
+        + (" (inactive)" if bank.trust is None else f" (trust {bank.trust:.2g})")
         + (f": {bank.diagnosis.kind}" if bank.diagnosis else "")
         for bank in banks
         if bank.flagged
@@ -71,6 +72,12 @@ def format_status(status: "ClusterStatus") -> str:
             health = f"SLOW ({replica.slow_cause}): the other replicas serve its banks"
         release = f", release {replica.release}" if replica.release else ""
         rows.append(("Replica", f"{replica.name} {replica.url} {health}{release}"))
+    if sizes := [
+        f"{bank.client_id} (about {bank.reported_account_count:,}, not {bank.account_count:,})"
+        for bank in banks
+        if bank.has_other_size
+    ]:
+        rows.insert(0, ("WARNING", f"check the enrolled --account-count of {_format_banks(sizes)}"))
     if status.duplicate_clients:
         names = _format_banks(status.duplicate_clients)
         rows.insert(0, ("WARNING", f"more than one client uses the kit of {names}"))

@@ -164,6 +164,7 @@ class Replica:
                 diagnosis=entry.diagnosis if entry else None,
                 release=(entry.release or FIRST_RELEASE) if entry else None,
                 monitoring_limit=entry.monitoring_limit if entry else None,
+                reported_account_count=entry.reported_account_count if entry else None,
             )
             for client_id, enrollment in sorted(state.enrollments.items())
             for entry in [self.chain.entries.get(client_id)]

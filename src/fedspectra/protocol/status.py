@@ -57,6 +57,14 @@ class ClientStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     release: str | None = None
     monitoring_limit: str | None = None
     """Why only some of the statistics judge the bank."""
+    reported_account_count: int | None = None
+
+    @property
+    def has_other_size(self) -> bool:
+        """Whether the bank reports more than twice, or less than half, its enrolled accounts."""
+        return (
+            not 0.5 <= (self.reported_account_count or self.account_count) / self.account_count <= 2
+        )
 
 
 class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):

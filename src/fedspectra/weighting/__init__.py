@@ -4,7 +4,6 @@ from fedspectra.detection.encoding import create_initial_state
 from fedspectra.weighting.weights import (
     RoundWeigher,
     RoundWeights,
-    describe_baselines,
     weigh_round,
 )
 
@@ -12,6 +11,5 @@ __all__ = [
     "RoundWeigher",
     "RoundWeights",
     "create_initial_state",
-    "describe_baselines",
     "weigh_round",
 ]

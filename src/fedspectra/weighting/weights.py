@@ -10,11 +10,9 @@ import msgspec
 from fedspectra.detection.detector import Decision, Detector
 from fedspectra.detection.encoding import decode_state, encode_state
 from fedspectra.detection.state import BankState
-from fedspectra.detection.window.detector import WindowDetector
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.signature import Signature
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.limits import compute_clip_bound, compute_sizes
 
@@ -159,13 +157,6 @@ def weigh_round(
     """
     weigher = RoundWeigher(parent_state, policy, parent_version, revoked_clients)
     return weigher.weigh_contributions(contributions, accepted_baselines, absent_account_counts)
-
-
-def describe_baselines(state: bytes) -> dict[ClientId, Signature]:
-    """Return the statistics that each known bank's history predicts; empty without history."""
-    records = {client_id: bank.window for client_id, bank in decode_state(state).banks.items()}
-    detector = WindowDetector(records.values())
-    return {client_id: detector.predict_signature(each) for client_id, each in records.items()}
 
 
 def _compute_state(

@@ -61,7 +61,7 @@ async def test_refresh_updates_the_rows_and_keeps_what_the_user_did(tmp_path, ru
             assert page.locator("#banks").evaluate("table => table.parentNode.scrollLeft") > 0
             expect(page.get_by_role("spinbutton", name="Last version")).to_have_value("1")
             page.locator("#attention table").get_by_role("link", name="a").click()
-            expect(page.locator(".diagnosis")).to_contain_text("Duplicate fault from about 2027")
+            expect(page.locator(".diagnosis")).to_contain_text("duplicates of about 25%")
             expect(page.locator("svg[role=img]:visible")).to_have_count(4)
             expect(page.locator("main")).to_contain_text("in 2 of the 2 versions shown")
             page.go_back()

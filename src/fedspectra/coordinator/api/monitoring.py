@@ -33,7 +33,13 @@ async def get_status(context: ApiContext, request: Request) -> Response:
             status,
             replicas=tuple(replace(each, release=None) for each in status.replicas),
             clients=tuple(
-                replace(each, diagnosis=None, release=None, monitoring_limit=None)
+                replace(
+                    each,
+                    diagnosis=None,
+                    release=None,
+                    monitoring_limit=None,
+                    reported_account_count=None,
+                )
                 for each in status.clients
             ),
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import math
 from array import array
 from collections import deque
 from collections.abc import Sequence
@@ -39,11 +40,17 @@ class Entry(NamedTuple):
     diagnosis: Diagnosis | None
     release: str | None
     monitoring_limit: str | None
+    reported_account_count: int | None
 
 
 class _ManifestOutline(msgspec.Struct):
     policy: Policy
     contributors: list[msgspec.Raw]
+
+
+class _ScoreOutline(msgspec.Struct):
+    accounts: float | None = None
+    """The natural logarithm of the bank's number of accounts plus 1."""
 
 
 class _EntryOutline(msgspec.Struct):
@@ -53,6 +60,7 @@ class _EntryOutline(msgspec.Struct):
     flagged: bool
     trust: float
     diagnosis: Diagnosis | None
+    scores: _ScoreOutline
     evidence: dict[str, msgspec.Raw] = {}
     feed: FeedStatus | None = None
     release: str | None = None
@@ -225,5 +233,6 @@ class VersionChain:
                 outline.diagnosis,
                 outline.release,
                 find_monitoring_limit(outline.release, outline.evidence, outline.feed),
+                round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
             )
         return manifest.policy, entries

@@ -78,13 +78,6 @@ class WindowDetector:
         history = (self._remove_shift(record.latest),) if record.export_count else ()
         return replace(record, history=history, kind=None, previous_kind=None, is_accepted=True)
 
-    def predict_signature(self, record: WindowRecord) -> Signature:
-        """Return the statistics that the history of `record` predicts."""
-        values = (Windows([record]).baselines + self._reference.shift).ravel().tolist()
-        return {
-            name: each for name, each in zip(NAMES, values, strict=True) if not math.isnan(each)
-        }
-
     def _archive_windows(self, banks: Sequence[BankState]) -> None:
         """Test the latest windows of `banks` for the last time, now that the others' are known."""
         records = [bank.window for bank in banks]
