@@ -21,7 +21,9 @@ $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
 .venv/runtime.stamp: pyproject.toml requirements-dev.txt | $(BIN)/python
-	$(BIN)/pip install --quiet --constraint requirements-dev.txt --editable .
+	@echo "Installing fedspectra and its dependencies (once, about a minute)"
+	$(BIN)/pip install --progress-bar off --constraint requirements-dev.txt --editable .
+	@echo "Compiling the kernels (once, about a minute)"
 	$(BIN)/python -m fedspectra.simulation.prepare
 	touch $@
 
