@@ -12,6 +12,7 @@ from benchmarks.multi_site.history import WallClockHistory
 from benchmarks.multi_site.synthetic import STRAGGLER_SLOWDOWN, STRAGGLER_STRIDE
 from fedspectra.client.operator import OperatorClient
 from fedspectra.graph.compute import set_thread_count
+from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.simulation.cluster.worker import BankPlan, SimulatedClient
 from fedspectra.simulation.dataset import list_banks
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
@@ -24,7 +25,7 @@ def run_shard(directory: Path, dataset: Path, shard: int, shard_count: int, roun
     plans = [
         BankPlan(
             kit_directory=directory / "kits" / "banks" / bank_id,
-            snapshots=snapshots,
+            feed=Feed(snapshots, None, directory / "kits" / "banks" / bank_id / "parts"),
             round_count=rounds,
             repair=True,
             slowdown=1.0 if index % STRAGGLER_STRIDE else STRAGGLER_SLOWDOWN,

@@ -14,6 +14,8 @@ from typing import cast
 import aiohttp
 from aiohttp.connector import Connection
 
+_CONNECT_FACTOR = 2
+"""Connecting takes several round trips, and an abandoned handshake adds to a replica's load."""
 _RECHECK_DELAY = 0.05
 _CURRENT_TIMER: ContextVar["InactivityTimer"] = ContextVar("inactivity_timer")
 
@@ -21,8 +23,8 @@ _CURRENT_TIMER: ContextVar["InactivityTimer"] = ContextVar("inactivity_timer")
 class InactivityTimer:
     """Expires `deadline` when the request in its block receives nothing for `timeout` seconds.
 
-    The session's `response_class` must be `TimedResponse`. Connecting counts as inactivity. If the
-    block fails, its connection is aborted, so that it does not go on sending the request.
+    The session's `response_class` must be `TimedResponse`. Connecting may take twice as long. If
+    the block fails, its connection is aborted, so that it does not go on sending the request.
     """
 
     def __init__(self, deadline: asyncio.Timeout, timeout: float) -> None:
@@ -32,7 +34,7 @@ class InactivityTimer:
 
     def __enter__(self) -> None:
         self._token = _CURRENT_TIMER.set(self)
-        self._schedule_check(self._timeout, is_recheck=False)
+        self._schedule_check(_CONNECT_FACTOR * self._timeout, is_recheck=False)
 
     def __exit__(self, error_type: object, *_: object) -> None:
         self._handle.cancel()
