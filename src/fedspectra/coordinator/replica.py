@@ -191,7 +191,7 @@ class Replica:
         return LoadReport(
             loop_lag=self.load.get_loop_lag(),
             peak_delays=self.load.slowness.get_peak_delays(),
-            download_wait=self.load.downloads.get_recent_wait(),
+            download_time=self.load.estimate_download_time(),
             upload_rate=self.load.uploads.rate,
             queued_upload_bytes=self.load.uploads.queued_bytes,
             has_slow_disk=self.load.slowness.has_slow_disk,
@@ -221,6 +221,7 @@ class Replica:
             await _retry_until_done(
                 "loading a version", lambda: self.chain.advance(self.state.head)
             )
+            self.load.set_round_size(len(self.state.account_counts), len(self.chain.latest.model))
             await self.metadata.changed.wait_until(
                 lambda: self.state.version > self.chain.versions[-1]
             )

@@ -11,11 +11,11 @@ from tests.polling import wait_until
 HEALTHY_DELAYS = {"network": 0.05, "bandwidth": 0.0, "disk": 0.0, "CPU": 0.0}
 
 
-def create_report(slow_cause=None, download_wait=0.0, **delays):
+def create_report(slow_cause=None, download_time=0.0, **delays):
     return LoadReport(
         loop_lag=0.0,
         peak_delays=HEALTHY_DELAYS | delays,
-        download_wait=download_wait,
+        download_time=download_time,
         upload_rate=1e6,
         queued_upload_bytes=0,
         has_slow_disk=False,
@@ -46,7 +46,7 @@ def test_only_a_lasting_delay_makes_a_replica_slow(name):
     [
         [create_report(disk=3.0), create_report()],
         [create_report("network"), create_report()],
-        [create_report(download_wait=10.0)] * 2,
+        [create_report(download_time=10.0)] * 2,
         [None, None],
     ],
 )

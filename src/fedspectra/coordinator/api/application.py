@@ -69,11 +69,8 @@ class Application:
             response = create_error_response(RejectedError("invalid", str(error)))
         except (StorageError, UnavailableError) as error:
             response = create_error_response(RejectedError("unavailable", str(error)))
-        if request.identity.role == "bank" and self._replica.is_caught_up:
-            timeout = self._replica.load.get_inactivity_timeout(
-                len(self._replica.state.enrollments)
-            )
-            response.headers[TIMEOUT_HEADER] = f"{timeout:.3g}"
+        if request.identity.role == "bank":
+            response.headers[TIMEOUT_HEADER] = f"{self._replica.load.get_inactivity_timeout():.3g}"
         self._context.response_counts[response.status] += 1
         return response
 

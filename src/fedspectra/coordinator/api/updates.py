@@ -40,6 +40,7 @@ async def post_update(context: ApiContext, request: Request) -> Response:
     max_bytes = _get_max_length(context)
     request.check_length(max_bytes)
     replica.load.uploads.record_transfer(length)
+    replica.load.downloads.yield_to_transfer(length)  # Its copy leaves with the downloads.
     await check_known_version(replica, request)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):

@@ -38,8 +38,8 @@ class LoadReport(Message, frozen=True, kw_only=True):
     loop_lag: float
     peak_delays: dict[str, float]
     """The recent maximum of each delay that `SlownessTracker` compares."""
-    download_wait: float
-    """How long its banks waited for their latest downloads."""
+    download_time: float
+    """How long its link needs for a round's downloads, or 0 if it has never been full."""
     upload_rate: float
     queued_upload_bytes: int
     has_slow_disk: bool

@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 _LAG_SAMPLE_COUNT = 6
 _IDLE_PERIOD = 1.0
-_STALL_MEMORY = 10.0
+_STALL_MEMORY = 3.0
 _INTERIM_REPLY_BYTES = 150
 _INTERIM_REPLY_SHARE = 0.04
 _UNPACED_RATE = 50e6
@@ -40,7 +40,7 @@ class LoadMonitor:
         """When a file last moved to or from a peer, on the clock of `time.monotonic`."""
         self._pools = pools
         self._is_aggregator = False
-        self._stalled_at = -math.inf
+        self._bank_count = self._download_bytes = 0.0
         self._get_disk_delay = get_disk_delay
         self._sampled_at = time.monotonic()
         self._cpu_time = time.process_time()
@@ -55,10 +55,19 @@ class LoadMonitor:
         """Return whether admission and compression are worth their round trip and CPU time."""
         return bool(self.links) and min(self.uploads.rate, self.downloads.rate) < _UNPACED_RATE
 
-    def get_inactivity_timeout(self, bank_count: int) -> float:
-        """Return the timeout at which interim replies to `bank_count` banks fill 4% of the link."""
+    def set_round_size(self, bank_count: int, model_bytes: int) -> None:
+        """Note the size of the consortium and of its model."""
+        self._bank_count = bank_count / (len(self.links) + 1)
+        self._download_bytes = self._bank_count * model_bytes
+
+    def estimate_download_time(self) -> float:
+        """Return the seconds that a round's downloads take, or 0 if the link was never full."""
+        return self._download_bytes / self.downloads.rate if self.downloads.was_lowered() else 0.0
+
+    def get_inactivity_timeout(self) -> float:
+        """Return the timeout at which the interim replies to the banks fill 4% of the link."""
         rates = [each.rate for each in (self.uploads, self.downloads) if each.was_lowered()]
-        byte_count = _INTERIM_REPLY_BYTES * bank_count / (len(self.links) + 1)
+        byte_count = _INTERIM_REPLY_BYTES * self._bank_count
         interval = byte_count / (_INTERIM_REPLY_SHARE * min(rates, default=math.inf))
         return max(INACTIVITY_TIMEOUT * interval / PROGRESS_INTERVAL, INACTIVITY_TIMEOUT)
 
@@ -101,14 +110,14 @@ class LoadMonitor:
     def _adjust_rates(self, aggregator_link: PeerLink | None) -> None:
         # This replica's own link is at fault if the paths to all of its live peers are slow.
         own_links, now = [link for link in self.links.values() if link.report], time.monotonic()
-        self._share_upload_rate(aggregator_link, now - self._stalled_at < _STALL_MEMORY)
+        self._share_upload_rate(aggregator_link, now - self.downloads.restarted_at < _STALL_MEMORY)
         is_stalled = bool(own_links) and all(link.is_stalled() for link in own_links)
         upload_links = [aggregator_link] if aggregator_link else own_links
         for pacer, links in ((self.uploads, upload_links), (self.downloads, own_links)):
             is_slow = bool(links) and all(each.is_congested or each.is_overdue() for each in links)
             is_congested = is_slow and any(each.is_congested for each in links)
             if is_stalled:
-                self._stalled_at, is_slow, is_congested = now, True, False
+                is_slow = is_congested = True
                 pacer.restart()
             pacer.adjust_rate(SAMPLE_INTERVAL, is_slow, is_congested)
 
@@ -117,7 +126,7 @@ class LoadMonitor:
         uploads = self.uploads
         if aggregator_link and (report := aggregator_link.report):
             uploads.rate = min(uploads.rate if has_stalled else math.inf, report.upload_rate)
-        elif not (aggregator_link or self._is_aggregator or has_stalled):
+        elif not (aggregator_link or self._is_aggregator):
             uploads.rate = self.downloads.rate
         self._is_aggregator = aggregator_link is None
         reports = (link.report for link in self.links.values() if not link.is_silent())
@@ -125,12 +134,13 @@ class LoadMonitor:
 
     def _compare_delays(self) -> None:
         links, previous_cause = self.links.values(), self.slowness.cause
-        upload_wait = self.uploads.estimate_wait() if self._is_aggregator else 0.0
+        pacers = [self.downloads, self.uploads] if self._is_aggregator else [self.downloads]
+        rate = min((each.rate for each in pacers if each.is_limited()), default=math.inf)
         delays = {
             "network": min(
                 (each.estimate_round_trip() for each in links if each.report), default=0
             ),
-            "bandwidth": max(self.downloads.estimate_wait(), upload_wait / (len(links) + 1)),
+            "bandwidth": self._download_bytes / rate,
             "disk": self._get_disk_delay(),
             # Without the longest wait, a single pause of the process does not count.
             "CPU": sum(self._cpu_waits) - max(self._cpu_waits),

@@ -22,9 +22,13 @@ _TRANSFER_PERIOD = 0.15
 _MIN_EVIDENCE_PERIOD = 0.7
 _MAX_EVIDENCE_BYTES = 4e6
 """Congestion lowers the rate only after 0.7 s' worth of bytes, or after this many."""
+_MIN_EVIDENCE_COUNT = 5
 _MAX_DECAY_RATE = 4.0
 _LIMITED_PERIOD = 2.0
-_RECENT_TRANSFER_COUNT = 50
+_MIN_UTILIZATION = 0.3
+_RESTART_RATE = 2e6
+_MAX_GRADUAL_RATE = 16e6
+"""From a higher rate, a gradual decrease would take longer than a round's transfers."""
 _GROWTH_ACCELERATION = 0.06
 _MAX_GROWTH_RATE = 1.5
 """Growth and decay are changes in the logarithm of the rate per second."""
@@ -46,13 +50,13 @@ class Pacer:
         self._history: deque[tuple[float, int]] = deque()
         self._is_paused = False
         self._lowered_at = -math.inf
-        self._waits: deque[float] = deque(maxlen=_RECENT_TRANSFER_COUNT)
+        self.restarted_at = -math.inf
 
     def restart(self) -> None:
-        """Search for the rate from below, as at the start, unless it is that low already."""
-        if self.rate > 2 * _INITIAL_RATE:
-            self.rate, self._growth_rate = _INITIAL_RATE, _MAX_GROWTH_RATE
-            self._lowered_at = time.monotonic()
+        """Search for the rate from below, as at the start, if it is far too high."""
+        if self.rate > _MAX_GRADUAL_RATE:
+            self.rate, self._growth_rate = _RESTART_RATE, _MAX_GROWTH_RATE
+            self._lowered_at = self.restarted_at = time.monotonic()
             self._history.clear()
 
     def was_lowered(self) -> bool:
@@ -63,26 +67,25 @@ class Pacer:
         """Return whether no transfer has started recently."""
         return not self._history or self._history[-1][0] < time.monotonic() - _IDLE_PERIOD
 
-    def estimate_wait(self) -> float:
-        """Return the seconds that a new transfer would wait, or 0 without recent congestion."""
-        is_limited = time.monotonic() - self._lowered_at < _LIMITED_PERIOD
-        return (self.queued_bytes + self.peer_queued_bytes) / self.rate if is_limited else 0.0
+    def is_limited(self) -> bool:
+        """Return whether congestion has lowered `rate` within the last 2 s."""
+        return time.monotonic() - self._lowered_at < _LIMITED_PERIOD
 
-    def get_recent_wait(self) -> float:
-        """Return the longest wait of the latest transfers, however long ago they were."""
-        return max(self._waits, default=0.0)
+    def yield_to_transfer(self, byte_count: int) -> None:
+        """Delay the queue by a transfer that shares the link, and does not wait."""
+        if self.queued_bytes:
+            self._credit -= byte_count
+            self.record_transfer(byte_count)
 
     async def admit_transfer(self, byte_count: int) -> None:
         """Return, in arrival order, when a transfer of `byte_count` bytes may start."""
         self.queued_bytes += byte_count
-        queued_at = time.monotonic()
         try:
             async with self._lock:
                 while (delay := self._add_credit()) > 0:
                     self._has_waited = True
                     await asyncio.sleep(min(delay, _BURST_PERIOD))
                 self._credit -= byte_count
-                self._waits.append(time.monotonic() - queued_at)
         finally:
             self.queued_bytes -= byte_count
 
@@ -98,8 +101,10 @@ class Pacer:
         An overdue probe only pauses the queue. A congested link also lowers the rate, to the rate
         that would have spread the latest transfers until now.
         """
-        now, has_waited = time.monotonic(), self._has_waited or self.peer_queued_bytes > 0
-        self._has_waited = False
+        now, has_waited, self._has_waited = time.monotonic(), self._has_waited, False
+        if self.peer_queued_bytes:  # They may wait for their own link, and not for this rate.
+            recent_bytes = sum(size for at, size in self._history if at > now - _IDLE_PERIOD)
+            has_waited = recent_bytes > _MIN_UTILIZATION * self.rate * _IDLE_PERIOD
         self._is_paused = is_overdue or is_congested
         if not self._is_paused:
             while self._history and self._history[0][0] < now - _HISTORY_PERIOD:
@@ -121,7 +126,7 @@ class Pacer:
         if throughput:
             rate = max(min(rate, throughput), rate * math.exp(-_MAX_DECAY_RATE * interval))
             self._lowered_at = now
-        if throughput or has_waited:
+        if throughput or (has_waited and len(self._history) > _MIN_EVIDENCE_COUNT):
             # The rate went on growing while the congestion was not yet visible.
             self._growth_rate /= 2
             rate *= math.exp(-self._growth_rate * _FEEDBACK_DELAY)

@@ -9,9 +9,9 @@ from fedspectra.coordinator.load.links import LoadReport
 
 SAMPLE_INTERVAL = 0.05
 
-_TOLERANCES = {"network": 0.1, "bandwidth": 1.5, "disk": 0.25, "CPU": 0.05}
+_TOLERANCES = {"network": 0.1, "bandwidth": 2.0, "disk": 0.25, "CPU": 0.05}
 """Seconds by which each delay may exceed twice that of the peers."""
-_HEALTHY_DOWNLOAD_WAIT = 1.0
+_HEALTHY_DOWNLOAD_TIME = 0.7
 _RECENT_SAMPLE_COUNT = 20
 _PEAK_SAMPLE_COUNT = 100
 _HOLD_PERIODS = (15.0, 120.0, 1200.0)
@@ -75,10 +75,10 @@ class SlownessTracker:
     def _find_cause(self, reports: Sequence[LoadReport]) -> str | None:
         """Return a delay that was too long for half of the last second."""
         # Peers whose own links are full would not serve this replica's banks any sooner.
-        peer_wait = statistics.median_high(each.download_wait for each in reports)
-        excess_wait = max(peer_wait - _HEALTHY_DOWNLOAD_WAIT, 0.0)
+        peer_time = statistics.median_high(each.download_time for each in reports)
+        excess_time = max(peer_time - _HEALTHY_DOWNLOAD_TIME, 0.0)
         for name, tolerance in _TOLERANCES.items():
             peer_delay = statistics.median_high(each.peak_delays.get(name, 0.0) for each in reports)
-            if self._get_recent_delay(name) > 2 * peer_delay + tolerance + 2 * excess_wait:
+            if self._get_recent_delay(name) > 2 * peer_delay + tolerance + 2 * excess_time:
                 return name
         return None
