@@ -50,13 +50,7 @@ def list_reconciled_banks():
         yield {}, [each[client_id] for each in entries], counts
 
 
-@pytest.fixture(
-    scope="module",
-    params=[
-        list_stream_banks,
-        pytest.param(list_reconciled_banks, marks=pytest.mark.xfail(reason="errors in every slot")),
-    ],
-)
+@pytest.fixture(scope="module", params=[list_stream_banks, list_reconciled_banks])
 def rounds(request):
     """One row per bank and round. An omitted number has its last published value."""
     rows = []

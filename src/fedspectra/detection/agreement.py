@@ -1,12 +1,11 @@
 """What agreement with its counterparties means for a bank's other statistics."""
 
-from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE
+from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE, MAX_AGREEMENT_ERROR
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE, Interval
 
-MAX_STANDARD_ERROR = 0.25
 MAX_DEVIATION = 2.0
 MAX_TOTAL = 4.0
 AGREEMENT_SECONDS = 6 * SLOT_SECONDS
@@ -20,7 +19,7 @@ def record_agreement(bank: BankState, interval: Interval) -> None:
     score = interval.scores.get("missing_rows")
     if max(totals, default=0.0) >= MAX_TOTAL:
         bank.agrees_until = None
-    elif score and score.standard_error <= MAX_STANDARD_ERROR and score.deviation < MAX_DEVIATION:
+    elif score and score.standard_error <= MAX_AGREEMENT_ERROR and score.deviation < MAX_DEVIATION:
         bank.agrees_until = (interval.end_time or 0) + AGREEMENT_SECONDS
 
 

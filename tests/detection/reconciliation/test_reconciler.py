@@ -89,13 +89,3 @@ def test_arbitrary_totals_of_one_bank_neither_fail_a_round_nor_flag_another(seed
 
     network.create_totals = create_corrupt_totals
     assert Rounds(network).run_steps().incidents.keys() <= {"b00"}
-
-
-def test_healthy_scores_have_coarse_errors_and_hardly_any_rate():
-    rounds, scores = Rounds(Network(range(1, 13))).run_steps([0]), []
-    for step in range(1, 30):
-        for entry in rounds.run_steps([step]).entries.values():
-            scores += entry.evidence[SLOT_SOURCE].intervals[-1].scores.values()
-            assert entry.counterparty_counts is None
-    assert all(np.log2(score.standard_error).is_integer() for score in scores)
-    assert np.mean([score.rate > 0 for score in scores]) < 0.002

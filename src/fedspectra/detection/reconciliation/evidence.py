@@ -10,13 +10,25 @@ from fedspectra.detection.reconciliation import daily_rounds, slots
 from fedspectra.detection.reconciliation.effects import convert_to_rate
 from fedspectra.detection.reconciliation.reports import Report, select_channel
 from fedspectra.detection.reconciliation.routing import score_routing
-from fedspectra.detection.reconciliation.slot_scores import score_counts
-from fedspectra.detection.reconciliation.state import Floats, Integers, PairState
-from fedspectra.detection.reconciliation.statistics import DAILY_DRIFT, MAX_DEVIATION
+from fedspectra.detection.reconciliation.slot_scores import RowScores, score_counts
+from fedspectra.detection.reconciliation.state import (
+    SLOT_RING_LENGTH,
+    Floats,
+    Integers,
+    Mask,
+    PairState,
+)
+from fedspectra.detection.reconciliation.statistics import (
+    DAILY_DRIFT,
+    MAX_AGREEMENT_ERROR,
+    MAX_DEVIATION,
+)
 from fedspectra.protocol.evidence import SLOT_SECONDS, Interval, Score
 from fedspectra.protocol.totals import DAY_SECONDS, decode_counts
 
 MIN_DEVIATION = -3.0
+SUSPECT_DEVIATION = 3.0
+SUSPECT_SLOTS = 10
 DEVIATIONS_PER_LEVEL = 12.0
 """With this slope, a daily alarm opens at a level of 1 and closes at 0.8."""
 
@@ -66,7 +78,11 @@ def score_slots(
     estimate = slots.estimate_rows(state, rows)
     scores = score_counts(state, rows, estimate, late_shares)
     scores["misrouted_rows"] = score_routing(state, rows, estimate, previous)
-    values = {name: np.column_stack(each).tolist() for name, each in scores.items()}
+    is_suspected = _find_suspects(state, due.banks, scores["missing_rows"].standard_errors)
+    values = {
+        name: np.column_stack(_withhold_precision(name, each, is_suspected)).tolist()
+        for name, each in scores.items()
+    }
     start_times = (due.slots + state.clock_offsets[due.banks]) * SLOT_SECONDS
     intervals: dict[int, list[Interval]] = {}
     for row, (bank, time) in enumerate(zip(due.banks.tolist(), start_times.tolist(), strict=True)):
@@ -76,7 +92,7 @@ def score_slots(
             start_time=time,
             end_time=time + SLOT_SECONDS,
             scores={
-                name: _create_score(bool(state.is_flagged[bank]), *each[row])
+                name: _create_score(*each[row])
                 for name, each in values.items()
                 if math.isfinite(sum(each[row]))
             },
@@ -95,7 +111,11 @@ def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[In
             "extra_daily_rows": (fault.level * (effect > 0), effect),
         }
         scores = {
-            name: _create_score(False, DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, size)
+            name: _create_score(
+                DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (level - 1),
+                0.0,
+                size * (level > daily_rounds.CLOSING_LEVEL),
+            )
             for name, (level, size) in levels.items()
         }
         # Without an end time, a corrected export of the same days counts too.
@@ -109,11 +129,32 @@ def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[In
     return intervals
 
 
-def _create_score(
-    is_flagged: bool, deviation: float, standard_error: float, effect: float
-) -> Score:
-    """Return a rounded score. A healthy one has no rate, which would show the row count."""
-    rate = convert_to_rate(effect) if deviation > (0 if is_flagged else 3) else 0.0
+def _withhold_precision(name: str, scores: RowScores, is_suspected: Mask) -> RowScores:
+    """Return `scores` without the errors and effects of healthy rows, which show the row count.
+
+    Agreement needs to know only whether `missing_rows` is too imprecise for it.
+    """
+    deviations, errors, effects = scores
+    is_shown = is_suspected | (deviations >= SUSPECT_DEVIATION)
+    is_imprecise = (errors > MAX_AGREEMENT_ERROR) & (name == "missing_rows")
+    return RowScores(
+        deviations,
+        np.where(is_shown, errors, is_imprecise),
+        effects * (is_shown & (deviations > 0)),
+    )
+
+
+def _find_suspects(state: PairState, banks: Integers, errors: Floats) -> Mask:
+    """Return which of `banks` are flagged, or have a lasting effect that is large for `errors`."""
+    periods = np.arange(state.current_slot - SUSPECT_SLOTS, state.current_slot) % SLOT_RING_LENGTH
+    effects = (state.slot_effects * state.slots.is_reported[:, None])[periods][:, :, banks]
+    sums = (effects / errors).clip(-4, 4).sum(axis=0) / (2 * SUSPECT_SLOTS) ** 0.5
+    return np.asarray(state.is_flagged[banks] | (np.hypot(*sums) > SUSPECT_DEVIATION + 1))
+
+
+def _create_score(deviation: float, standard_error: float, effect: float) -> Score:
+    """Return a rounded score."""
+    rate = convert_to_rate(effect)
     return Score(
         round(min(max(deviation, MIN_DEVIATION), MAX_DEVIATION), 1),
         standard_error,

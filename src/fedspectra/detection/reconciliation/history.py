@@ -40,6 +40,24 @@ def needs_history(state: PairState, report: Report | None, totals: ControlTotals
     return bool(abs(state.current_slot - state.learned_slots[report.bank]) >= MAX_BASELINE_AGE)
 
 
+def record_channels(state: PairState, reports: Sequence[Report]) -> bool:
+    """Note which banks name the instant channel. Return whether any changed."""
+    previous = state.has_channel.copy()
+    for report in reports:
+        if counts := report.half_hours:
+            instant_count = (
+                0 if counts.instant is None else np.nansum(decode_counts(counts.instant))
+            )
+            row_count = np.nansum(decode_counts(counts.all_channels))
+            state.has_channel[report.bank] = instant_count > MIN_INSTANT_SHARE * row_count
+    changed_banks = np.flatnonzero(previous != state.has_channel)
+    for bank in changed_banks[state.reported_slots[changed_banks] > 0].tolist():
+        state.slots.clear_bank(bank)
+        state.slots.counts[:, :, :, bank] = np.nan
+        state.clear_baseline(bank)
+    return len(changed_banks) > 0
+
+
 def collect_half_hours(state: PairState, reports: Sequence[Report]) -> bool:
     """Store the half hours of `reports`, and learn from them. Return whether a baseline changed."""
     state.collection_age += 1
@@ -77,17 +95,8 @@ def collect_half_hours(state: PairState, reports: Sequence[Report]) -> bool:
 def _store_half_hours(state: PairState, ring: Ring, bank: int, counts: Counts) -> None:
     periods = counts.periods - state.clock_offsets[bank] // OFFSET_STEP
     ring.store_counts(bank, periods, counts.all_channels)
-    has_channel = False
     if counts.instant is not None:
         if state.instant_half_hours is None:
             state.instant_half_hours = Ring.create(HALF_HOUR_COUNT, len(state.member_keys))
             state.instant_half_hours.periods = ring.periods
         state.instant_half_hours.store_counts(bank, periods, counts.instant)
-        instant_count, row_count = (
-            np.nansum(decode_counts(each)) for each in (counts.instant, counts.all_channels)
-        )
-        has_channel = bool(instant_count > MIN_INSTANT_SHARE * row_count)
-    if has_channel != state.has_channel[bank]:
-        state.has_channel[bank] = has_channel
-        state.slots.counts[:, bank] = state.slots.counts[:, :, :, bank] = np.nan
-        state.clear_baseline(bank)

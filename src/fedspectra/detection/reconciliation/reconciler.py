@@ -12,7 +12,11 @@ from fedspectra.detection.reconciliation.disagreements import (
     update_disagreements,
 )
 from fedspectra.detection.reconciliation.evidence import score_days, score_slots, select_due_rows
-from fedspectra.detection.reconciliation.history import collect_half_hours, needs_history
+from fedspectra.detection.reconciliation.history import (
+    collect_half_hours,
+    needs_history,
+    record_channels,
+)
 from fedspectra.detection.reconciliation.reports import BankTotals, Report, decode_report
 from fedspectra.detection.reconciliation.state import PairState, create_state, reindex_state
 from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE, SLOT_SOURCE
@@ -90,6 +94,7 @@ class Reconciler:
             if client_id in round_input.accepted_baselines:
                 state.accept_bank(bank)
                 is_changed = True
+        is_changed |= record_channels(state, reports)
         banks, new_slots = references.store_slots(state, reports)
         daily_rounds.store_days(state, reports)
         state.flagged_slots[state.is_flagged] = state.current_slot

@@ -16,6 +16,9 @@ SHARED_TOLERANCE = 0.015
 """Per unit of dispersion."""
 ONE_SIDED_TOLERANCE = 0.5
 """Per unit of normal mismatch. A change in a bank's mix of rails moves one direction this much."""
+DEFERRAL_TOLERANCE = 0.12
+"""Per unit of normal mismatch. Debits exceed credits while a rail is closed for the night."""
+REVERSAL_SHARE = 0.01
 FOREIGN_TOLERANCE = 1.5
 MAX_DISPERSION = 1.5
 """Above this, the two banks' booking times are unrelated, and only whole days are compared."""
@@ -50,6 +53,9 @@ def score_counts(
     missing_tolerances += late_shares[:, None] + _estimate_foreign_excess(
         state, rows, mirror_shares
     )
+    # Some payers book a rejected payment's reversal as a credit from this bank.
+    inbound_surges = mirror_shares[:, CREDIT] / (mirror_shares[:, DEBIT] + 1e-9)
+    missing_tolerances[:, DEBIT] += REVERSAL_SHARE * (inbound_surges.clip(1.5, 20) - 1.5)
     shared_errors = coarsen_errors(np.hypot(*errors.T) / 2)
 
     def standardize(values: Floats, tolerances: Floats) -> Floats:
@@ -122,6 +128,7 @@ def _compute_tolerances(state: PairState, rows: Rows) -> tuple[Floats, Floats, F
     mix = ONE_SIDED_TOLERANCE * (
         mismatches[:, None] + slots.compute_burst_shares(state, rows)[:, ::-1]
     )
+    extra[:, DEBIT] += DEFERRAL_TOLERANCE * mismatches
     return missing + peer_effects.clip(min=0), mix, extra - peer_effects.clip(max=0)
 
 

@@ -9,6 +9,8 @@ DAILY_SOURCE = "daily_reconciliation"
 RECONCILIATION_SOURCES = (SLOT_SOURCE, DAILY_SOURCE)
 MAX_DEVIATION = 9.0
 DAILY_DRIFT = 4.0
+MAX_AGREEMENT_ERROR = 0.25
+"""A `missing_rows` score with a larger standard error confirms no change of volume."""
 
 _MISSING_ADVICE = (
     "Run `fedspectra disagreements` for the counterparties and hours, and look for a lost shard, "
