@@ -80,9 +80,6 @@ def create_case(snapshots, seed, bank_index):
     ]
     count = len(snapshots)
     start = 0 if timing in ("from_start", "fixed") else int(rng.integers(1, max(count - 2, 2)))
-    if timing != "ramp" and any(snapshot.is_append for snapshot in snapshots):
-        # Appended rows stay in the graph, so the fault cannot end.
-        timing = "later" if start else "from_start"
     indices = {
         "fixed": range(count // 2),
         "recovering": range(start, start + 1),

@@ -24,7 +24,6 @@ from fedspectra.simulation.generation import GenerationSettings, generate_consor
 
 FAMILIES = {
     "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
-    "held_out_appends": [("held_out", "append")],
     "windows": [
         ("product", "sliding"),
         ("contacts", "disjoint"),
@@ -34,12 +33,11 @@ FAMILIES = {
         ("segments", "disjoint"),
         ("economy", "sliding"),
     ],
-    "appends": [("product", "append"), ("segments", "append"), ("economy", "append")],
     "public": [("public", name) for name in PUBLIC_GRAPHS],
 }
 SMALL_BANK_COUNT = 10
 SNAPSHOT_COUNT = 6
-PRODUCT_STEPS = {"sliding": 0.25, "disjoint": 1.0, "append": 0.1}
+PRODUCT_STEPS = {"sliding": 0.25, "disjoint": 1.0}
 
 
 @dataclass(frozen=True)
@@ -82,7 +80,6 @@ def list_jobs(source, bank_count, data_directory, has_updates):
             size_ratio=10,
             snapshot_count=SNAPSHOT_COUNT,
             step_share=PRODUCT_STEPS[source.mode],
-            append=source.mode == "append",
             columns=None,
             faults=FaultSettings(corrupted_share=0),
             seed=source.seed,

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tests.faults.checker.record import Record
+from tests.faults.checker.released import convert_released_scores
 from tests.faults.history import EnrollmentChange
 
 QUORUM_PERCENT = 60
@@ -49,7 +50,8 @@ def check_quorum(record: Record) -> Iterator[str]:
             counts = enrollments.get_possible_counts(entry["client_id"], sent_at, latest_seal)
             if entry["account_count"] not in counts - {0}:
                 yield f"{entry['update_id']} has {entry['account_count']} accounts, not {counts}"
-            yield from _check_scores(entry, record.read_payload(entry["update_digest"]).metadata)
+            metadata = record.read_payload(entry["update_digest"]).metadata
+            yield from _check_scores(entry, metadata, manifest.get("weighting_rules", 1))
         totals = {reported}
         for client in enrollments.changes.keys() - {entry["client_id"] for entry in entries}:
             counts = enrollments.get_possible_counts(client, earliest_seal, latest_seal)
@@ -58,7 +60,7 @@ def check_quorum(record: Record) -> Iterator[str]:
             yield f"version {version} has {enrolled} enrolled accounts, expected one of {totals}"
 
 
-def _check_scores(entry: dict, metadata: dict) -> Iterator[str]:
+def _check_scores(entry: dict, metadata: dict, rules: int) -> Iterator[str]:
     report = metadata["report"]
     if report["graph_version"] != metadata["graph_version"]:
         yield (
@@ -67,6 +69,14 @@ def _check_scores(entry: dict, metadata: dict) -> Iterator[str]:
         )
     sent = {"repaired_scores": None, **report, **metadata}
     del sent["report"]
+    if rules > 1 and "volume" in report["scores"]:
+        for name in ("scores", "repaired_scores"):
+            sent[name] = sent[name] and convert_released_scores(sent[name])
+    # The replicas add the evidence of reconciliation.
+    evidence = entry.get("evidence", {}).items()
+    entry = entry | {
+        "evidence": {key: each for key, each in evidence if "reconciliation" not in key}
+    }
     for name, value in sent.items():
         if entry[name] != value:
             yield f"{entry['update_id']} sent {name} {value}, but {entry[name]} is published"
