@@ -7,6 +7,7 @@ client, fits, reports and compactions run beside the rounds. One `predict` start
 import argparse
 import json
 import statistics
+import sys
 import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -40,6 +41,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.repair.appends")
     parser.add_argument("--accounts", type=int, default=4_000_000)
     parser.add_argument("--appends", type=int, default=288)
+    parser.add_argument("--skip", type=int, default=0, help="appends that share one untimed round")
     parser.add_argument("--fault", choices=("duplicate", "phantom"), default="duplicate")
     parser.add_argument("--quick", action="store_true", help="200,000 accounts and 12 appends")
     parser.add_argument("--memory-gib", type=float, help="occupy all other memory")
@@ -54,19 +56,23 @@ def main() -> None:
             graph = ScoredGraphs(directory / "state").current.graph
             score_accounts(graph, _create_version(), directory / "state")
         else:
-            time_rounds(Dataset(directory, options.accounts), options.fault, options.appends)
+            time_rounds(
+                Dataset(directory, options.accounts), options.fault, options.appends, options.skip
+            )
         return
     limit_cores()
     run_measured("-m", "fedspectra.simulation.prepare")
     with tempfile.TemporaryDirectory() as name:
         Dataset(Path(name), options.accounts).write_window()
-        arguments = [f"--{key}={vars(options)[key]}" for key in ("accounts", "appends", "fault")]
+        arguments = [
+            f"--{key}={vars(options)[key]}" for key in ("accounts", "appends", "fault", "skip")
+        ]
         with limit_memory(options.memory_gib):
             result, last = run_measured("-m", __spec__.name, *arguments, "--child", "rounds", name)
     print(json.dumps(result["figures"] | {"peak_anonymous_gib": last["peak_anonymous_gib"]}))
 
 
-def time_rounds(dataset: Dataset, fault: str, append_count: int) -> None:
+def time_rounds(dataset: Dataset, fault: str, append_count: int, skipped_count: int) -> None:
     """Emit the times of `append_count` rounds. The bank is flagged after the first."""
     directory, case, version = dataset.directory, CASES[fault], _create_version()
     source = BankSource(accounts=directory / "accounts", transfers=directory / "transfers")
@@ -94,7 +100,11 @@ def time_rounds(dataset: Dataset, fault: str, append_count: int) -> None:
             rows.write_parquet(source.transfers / f"part-9{index:04}.parquet")
             for path in initial_parts[: index * len(initial_parts) // _PARTS_PER_WINDOW]:
                 path.unlink(missing_ok=True)
-            if index == append_count // 2:
+            if 0 < index <= skipped_count:
+                if index == skipped_count:
+                    graphs.ingest_snapshot(source, version)
+                continue
+            if index == (skipped_count + append_count) // 2:
                 start_step(
                     "predict", run_measured, "-m", __spec__.name, "--child", "predict", directory
                 )
@@ -105,6 +115,7 @@ def time_rounds(dataset: Dataset, fault: str, append_count: int) -> None:
             graphs.ingest_snapshot(source, version)
             create_update(graphs.pin_current(), version, "bank")
             seconds["alone" if is_alone else "beside_predict"].append(time.monotonic() - started_at)
+            print(f"append {index}: {time.monotonic() - started_at:.1f} s", file=sys.stderr)
             if index == 0:
                 onset = rows.select(pl.col("timestamp").min().dt.epoch("s")).item()
                 incident = Incident(**asdict(case.incident) | {"started_at": onset})

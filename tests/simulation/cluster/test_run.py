@@ -166,3 +166,32 @@ def test_each_append_gets_one_round_even_if_it_is_empty(dataset, output, start_c
     expected = [(version, bank, f"00{version}") for version in (1, 2, 3) for bank in BANK_IDS]
     assert decisions.select("version", "bank_id", "snapshot").rows() == expected
     assert "Incidents caught" in (output / "report.html").read_text()
+
+
+def test_bank_that_replays_its_parts_is_flagged_and_trains_on_its_repair(
+    tmp_path, output, start_command
+):
+    faults = FaultSettings(modes=("replayed_batch",), rates=(0.5,), timings=("later",))
+    settings = GenerationSettings(
+        bank_count=3,
+        size_ratio=1,
+        snapshot_count=10,
+        step_share=1 / 672,
+        min_account_count=10_000,
+        append=True,
+        faults=faults,
+    )
+    write_dataset(generate_consortium(settings), tmp_path / "dataset")
+
+    process = start_command("simulate", tmp_path / "dataset", "--output", output)
+    text = process.communicate()[0]
+
+    assert process.returncode == 0, text
+    entries = api.verify_manifest(output, 10).contributors
+    (entry,) = [each for each in entries if each.repaired_scores]
+    assert entry.flagged
+    assert entry.trust > 0.25
+    report = pl.read_parquet(output / "repairs" / f"{entry.client_id}.parquet")
+    parts = sorted(tmp_path.glob(f"dataset/banks/{entry.client_id}/*/*transfers.parquet"))
+    ids = pl.read_parquet(parts)["transfer_id"].cast(pl.String)
+    assert report["transfer_id"].to_list() == ids.filter(~ids.is_first_distinct()).to_list()
