@@ -15,7 +15,7 @@ the chosen one was built and timed.
 2. **Ingest right after each submission.** Every snapshot is reported and no round waits, but every
    update is trained on data that is a whole interval old, and a fault is flagged one round later.
 3. **Ingest at the start of the round, wait a bounded time, and only if the current snapshot was
-   counted.** Chosen. The data is fresh, there is no polling, and an update that was rejected as
+   counted.** Chosen at first. The data is fresh, there is no polling, and an update that was rejected as
    stale does not lose its snapshot's evidence. An ingest that outlasts a quarter of the deadline
    continues in the background.
 
@@ -27,6 +27,21 @@ time before the next paced round.
 A single-snapshot dataset showed a second flaw on paper: its only repair would be judged by version
 1, a nearly untrained model. The repair is redone whenever the version number has doubled, which
 costs a logarithmic number of repairs.
+
+## Polling after all
+
+Option 3 made ingest depend on the consortium: without a quorum nothing was ingested, and `predict`
+scored old data without a word. The objection to option 1 fell when a stream's evidence became a log
+with a cursor, which any later report repeats. So the client now polls every 5 s, and also ingests at
+the start of a round. It keeps the latest verified version on disk, because an ingest needs the
+policy's feature names. Only the simulation still waits until a snapshot has been counted.
+
+- `predict` beside a client waits for the client's next ingest instead of reading the files itself: on
+  a hung mount it would hang too.
+- `/healthz` ignores overdue steps. A liveness probe would otherwise kill a long first ingest forever.
+- Failed training sends a zero update. Skipping the round would cost quorum and the detector's evidence.
+- `predict` as root changes the owner of its files at the end. Switching the user at the start would
+  also survive SIGKILL, but fails wherever only root can read the installation or the inputs.
 
 ## The simulation
 

@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.repair.pairs import CLASS_COUNT, REPEATED, SIMULTANEOUS, PairClasses
+from fedspectra.repair.rows import MIN_Z_SCORE
 
 _CLASSES = np.arange(CLASS_COUNT)
 _LAST_COPY_CLASS = CLASS_COUNT - 4
@@ -13,7 +14,6 @@ _FIRST_PERIODIC_CLASS = CLASS_COUNT - 6
 _IS_COPY_CLASS = (_CLASSES >= SIMULTANEOUS) & (_CLASSES <= _LAST_COPY_CLASS)
 _MIN_COPY_SHARE = 0.4
 _MIN_REPEATED_SHARE = 0.3
-_MIN_Z_SCORE = 4
 _RATE_MARGIN = 1.1
 
 
@@ -38,7 +38,7 @@ def estimate_copy_shares(
         scale = counts[is_original].sum() / max(baseline_counts[is_original].sum(), 1)
         expected, first_limited_class = scale * baseline_counts, _FIRST_PERIODIC_CLASS
     excess = (counts - expected) * _IS_COPY_CLASS
-    excess[excess < np.maximum(_MIN_COPY_SHARE * counts, _MIN_Z_SCORE * np.sqrt(expected + 1))] = 0
+    excess[excess < np.maximum(_MIN_COPY_SHARE * counts, MIN_Z_SCORE * np.sqrt(expected + 1))] = 0
     limit = _RATE_MARGIN * len(classes) * rate / (1 + rate)
     if counts[REPEATED] > _MIN_REPEATED_SHARE * limit:
         limit = 0  # This fault's copies keep their ids.

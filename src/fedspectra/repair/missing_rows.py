@@ -11,7 +11,7 @@ from fedspectra.graph.transfers import CHANNELS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.totals import Disagreement
-from fedspectra.repair.rows import locate_period, measure_time_range, sample_rows
+from fedspectra.repair.rows import MIN_Z_SCORE, locate_period, measure_time_range, sample_rows
 
 SCHEMA = pl.Schema(
     {
@@ -26,7 +26,6 @@ _MAX_PERIOD_COUNT = 200
 _MIN_HOURLY_ROW_COUNT = 100
 _ACCOUNT_RANGE_COUNT = 64
 _MAX_RATIO = 0.75
-_MIN_Z_SCORE = 4
 
 
 class _Sample(NamedTuple):
@@ -142,7 +141,7 @@ def _compare_samples(
         for value, expected_count in sorted(expected_counts.items()):
             count, mean = observed_counts.get(value, 0), ratio * expected_count
             error = np.sqrt(count * observed.weight + mean * ratio * expected.weight)
-            if count < min(_MAX_RATIO * mean, mean - _MIN_Z_SCORE * error):
+            if count < min(_MAX_RATIO * mean, mean - MIN_Z_SCORE * error):
                 yield dimension, str(value), round(expected_count), round(count)
 
 

@@ -14,7 +14,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning import LinkScorer
 from fedspectra.repair.defects import DEFECT_COUNT, find_defects
 from fedspectra.repair.pairs import ONE_OFF, PairClasses
-from fedspectra.repair.rows import Rows
+from fedspectra.repair.rows import MIN_Z_SCORE, Rows
 
 _DEFECT_CELL_COUNT = 1 << DEFECT_COUNT
 _SIMILARITY_EDGES = (-3.0, -1.0, 1.0)
@@ -59,7 +59,8 @@ class PhantomShares:
             )
             expected[intact] = 0
             expected = np.maximum(expected, scale * (baseline_counts + 1))
-        excess = (counts - expected - 1).clip(min=0)
+        excess = counts - expected - 1
+        excess[excess < MIN_Z_SCORE * np.sqrt(expected + 1)] = 0
         if excess[defective].sum() > excess[intact].sum():
             excess[intact] = 0  # This fault leaves defects, so the rest is mostly normal variation.
         return cls(excess / np.maximum(counts, 1))

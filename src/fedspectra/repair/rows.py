@@ -18,6 +18,8 @@ Rows = NDArray[np.uint32]
 
 SAMPLE_ROW_COUNT = 1 << 16
 CHUNK_ROW_COUNT = 1 << 20
+MIN_Z_SCORE = 4
+"""A smaller difference between the counts of two samples is taken for chance."""
 _TAIL_SHARE = 0.001
 _MEDIAN_RADIUS = 4
 
