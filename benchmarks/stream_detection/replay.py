@@ -10,10 +10,11 @@ import polars as pl
 from benchmarks.stream_detection.feeds import Feed
 from benchmarks.stream_detection.totals import count_feed_totals, list_members
 from benchmarks.stream_detection.volume_monitor import score_volume_monitor
+from fedspectra.detection.accumulation import RoundContext, add_evidence
 from fedspectra.detection.detector import Detector
 from fedspectra.detection.reconciliation.reconciler import Reconciler, RoundInput
 from fedspectra.detection.reconciliation.reports import BankTotals
-from fedspectra.detection.state import DetectorState
+from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE
 from fedspectra.protocol.incident import Incident
@@ -55,24 +56,19 @@ def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
     graph.account_count = account_counts[0]
     first_time = float(probe_times(graph, 0, stops[0]).min())
     monitor, intervals = StreamMonitor.fit(graph, stops[0], ())
-    state, incidents, contributions = DetectorState(), (), [_create_contribution(feed, 0)]
-    cursor = None
+    bank, contributions = BankState(), [_create_contribution(feed, 0)]
     for step in range(1, len(stops)):
         graph.snapshot, graph.account_count = step + 1, account_counts[step]
-        intervals += monitor.add_rows(graph, stops[step - 1], stops[step], incidents)
+        intervals += monitor.add_rows(graph, stops[step - 1], stops[step], bank.incidents)
         window_start = first_time + step * SLOT_SECONDS
         report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(window_start))
-        evidence = {STREAM_SOURCE: report.select_evidence(cursor)}
+        evidence = {STREAM_SOURCE: report.select_evidence(bank.cursors.get(STREAM_SOURCE))}
         contributions.append(_create_contribution(feed, step, evidence=evidence, feed=report.feed))
         del intervals[:-1]
-        (decision,) = Detector(state, WeightingPolicy(), step).decide_contributions(
-            contributions[-1:]
-        )
-        state = DetectorState(banks={feed.bank_id: decision.bank})
-        incidents, cursor = decision.bank.incidents, decision.bank.cursors[STREAM_SOURCE]
-        if monitor.is_fit_due(window_start, incidents):
+        add_evidence(bank, evidence, RoundContext(step))
+        if monitor.is_fit_due(window_start, bank.incidents):
             start = (feed.transfers["timestamp"] < window_start).sum()
-            monitor, _ = StreamMonitor.fit(graph, stops[step], incidents, start)
+            monitor, _ = StreamMonitor.fit(graph, stops[step], bank.incidents, start)
     without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame())
     totals = count_feed_totals(feed, graph, member_ids) if member_ids else []
     return BankRun(without_rows, contributions, score_volume_monitor(feed), totals)

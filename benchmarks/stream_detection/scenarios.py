@@ -39,10 +39,12 @@ BENIGN_EVENTS = (
     "winter_time",
     "late_parts",
     "uneven_parts",
+    "reordered_parts",
+    "lagging_rows",
     "outage",
     "backfill",
 )
-SCENARIOS = (*WHOLE_FEED_FAULTS, *FAULT_KINDS_BY_MODE, *BENIGN_EVENTS, None, None, None)
+SCENARIOS = (*WHOLE_FEED_FAULTS, *FAULT_KINDS_BY_MODE, *BENIGN_EVENTS, None)
 
 
 def generate_feeds(seed: int, bank_count: int, step_count: int, **settings) -> Iterator[Feed]:
@@ -123,6 +125,14 @@ def add_benign_event(feed: Feed, name: str, first: int, rng: np.random.Generator
                 np.flatnonzero(rng.random(feed.step_count) < 0.5), [0, feed.step_count]
             )
             steps = pl.Series(exports[exports.searchsorted(rows["step"])])
+        case "reordered_parts":
+            delays = rng.integers(1, 7, feed.step_count + 1) * (
+                rng.random(feed.step_count + 1) < 0.04
+            )
+            steps = _STEP + has_begun * pl.Series(delays[rows["step"]])
+        case "lagging_rows":
+            lagged = (_TIME - 120 * (1 - draws).log() - feed.start_time) // SLOT_SECONDS + 1
+            steps = pl.max_horizontal(_STEP, lagged.cast(pl.Int32))
         case "outage":
             steps = pl.when(has_begun).then(_STEP.clip(first + 18)).otherwise(_STEP)
         case _:

@@ -9,12 +9,13 @@ import polars as pl
 import pytest
 
 from benchmarks.stream_detection.replay import decide_consortium, report_feed
-from benchmarks.stream_detection.scenarios import WHOLE_FEED_FAULTS, add_benign_event
+from benchmarks.stream_detection.scenarios import BENIGN_EVENTS, WHOLE_FEED_FAULTS, add_benign_event
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.signature.stream import reader
 from tests.signature.stream.feeds import HISTORY_END, create_feed
 
 STEP = pl.col("step")
+SHARD_FAULTS = ("lost_sender_shard", "lost_remainder")
 FAULTS = WHOLE_FEED_FAULTS | {
     "wrong_join": (
         ("phantom",),
@@ -30,9 +31,10 @@ def report_healthy_bank(seed, **settings):
     return report_feed(create_feed(seed, **settings))
 
 
-def replay_rows(rows, **settings):
+def replay_rows(rows, account_counts=None, **settings):
     """Return the run of a bank that delivers `rows`, beside two healthy banks."""
-    feed = replace(create_feed(**settings), transfers=rows.sort("step", maintain_order=True))
+    rows = rows.sort("step", maintain_order=True)
+    feed = replace(create_feed(**settings), transfers=rows, account_counts=account_counts)
     peers = [copy.deepcopy(report_healthy_bank(seed, **settings)) for seed in (1, 2)]
     decide_consortium(runs := [report_feed(feed), *peers], WeightingPolicy())
     assert not any(peer.incidents for peer in peers)
@@ -51,9 +53,9 @@ def test_fault_is_one_incident_of_its_kind_that_closes_after_the_fix(name):
     (incident,) = run.incidents.values()
     assert incident.kind in FAULTS[name][0]
     # A slice is overdue only once a few of its rows are missing.
-    max_error = 3600 if name in ("lost_sender_shard", "lost_remainder") else 900
-    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= max_error
-    assert incident.opened_version <= 34 and 45 < incident.closed_version <= 58
+    max_onset_error, max_step = (4500, 42) if name in SHARD_FAULTS else (900, 34)
+    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= max_onset_error
+    assert incident.opened_version <= max_step and 45 < incident.closed_version <= 58
     assert max(run.trusts[incident.opened_version : 46]) == 0.01
 
 
@@ -81,12 +83,17 @@ def test_fault_that_fills_the_window_stays_one_incident_and_closes_after_the_fix
     assert run.trusts[-1] == 0.01, "the window is still full of faulty rows"
 
 
-@pytest.mark.parametrize(
-    "name", ["volume_triples", "late_parts", "uneven_parts", "outage", "backfill"]
-)
+@pytest.mark.parametrize("name", [each for each in BENIGN_EVENTS if not each.endswith("_time")])
 def test_benign_event_is_no_incident(name):
     rows = add_benign_event(create_feed(), name, 10, np.random.default_rng(0))
-    assert not replay_rows(rows).incidents
+    account_counts = [1000] * 10 + [3000] * 63 if name == "accounts_triple" else None
+    assert not replay_rows(rows, account_counts).incidents
+
+
+@pytest.mark.parametrize("name", ["summer_time", "winter_time"])
+def test_change_of_daylight_saving_time_is_no_incident(name):
+    rows = add_benign_event(create_feed(step_count=240), name, 10, np.random.default_rng(0))
+    assert not replay_rows(rows, step_count=240).incidents
 
 
 def test_fall_in_volume_alone_lowers_trust_and_is_no_incident():

@@ -51,7 +51,7 @@ class Detector:
 
     def __init__(self, parent: DetectorState, policy: WeightingPolicy, version: int) -> None:
         self.parent, self._policy = parent, policy
-        # The backtests' peaks have a tail like the inverse fourth power.
+        # Healthy peaks have a heavy tail; journal/stream-detection.md has the measured rates.
         threshold_factor = 1 / math.sqrt(math.sqrt(policy.false_incident_rate))
         self._context = RoundContext(version, threshold_factor, _compute_common_modes(parent))
         self._signatures = SignatureDetector(parent.banks.values(), threshold_factor)

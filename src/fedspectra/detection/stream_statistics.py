@@ -70,6 +70,7 @@ STREAM_STATISTICS = (
         meaning="Part files lack the rows of the last seconds or minutes before the next one.",
         kind="drop",
         advice="Check the export's page limit and its cursor, and whether part files get lost.",
+        max_deviation=10.0,
         min_error=0.02,
     ),
     Statistic(
@@ -79,7 +80,7 @@ STREAM_STATISTICS = (
         advice="Export the rows of the pause again.",
         threshold=6.0,
         drift=0.0,
-        closing_slots=1.0,
+        closing_slots=3.0,
         is_verdict=True,
     ),
     Statistic(
@@ -113,7 +114,7 @@ STREAM_STATISTICS = (
         kind="drop",
         advice=_FILTER_ADVICE,
         drift=0.75,
-        min_error=0.035,
+        min_error=0.05,
         has_common_mode=True,
     ),
     Statistic(

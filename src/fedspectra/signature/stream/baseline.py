@@ -11,7 +11,7 @@ from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
-from fedspectra.signature.stream.panel import GROUP_NAMES
+from fedspectra.signature.stream.panel import CHANNEL_GROUP, GROUP_NAMES
 from fedspectra.signature.stream.slots import Floats
 from fedspectra.signature.stream.summaries import STATISTIC_INDICES, Summaries
 
@@ -26,6 +26,7 @@ _STRATUM_MEMORY = 0.85
 _MAX_MEAN_DIFFERENCE, _MAX_DIFFERENCE = 0.7, 3.0
 """By how much a stratum's moving average, and its deviation, may exceed the other's."""
 _MAX_DEVIATION = 10.0
+_PANEL_MARGIN = 2.5
 _PANEL_INDICES = [STATISTIC_INDICES[name] for name in GROUP_NAMES]
 
 
@@ -111,6 +112,9 @@ def _fit_scale(deviations: Floats, statistic: Statistic) -> float:
     """Return the smallest divisor of a history's `deviations` that passes the backtest."""
     deviations, scale = deviations[~np.isnan(deviations)], 1.0
     limit = BACKTEST_LEVEL * statistic.threshold
+    # Real accounts fall silent in groups, and a week of history shows only the smaller groups.
+    if statistic.name in GROUP_NAMES and statistic.name != GROUP_NAMES[CHANNEL_GROUP]:
+        deviations = deviations * _PANEL_MARGIN
     while _find_peak(deviations / scale, statistic.drift, statistic.max_deviation) > limit:
         scale *= _SCALE_STEP
     return scale

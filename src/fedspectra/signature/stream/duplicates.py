@@ -5,24 +5,33 @@ import numpy as np
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import Floats
 
 _MAX_COPY_COUNT = 1.3
 """A payment that had already recurred within a day, such as a fee, recurs legitimately."""
+_BATCH_COPY_SHARE = 0.02
 _REPLAYED_SHARE = 0.8
 _MIN_ORDINARY_SHARE = 0.4
 _CONTROL_SLOT_COUNT = 6
 
 
-def measure_duplicates(rows: Rows) -> dict[str, Moments]:
-    """Count the rows that repeat an id, a whole row, or a payment of the last 5 minutes."""
+def measure_duplicates(rows: Rows, surges: Floats) -> dict[str, Moments]:
+    """Count the rows that repeat an id, a whole row, or a payment of the last 5 minutes.
+
+    Each slot's relative excess of rows, `surges`, widens its error, because a batch books a
+    customer's equal orders at one instant.
+    """
     row_counts = rows.sum_by_slot(np.ones(len(rows.times)))
-    is_near = rows.copy_delays <= SLOT_SECONDS
+    is_near = rows.is_copy.copy()
     is_replayed = rows.sum_by_slot(is_near) > _REPLAYED_SHARE * row_counts
     is_near &= (rows.copy_counts < _MAX_COPY_COUNT) | is_replayed[rows.slot_indices]
     is_identical = is_near & rows.is_timed & (rows.copy_delays == 0)
+    variance = (_BATCH_COPY_SHARE * np.minimum(surges, 1) * row_counts) ** 2
     moments = {
-        "identical_rows": Moments(rows.sum_by_slot(is_identical), rows.sum_by_slot(rows.is_timed)),
-        "near_copies": Moments(rows.sum_by_slot(is_near), row_counts),
+        "identical_rows": Moments(
+            rows.sum_by_slot(is_identical), rows.sum_by_slot(rows.is_timed), variance
+        ),
+        "near_copies": Moments(rows.sum_by_slot(is_near), row_counts, variance),
     }
     if rows.transfers.transfer_key is not None:
         moments["repeated_ids"] = Moments(rows.sum_by_slot(rows.has_repeated_id), row_counts)

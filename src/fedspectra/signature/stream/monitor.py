@@ -27,6 +27,7 @@ from fedspectra.signature.stream.summaries import (
     create_summaries,
     find_healthy_slots,
 )
+from fedspectra.signature.stream.time_gaps import weigh_time_gaps
 
 PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 """Slots after which the profile is fitted again; sooner if that doubles the history."""
@@ -63,6 +64,8 @@ class MonitorState(msgspec.Struct, kw_only=True):
     stratum_means: Floats
     delivery_slot_counts: tuple[int, ...] = ()
     """Of the last three deliveries."""
+    last_row_count: int = 1
+    """Of the last delivery."""
     account_count: int
     """When the profile was fitted."""
 
@@ -157,7 +160,8 @@ class StreamMonitor:
         unreliable = self._list_unreliable_statistics(graph, incidents)
         summaries["moments"][:, unreliable] = 0
         deviations.values[:, unreliable] *= 0
-        edges = rows.slots.edges
+        weigh_time_gaps(deviations.values[:, STATISTIC_INDICES["time_gaps"]], state.last_row_count)
+        state.last_row_count, edges = stop - start, rows.slots.edges
         weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
         alarms = incident.evidence if incident else ()
         intervals = create_intervals(edges, deviations, weight, graph.snapshot, alarms)

@@ -64,12 +64,12 @@ class NoveltyModel(msgspec.Struct, frozen=True):
         return is_small, ~is_small
 
     def measure_rows(
-        self, rows: Rows, strata: tuple[Mask, Mask], surge_shares: Floats
+        self, rows: Rows, strata: tuple[Mask, Mask], surges: Floats
     ) -> dict[str, Moments]:
         """Sum each value's excess over its cell's mean, relative to that mean, per stratum.
 
-        `surge_shares` is each slot's share of rows far beyond the expected ones. A batch of monthly
-        payments is such a surge, and its pairs are older than the lookback, so it widens the error.
+        Each slot's relative excess of rows, `surges`, widens its error: a batch of monthly payments
+        has pairs that are older than the lookback, and new customers have no history.
         """
         moments = {}
         masks = [rows.is_ordinary & rows.has_lookback & stratum for stratum in strata]
@@ -82,7 +82,7 @@ class NoveltyModel(msgspec.Struct, frozen=True):
             variances = (weights**2 * variances)[cells]
             for index, mask in enumerate(masks):
                 exposure = rows.sum_by_slot(effects * mask)
-                variance = rows.sum_by_slot(variances * mask) + (surge_shares * exposure) ** 2 / 2
+                variance = rows.sum_by_slot(variances * mask) + (2 * surges * exposure) ** 2
                 total = rows.sum_by_slot(residuals * mask)
                 moments[f"{name}/{index}"] = Moments(total, exposure, variance)
         return moments

@@ -8,15 +8,10 @@ import numpy as np
 from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.duplicates import fit_ceilings, measure_duplicates
-from fedspectra.signature.stream.gaps import (
-    IdSequence,
-    fit_id_sequence,
-    measure_id_gaps,
-    measure_time_gaps,
-)
+from fedspectra.signature.stream.id_gaps import IdSequence, fit_id_sequence, measure_id_gaps
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.novelty import NoveltyModel
-from fedspectra.signature.stream.panel import Panel, list_slice_keys
+from fedspectra.signature.stream.panel import CHANNEL_GROUP, Panel, list_slice_keys
 from fedspectra.signature.stream.roles import measure_roles
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
@@ -27,6 +22,7 @@ from fedspectra.signature.stream.silence import (
     measure_exposures,
 )
 from fedspectra.signature.stream.slots import Floats, Mask
+from fedspectra.signature.stream.time_gaps import TimeGaps
 from fedspectra.signature.stream.volume import create_volume_state, measure_volume
 
 _SURGE_MULTIPLE = 1.8
@@ -46,7 +42,7 @@ class Profile(msgspec.Struct, kw_only=True):
     panel: Panel
     silence: Silence
     volume_state: Floats
-    last_seconds: Floats
+    time_gaps: TimeGaps
 
     @classmethod
     def fit(cls, sample: Sample, history: Rows, is_healthy_slot: Mask, is_date_only: bool) -> Self:
@@ -62,6 +58,10 @@ class Profile(msgspec.Struct, kw_only=True):
         directions = count_directions(history, novelty.split_strata(history)[0])
         direction_shares = directions.sum(axis=1) / max(counts.sum(), 1)
         exposures = measure_exposures(directions, direction_shares, exposure * is_healthy_slot)
+        silence = Silence.fit(panel, presence, exposures)
+        if is_date_only:
+            # Its history's slots have equal row counts, which hides the short runs of quiet hours.
+            silence.rates[panel.groups == CHANNEL_GROUP] /= 5
         return cls(
             ceilings=fit_ceilings(history),
             novelty=novelty,
@@ -71,9 +71,9 @@ class Profile(msgspec.Struct, kw_only=True):
             median_row_count=median_row_count,
             direction_shares=direction_shares,
             panel=panel,
-            silence=Silence.fit(panel, presence, exposures),
+            silence=silence,
             volume_state=create_volume_state(),
-            last_seconds=np.empty(0),
+            time_gaps=TimeGaps(np.empty(0)),
         )
 
     def measure_rows(
@@ -89,28 +89,30 @@ class Profile(msgspec.Struct, kw_only=True):
         strata, keys = self.novelty.split_strata(rows), list_slice_keys(rows)
         slices = self.panel.find_slices(keys)
         presence = find_presence(rows, self.panel, slices)
-        moments |= measure_duplicates(rows)
-        moments |= self.novelty.measure_rows(rows, strata, self._measure_surge(rows))
+        surges = self._measure_surges(rows)
+        moments |= measure_duplicates(rows, surges)
+        moments |= self.novelty.measure_rows(rows, strata, surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
         exposures = measure_exposures(
             count_directions(rows, strata[0]), self.direction_shares, exposure
         )
         moments |= self.silence.measure_slots(self.panel, presence, exposures, is_incident_open)
-        moments["time_gaps"], self.last_seconds = measure_time_gaps(rows, self.last_seconds)
+        moments["time_gaps"] = self.time_gaps.measure_rows(rows)
         if self.id_sequence is not None:
             moments["id_gaps"] = measure_id_gaps(sample, rows.slots, self.id_sequence)
         if self.amount_quantiles is not None and rows.transfers.amount is not None:
             moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
         return moments
 
-    def _measure_surge(self, rows: Rows) -> Floats:
-        """Return the share of each slot's routine rows that is far beyond its usual number."""
+    def _measure_surges(self, rows: Rows) -> Floats:
+        """Return each slot's relative excess of distinct rows over a generous usual number."""
         usual_counts = np.full(rows.slots.count, self.median_row_count)
         if self.calendar is not None:
             usual_counts = self.calendar.predict_row_counts(rows.slots.edges)
-        counts = np.maximum(rows.sum_by_slot(rows.is_routine), 1)
-        shares: Floats = np.maximum(1 - _SURGE_MULTIPLE * (usual_counts + 3) / counts, 0)
-        return shares
+        ratios: Floats = rows.sum_by_slot(rows.is_current & ~rows.is_copy) / (
+            _SURGE_MULTIPLE * (usual_counts + 3)
+        )
+        return np.maximum(ratios - 1, 0)
 
 
 def _measure_exposure(

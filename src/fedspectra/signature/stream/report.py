@@ -26,7 +26,7 @@ from fedspectra.signature.stream.slots import Floats
 
 _DEVIATION_RANGE = (-3.0, 8.0)
 _CONCLUSIVE_DEVIATION = 30.0
-"""It is published as 10, which lets a single part of identical rows open an incident."""
+"""It is published as 10, which lets a single slot open an incident."""
 _MIN_MEAN = 0.7
 _MIN_RATE_DEVIATION = 3.0
 """A rate over its deviation is the exact standard error, so a healthy slot has no rate."""

@@ -57,6 +57,11 @@ class Rows:
     is_ordinary: Mask
     """Whether it is routine, and neither endpoint has several percent of the recent rows."""
 
+    @property
+    def is_copy(self) -> Mask:
+        """Whether an equal row is at most a slot away."""
+        return self.copy_delays <= SLOT_SECONDS
+
     def sum_by_slot(self, values: NDArray[Any]) -> Floats:
         """Return the sum of the per-row `values` in each slot."""
         if self.slots.count == 1:

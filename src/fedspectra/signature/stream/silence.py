@@ -16,7 +16,7 @@ from fedspectra.signature.stream.slots import Floats, Mask
 
 _PRIOR_ODDS = 0.025
 """That a slice is lost, when it has just had a row."""
-_IGNORED_SLICE_COUNTS = (1.5, 2.0, 0.0, 0.0, 2.0)
+_IGNORED_SLICE_COUNTS = (1.5, 2.0, 1.5, 0.0, 2.0)
 """By group. One account or counterparty can pause for reasons of its own."""
 _REGULAR_PROBABILITY = 0.25
 """A lost slice counts as 1 if it is this likely to be in a slot. A rarer one counts less."""
@@ -40,7 +40,8 @@ class Silence(msgspec.Struct, frozen=True):
     def fit(cls, panel: Panel, presence: Mask, exposures: Floats) -> Self:
         """Fit the rates to a history's `[slot, slice]` `presence` and `measure_exposures`.
 
-        The rate of a slice whose rows come in bursts is lowered until its longest run is likely.
+        The rate of a slice whose rows come in bursts is lowered until its second longest run is
+        likely. The longest one is left to show in the backtest, as a new one will in the future.
         """
         slice_count = presence.shape[1]
         rates, is_channel = np.zeros(slice_count), panel.groups == CHANNEL_GROUP
@@ -52,9 +53,13 @@ class Silence(msgspec.Struct, frozen=True):
             grid = np.geomspace(1e-4, 1e3, 100) / exposure.mean()
             levels = np.quantile(exposure, (np.arange(50) + 0.5) / 50)
             shares = -np.expm1(-grid[:, None] * levels).mean(axis=1)
-            fitted = np.interp(counts / (len(exposure) + 3), shares, grid)
+            fitted = np.interp(
+                (counts - np.sqrt(counts * (1 - counts / len(exposure)))) / (len(exposure) + 3),
+                shares,
+                grid,
+            )
             fitted = np.where(is_channel[is_selected], panel.shares[:-1][is_selected], fitted)
-            longest_runs = fitted * _find_longest_runs(selected, exposure)
+            longest_runs = fitted * _find_second_longest_runs(selected, exposure)
             rates[is_selected] = fitted / np.maximum(longest_runs / (np.log(counts + 2) + 1), 1)
         return cls(rates, np.zeros(slice_count), np.full(slice_count, _MAX_FEED_AGE, np.int32))
 
@@ -93,16 +98,18 @@ def find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> Mask:
 
 
 @compile_kernel
-def _find_longest_runs(presence: Mask, exposure: Floats) -> Floats:
-    """Return each slice's largest exposure between two slots in which it is present."""
-    longest, current = np.zeros(presence.shape[1]), np.full(presence.shape[1], -np.inf)
+def _find_second_longest_runs(presence: Mask, exposure: Floats) -> Floats:
+    """Return each slice's second largest exposure between two slots in which it is present."""
+    longest, second = np.zeros(presence.shape[1]), np.zeros(presence.shape[1])
+    current = np.full(presence.shape[1], -np.inf)
     for slot in range(len(exposure)):
         for index in range(len(longest)):
             if presence[slot, index]:
+                second[index] = max(second[index], min(longest[index], current[index]))
                 longest[index], current[index] = max(longest[index], current[index]), 0.0
             else:
                 current[index] += exposure[slot]
-    return longest
+    return second
 
 
 @compile_kernel

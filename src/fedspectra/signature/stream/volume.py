@@ -10,12 +10,14 @@ from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats
 
 _LEVEL_SLOT_COUNT = 48
+_MAX_LEVEL = 1.3
+"""Rows beyond this multiple of the calendar may be of other accounts than the usual ones."""
 _EMPTY_SHARE = 0.08
 """A slot with at most this share of its expected rows has only rows that committed late."""
 _MIN_MISSING_COUNT = 40
 _CATCH_UP_SLOT_COUNT = 6
 _MIN_RECOVERED_SHARE = 0.4
-_PAUSE_FIELD_COUNT = 6
+_PAUSE_FIELD_COUNT, _RECOVERED_INDEX = 6, 4
 _NO_PAUSE, _BEGUN, _PENDING, _LOST = -1.0, 0.5, 0.0, 8.0
 """Deviations. The total is positive from a pause's first slot, which makes that the onset."""
 
@@ -37,12 +39,14 @@ def measure_volume(
     is_night = (edges[:-1] + HOUR_SECONDS / 2) % DAY_SECONDS < 4 * HOUR_SECONDS
     pauses = np.maximum(calendar.predict_pauses(edges), is_night * HOUR_SECONDS / SLOT_SECONDS)
     min_count = _MIN_MISSING_COUNT + 4 * calendar.pause_row_count
+    if state[0]:
+        state[_RECOVERED_INDEX] += np.count_nonzero(~rows.is_current & ~rows.is_copy)
     verdicts = _track_pauses(counts, expected, pauses, min_count, state[:_PAUSE_FIELD_COUNT])
     moments = {
         "volume": Moments(np.maximum(expected - counts, -expected / 2), expected, expected),
         "missing_backlog": Moments(verdicts, np.full(len(counts), _LOST)),
     }
-    return moments, expected
+    return moments, np.minimum(expected, _MAX_LEVEL * seasonal_counts)
 
 
 @compile_kernel

@@ -1,0 +1,97 @@
+"""Empty time between two deliveries, which a truncated or a lost part file leaves."""
+
+import math
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.compute import compile_kernel
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.moments import Moments
+from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.slots import Floats
+
+_CLEAR_DEVIATION = 6.0
+_CONTEXT_COUNT = 40
+"""Distinct timestamps on each side of a gap from which the local rate is estimated."""
+_LATE_ROW_PENALTY = 3.0
+"""Rows that commit late fill a gap at exp(-3) of the rate around it."""
+_MAX_TIME_GAP = 3 * SLOT_SECONDS
+"""A longer pause may be an outage, whose rows are booked afterwards."""
+_MIN_RECORDED_RATIO = 8.0
+_RECORDED_GAP_COUNT = 8
+
+
+class TimeGaps(msgspec.Struct):
+    """What the test carries from one delivery to the next."""
+
+    last_seconds: Floats
+    """The last distinct seconds that had a row."""
+    gaps: list[tuple[float, float]] = []
+    """The start and the end of the last clear gaps."""
+    suspended_slot_count: int = 0
+    """A feed that has filled a gap later delivers out of order, and is not tested for a week."""
+
+    def measure_rows(self, rows: Rows) -> Moments:
+        """Measure the empty time at the start of each slot of the next `rows`."""
+        self.suspended_slot_count = max(self.suspended_slot_count - rows.slots.count, 0)
+        if any(self._is_filled(rows, *gap) for gap in self.gaps):
+            self.gaps, self.suspended_slot_count = [], 7 * SLOTS_PER_DAY
+        is_used, earlier = rows.is_current & rows.is_timed, self.last_seconds
+        seconds = np.concatenate([earlier, np.floor(rows.times[is_used])])
+        slot_indices = np.concatenate([np.full(len(earlier), -1), rows.slot_indices[is_used]])
+        is_distinct = np.ones(len(seconds), np.bool_)
+        is_distinct[1:] = seconds[1:] > np.maximum.accumulate(seconds)[:-1]
+        seconds = seconds[is_distinct]
+        offsets = slot_indices[is_distinct].searchsorted(np.arange(rows.slots.count + 1))
+        ratios, exposures, variances = _find_time_gaps(seconds, offsets)
+        for start in offsets[:-1][ratios >= _MIN_RECORDED_RATIO]:
+            self.gaps.append((float(seconds[start - 1]), float(seconds[start])))
+        del self.gaps[:-_RECORDED_GAP_COUNT]
+        self.last_seconds = seconds[-_CONTEXT_COUNT - 1 :]
+        return Moments(ratios * (self.suspended_slot_count == 0), exposures, variances)
+
+    def _is_filled(self, rows: Rows, start: float, end: float) -> bool:
+        """Return whether `rows` occupy the gap from `start` to `end` half as densely as usual."""
+        first, stop = rows.times.searchsorted([start + 1, end])
+        density = len(self.last_seconds) / (self.last_seconds[-1] - self.last_seconds[0] + 1)
+        return bool(len(np.unique(np.floor(rows.times[first:stop]))) > density * (end - start) / 2)
+
+
+def weigh_time_gaps(deviations: Floats, last_row_count: int) -> None:
+    """Limit a delivery's `deviations`, because one gap can be a pause of the bank's bookings.
+
+    A gap after a delivery of a round `last_row_count` is a page limit, and so conclusive.
+    """
+    is_truncated = last_row_count % 100 == 0 and deviations[0] >= _CLEAR_DEVIATION
+    np.minimum(deviations, _CLEAR_DEVIATION, out=deviations)
+    if is_truncated:
+        deviations[0] = np.inf
+
+
+@compile_kernel
+def _find_time_gaps(seconds: Floats, offsets: NDArray[np.intp]) -> tuple[Floats, Floats, Floats]:
+    """Return, per slot, the log likelihood ratio of a gap after the previous slot's last second,
+    that of a gap as long as a slot, and the variance that turns the first into a deviation."""
+    ratios, exposures = np.zeros(len(offsets) - 1), np.zeros(len(offsets) - 1)
+    variances = np.zeros(len(offsets) - 1)
+    for slot in range(len(ratios)):
+        start, stop = offsets[slot], offsets[slot + 1]
+        if start <= _CONTEXT_COUNT or stop - start < 2:
+            continue
+        last, count = seconds[start - 1], min(stop - start - 1, _CONTEXT_COUNT)
+        occupancy = min(
+            _CONTEXT_COUNT / (last - seconds[start - 1 - _CONTEXT_COUNT] + 2),
+            count / (seconds[stop - 1] - seconds[stop - 1 - count] + 2),
+        )
+        hazard = -math.log1p(-occupancy)
+        for rank in range((stop - start) // 2):
+            empty_seconds = seconds[start + rank] - last - 1 - rank
+            ratios[slot] = max(ratios[slot], hazard * empty_seconds - _LATE_ROW_PENALTY * rank)
+        if ratios[slot] < hazard * _MAX_TIME_GAP:
+            exposures[slot], variances[slot] = hazard * SLOT_SECONDS, ratios[slot] / 2
+            ratios[slot] -= 2  # The mean of the gap that contains a given instant.
+        else:
+            ratios[slot] = 0
+    return ratios, exposures, variances
