@@ -1,16 +1,20 @@
 import shutil
+from dataclasses import replace
 
 import polars as pl
 import pytest
 
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
+from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream import files, store
 from fedspectra.signature.stream.store import StreamStore
 from tests.signature.stream.feeds import HISTORY_END, create_feed
 
 
 class Bank:
+    incidents = ()
+
     def __init__(self, directory):
         self.directory, self.feed = directory, create_feed(history_days=2)
         (directory / "parts").mkdir(parents=True)
@@ -34,7 +38,7 @@ class Bank:
 
     def record_snapshot(self):
         snapshot = self.graphs.ingest(self.source) or self.graphs.get_latest()
-        return self.stream.record_snapshot(snapshot, ())
+        return self.stream.record_snapshot(snapshot, self.incidents)
 
     def append_part(self, step, suffix=""):
         self.write_part(step, suffix)
@@ -80,7 +84,7 @@ def test_rebuilt_graph_store_scores_exactly_the_parts_that_are_new(bank):
 
 def test_rewritten_part_is_not_scored_again_and_leaves_no_gap(bank):
     bank.append_part(1)
-    bank.feed = type(bank.feed)(**vars(bank.feed) | {"transfers": bank.feed.transfers.reverse()})
+    bank.feed = replace(bank.feed, transfers=bank.feed.transfers.reverse())
     bank.write_part(1)
     assert bank.append_part(2).feed.max_pause is None
     assert list_scored_steps(bank.append_part(3)) == [1, 2, 3]
@@ -125,3 +129,17 @@ def test_large_history_is_read_in_the_background(bank, monkeypatch):
     assert not bank.append_part(1).intervals
     bank.stream._scan.result()
     assert list_scored_steps(bank.append_part(2)) == [1, 2]
+
+
+def test_accepted_change_becomes_the_baseline(bank):
+    bank.append_part(1)
+    bank.feed = replace(bank.feed, transfers=pl.concat([bank.feed.transfers] * 2))
+    assert bank.append_part(2).intervals[-1].scores["near_copies"].deviation > 5
+    times = {"started_at": HISTORY_END + 300, "ended_at": HISTORY_END + 600}
+    versions = {"first_snapshot": 3, "opened_version": 3, "closed_version": 4}
+    bank.incidents = (
+        Incident(kind="duplicate", rate=1, evidence={}, is_accepted=True, **times, **versions),
+    )
+    report = bank.append_part(3)
+    assert not report.feed.has_baseline
+    assert all(score.deviation <= 0 for score in report.intervals[-1].scores.values())
