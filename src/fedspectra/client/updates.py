@@ -52,5 +52,6 @@ def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport
     report, stream = replace(pinned.report, release=RELEASE), pinned.derived.stream
     if not stream.intervals:
         return report
+    stream = stream.apply_acceptances(entry.incidents if entry else ())
     evidence = stream.select_evidence(entry.cursors.get(STREAM_SOURCE) if entry else None)
     return replace(report, evidence=report.evidence | {STREAM_SOURCE: evidence}, feed=stream.feed)

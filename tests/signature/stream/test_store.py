@@ -141,5 +141,5 @@ def test_accepted_change_becomes_the_baseline(bank):
         Incident(kind="duplicate", rate=1, evidence={}, is_accepted=True, **times, **versions),
     )
     report = bank.append_part(3)
-    assert not report.feed.has_baseline
+    assert not report.feed.has_baseline and not report.intervals[-2].scores
     assert all(score.deviation <= 0 for score in report.intervals[-1].scores.values())

@@ -13,7 +13,7 @@ from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, Baseline
 from fedspectra.signature.stream.profile import Profile
-from fedspectra.signature.stream.reader import ReadPlan, RowReader
+from fedspectra.signature.stream.reader import ReadPlan, RowReader, describe_columns
 from fedspectra.signature.stream.report import create_intervals, merge_intervals, round_time
 from fedspectra.signature.stream.slots import (
     HOUR_SECONDS,
@@ -31,7 +31,7 @@ from fedspectra.signature.stream.time_gaps import weigh_time_gaps
 
 PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 """Slots after which the profile is fitted again; sooner if that doubles the history."""
-_WARM_UP_SLOT_COUNT = 24
+_WARM_UP_SLOT_COUNT = 18
 _PARTIAL_SLOT_WEIGHT = 0.25
 _MAX_ACCOUNT_GROWTH = 1.03
 _PAIR_INDICES = [STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs")]
@@ -69,6 +69,12 @@ class MonitorState(msgspec.Struct, kw_only=True):
     account_count: int
     """When the profile was fitted."""
 
+    def is_applicable(self, graph: Graph, incidents: Sequence[Incident]) -> bool:
+        """Return False if the columns have changed, or an operator has accepted a change."""
+        accepted = _list_periods([incident for incident in incidents if incident.is_accepted])
+        has_columns = self.plan.columns == describe_columns(graph)
+        return has_columns and all(period in self.fitted_periods for period in accepted)
+
 
 class StreamMonitor:
     """Turns each delivery of a bank's rows into intervals of standardized scores.
@@ -85,7 +91,7 @@ class StreamMonitor:
     def fit(
         cls, graph: Graph, stop: int, incidents: Sequence[Incident], start: int = 0
     ) -> tuple[Self, list[Interval]]:
-        """Learn from the rows `start:stop`. Return the monitor and their last two hours' scores."""
+        """Learn from the rows `start:stop`. Return the monitor and their last slots' scores."""
         reader = RowReader(ReadPlan.create(graph, start, stop), graph)
         delivery = reader.read_rows(graph, start, stop, None)
         assert delivery is not None, "the caller checks that the rows have timestamps"
@@ -130,9 +136,6 @@ class StreamMonitor:
         The profile is kept during an incident, and while the window has too few healthy slots.
         """
         state = self.state
-        periods = zip(incidents, _list_periods(incidents), strict=True)
-        if any(each.is_accepted and period not in state.fitted_periods for each, period in periods):
-            return True
         if state.clock.slot_count < state.profile_expiry or get_open_incident(incidents):
             return False
         times = np.arange(window_start, state.clock.time + 1, SLOT_SECONDS)[-MAX_SLOT_COUNT:]

@@ -5,6 +5,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
+from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.rows import RowIndex, Rows
@@ -29,7 +30,12 @@ class ReadPlan(NamedTuple):
     rows_per_slot: float
     """Mean number of sampled rows."""
     lookback: int
-    is_date_only: bool
+    columns: tuple[str, ...]
+    """See `describe_columns`."""
+
+    @property
+    def is_date_only(self) -> bool:
+        return "date" in self.columns
 
     @classmethod
     def create(cls, graph: Graph, start: int, stop: int) -> Self:
@@ -42,7 +48,7 @@ class ReadPlan(NamedTuple):
         rows_per_slot = max(row_count / max(float(span) / SLOT_SECONDS, 1), 0.01)
         lookback = min(row_count / 2, MAX_LOOKBACK_SLOT_COUNT * rows_per_slot)
         lookback = max(lookback, min(24 * rows_per_slot, MAX_SAMPLE_ROW_COUNT / 2), 100)
-        return cls(stride, rows_per_slot, int(lookback), graph.time_kind == "date")
+        return cls(stride, rows_per_slot, int(lookback), describe_columns(graph))
 
 
 class RowReader:
@@ -68,6 +74,11 @@ class RowReader:
         else:
             slots = assign_timed_slots(timestamps, clock)
         return sample, self._index.add_rows(graph, sample, slots)
+
+
+def describe_columns(graph: Graph) -> tuple[str, ...]:
+    """Return the kind of `graph`'s timestamps and the names of its optional columns."""
+    return (str(graph.time_kind), *filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS))
 
 
 def probe_times(graph: Graph, start: int, stop: int) -> Floats:

@@ -21,6 +21,7 @@ from fedspectra.protocol.evidence import (
     Interval,
     Score,
 )
+from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import Deviations
 from fedspectra.signature.stream.slots import Floats
 
@@ -38,6 +39,21 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
     intervals: tuple[Interval, ...] = ()
     """The most recent ones, whether they have been counted or not."""
     feed: FeedStatus | None = None
+    accepted_version: int = 0
+    """The version of the last acceptance by an operator that the scores take into account."""
+
+    def apply_acceptances(self, incidents: Sequence[Incident]) -> "StreamReport":
+        """Return the report without the scores that predate an acceptance in `incidents`.
+
+        They compare with the former baseline, and would open the accepted incident again.
+        """
+        version = max(
+            (each.closed_version or 0 for each in incidents if each.is_accepted), default=0
+        )
+        if version <= self.accepted_version:
+            return self
+        intervals = tuple(replace(interval, scores={}) for interval in self.intervals)
+        return replace(self, intervals=intervals, accepted_version=version)
 
     def select_evidence(self, cursor: Cursor | None) -> Evidence:
         """Return the intervals after `cursor`, the last one that the bank has seen."""

@@ -14,7 +14,7 @@ from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.files import LogFiles, StreamLog
-from fedspectra.signature.stream.monitor import StreamMonitor
+from fedspectra.signature.stream.monitor import MonitorState, StreamMonitor
 from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, probe_times
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.summaries import list_row_incidents
@@ -22,6 +22,7 @@ from fedspectra.signature.stream.summaries import list_row_incidents
 logger = logging.getLogger(__name__)
 
 _PART_DIGEST_COUNT = 64
+_MAX_REFIT_ROW_COUNT = 500_000
 _INTERVAL_COUNT = 3 * SLOTS_PER_DAY // 2
 
 
@@ -62,7 +63,9 @@ class StreamStore:
             if scan:
                 scan.result()
             if incidents is not None:
-                self._log = replace(self._log, incidents=tuple(list_row_incidents(incidents)))
+                report = self._log.report.apply_acceptances(incidents)
+                incidents = tuple(list_row_incidents(incidents))
+                self._log = replace(self._log, incidents=incidents, report=report)
             return self._score_snapshot(snapshot)
         except BaseException:
             # The monitor may be ahead of the files, so the next call starts from them.
@@ -80,31 +83,33 @@ class StreamStore:
             self._graph.snapshot_id == snapshot.snapshot_id
             or snapshot.count_shared_rows(self._graph)
         )
-        if not is_continued:
-            self._start_scan(snapshot, start, must_fit=False)
+        state = self._log.state
+        is_applicable = state and state.is_applicable(snapshot, self._log.incidents)
+        if not is_continued or (state and not is_applicable):
+            self._start_scan(
+                snapshot, start, state if is_applicable else None, MAX_SAMPLE_ROW_COUNT
+            )
         if self._scan or self._monitor is None:
             return _suspend_feed(report)
 
         log, monitor, window_start = self._log, self._monitor, float(np.quantile(times, 0.005))
         intervals = monitor.add_rows(snapshot, start, snapshot.row_count, log.incidents)
-        report = StreamReport(
+        report = replace(
+            log.report,
             intervals=(*log.report.intervals, *intervals)[-_INTERVAL_COUNT:],
             feed=monitor.describe_feed(window_start),
         )
         digests = [part.digest for part in snapshot.transfer_parts if part.stop > part.start]
-        self._graph, self._log = (
-            snapshot,
-            replace(
-                log,
-                snapshot_id=snapshot.snapshot_id,
-                part_digests=tuple(digests[-_PART_DIGEST_COUNT:]),
-                report=report,
-                state=monitor.state,
-            ),
+        self._graph = snapshot
+        self._log = replace(
+            log,
+            snapshot_id=snapshot.snapshot_id,
+            part_digests=tuple(digests[-_PART_DIGEST_COUNT:]),
+            report=report,
         )
         self._files.write_log(self._log)
         if monitor.is_fit_due(window_start, log.incidents):
-            self._start_scan(snapshot, snapshot.row_count, must_fit=True)
+            self._start_scan(snapshot, snapshot.row_count, None, _MAX_REFIT_ROW_COUNT)
         return report
 
     def _find_first_unscored(self, snapshot: Graph) -> int | None:
@@ -133,26 +138,30 @@ class StreamStore:
         start = snapshot.row_count - int(later_count)
         return min(start, snapshot.new_row_start)
 
-    def _start_scan(self, snapshot: Graph, stop: int, must_fit: bool) -> None:
-        """Replace the monitor with one that has read the rows before `stop`."""
+    def _start_scan(
+        self, snapshot: Graph, stop: int, state: MonitorState | None, max_inline_row_count: int
+    ) -> None:
+        """Replace the monitor with one that has read the rows before `stop`.
+
+        It resumes `state`, or is fitted anew if that is None. More than `max_inline_row_count` rows
+        are read in the background.
+        """
 
         def scan_rows() -> None:
             log = self._log
             assert log is not None
-            is_date_only = snapshot.time_kind == "date"
             self._monitor = self._graph = None
-            if log.state and log.state.plan.is_date_only == is_date_only and not must_fit:
-                monitor = StreamMonitor.resume(log.state, snapshot, stop)
+            if state:
+                monitor = StreamMonitor.resume(state, snapshot, stop)
             elif len(probe_times(snapshot, 0, stop)):
                 monitor, intervals = StreamMonitor.fit(snapshot, stop, log.incidents)
-                if log.state is None:
-                    self._log = replace(log, report=StreamReport(intervals=tuple(intervals)))
+                report = log.report if log.state else replace(log.report, intervals=(*intervals,))
+                self._log = replace(log, report=report, state=monitor.state)
             else:
                 return
             self._monitor, self._graph = monitor, snapshot
 
-        # Without a monitor the snapshot has no scores, which is worth a longer wait.
-        if stop <= MAX_SAMPLE_ROW_COUNT // (16 if must_fit else 1):
+        if stop <= max_inline_row_count:
             scan_rows()
         else:
             self._scan = self._executor.submit(use_background_pool()(scan_rows))
