@@ -47,7 +47,7 @@ PRIOR = Margins(
 )
 """The starting point, where a number stays unless the generators say otherwise."""
 PRIOR_WEIGHT = 2e-4
-FALSE_FLAG_COST = 8
+FALSE_FLAG_COST = 6
 RETIRED_GENERATORS = ("fc4dca8", "ef79329")
 """Commits with an earlier held-out generator. Without them, the fit does not carry over."""
 SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.25, 0.15)}

@@ -61,7 +61,7 @@ STATISTIC_NAMES = (
     *("silent_senders", "silent_sender_excess", "silent_ids", "foreign_rows"),
     *("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts"),
     *_SAMPLED_NAMES,
-    *("time_gaps", "time_coverage", "id_gaps", "lost_rows", "late_rows", "pair_retention"),
+    *("time_gaps", "id_gaps", "lost_rows", "late_rows", "pair_retention"),
     *ACCOUNT_NAMES,
 )
 SIGNATURE_NAMES = (
@@ -76,7 +76,7 @@ SIGNATURE_NAMES = (
 _KNOWN_NAMES = frozenset((*SIGNATURE_NAMES, UNREPAIRED_SHARE))
 _ACCEPTED_NAMES = _KNOWN_NAMES.union(
     ("volume", "growth", "internal_share", "inbound_share", "repeat_depth", "repeat_volume"),
-    ("silenced_senders", "silent_receiver_excess", "isolated_accounts"),
+    ("silenced_senders", "silent_receiver_excess", "isolated_accounts", "time_coverage"),
     ("sender_activity", "receiver_activity", "time_span", "time_resolution", "pair_persistence"),
 )
 """With the statistics that only release 0.1 reports, without their prefixes and suffixes."""

@@ -10,7 +10,6 @@ from fedspectra.signature.grouping import Floats, Mask
 
 MIN_ID_DENSITY = 0.45
 """Sparser ids are not one bank's counter, and their gaps say nothing."""
-TIME_BIN_COUNT = 50
 HOUR = 3600
 WEEK_HOURS = 168
 BIN_HOURS = (1, 2, 4, 6, 12, 24)
@@ -39,11 +38,9 @@ def measure_coverage(transfers: Transfers, row_count: int) -> Signature:
         gaps = np.sort(np.diff(np.unique(times[trim : len(times) - trim])))
         if len(gaps) >= 3:
             span = gaps.sum()
-            bin_width = max(gaps[0], span / TIME_BIN_COUNT)
             # Nights and weekends recur, so only the excess over the next gap is a hole.
             missing_share = max((gaps[-1] - gaps[-2]) / span, _measure_weekly_holes(times, gaps[0]))
             scores["time_gaps"] = -np.log1p(-min(missing_share, 0.99))
-            scores["time_coverage"] = np.log(np.minimum(gaps, bin_width).sum())
     return scores | _measure_id_gaps(transfers, row_count)
 
 

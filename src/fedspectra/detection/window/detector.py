@@ -29,7 +29,7 @@ from fedspectra.protocol.signature import Signature
 RELEASE_LEVEL = 0.7
 """A window below this level ends an alarm, and enters the bank's history."""
 STREAM_LEVEL = 1.5
-"""The level that raises an alarm at a bank that is, or may yet be, a stream. Otherwise it is 1."""
+"""The level that raises an alarm once a bank appends rows. For a full window it is 1."""
 MAIN_FAULT_SHARE = 0.75
 """Wrong rows name the fault if they explain this share of the size of the strongest test."""
 
@@ -86,7 +86,7 @@ class WindowDetector:
         ):
             history = record.history
             is_healthy = finding.level * _get_alarm_level(record) < RELEASE_LEVEL
-            if is_healthy or not (history or finding.trust < 1):
+            if is_healthy or not (history or finding.is_alarmed):
                 history = (*history[1 - HISTORY_LENGTH :], self._remove_shift(record.latest))
             kind = finding.kind if finding.is_alarmed else None
             bank.window = replace(record, history=history, previous_kind=kind)
@@ -114,9 +114,7 @@ def _has_slot_alarm(bank: BankState) -> bool:
 def _get_alarm_level(record: WindowRecord) -> float:
     if record.previous_kind or record.is_superseded:
         return RELEASE_LEVEL
-    # The first export with timestamps can be the history of a stream.
-    min_export_count = 2 if "time_coverage" in record.latest else 1
-    return 1.0 if record.export_count >= min_export_count else STREAM_LEVEL
+    return 1.0 if record.export_count else STREAM_LEVEL
 
 
 def _create_finding(record: WindowRecord, levels: Floats, sizes: Floats) -> Finding:

@@ -57,6 +57,7 @@ HYPOTHESES = (
         "duplicate",
         "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
         {"identical_rows": 1},
+        _BOTH,
         is_seasonal=True,
     ),
     Hypothesis(
@@ -67,9 +68,9 @@ HYPOTHESES = (
     ),
     Hypothesis(
         "duplicate",
-        "More rows than before have the accounts and the amount of another row.",
+        "Too many rows have the accounts and the amount of another row.",
         {"equal_amounts": 1, "near_copies": 1, "far_copies": 1},
-        ("history",),
+        _BOTH,
         is_seasonal=True,
     ),
     Hypothesis(
@@ -141,9 +142,6 @@ HYPOTHESES = (
     Hypothesis("drop", "The busiest accounts have the same number of rows.", {"degree_cap": 0.6}),
     Hypothesis("drop", "The busiest accounts differ by less than chance.", {"flat_hubs": 4}),
     Hypothesis("drop", "A time range that should be busy has no rows.", {"time_gaps": 1}, _BOTH),
-    Hypothesis(
-        "drop", "The rows cover less time than before.", {"time_coverage": -1}, ("history",)
-    ),
     Hypothesis("drop", "Numbers are missing from the sequence of ids.", {"id_gaps": 1}, _BOTH),
 )
 TESTS = tuple(

@@ -43,7 +43,7 @@ class Window:
 
     def archive_latest(self, levels, sizes, shift) -> None:
         finding = self.create_finding(levels, sizes)
-        if max(levels) < (0.7 if self.history else 1):
+        if max(levels) < 0.7 or not (self.history or finding.is_alarmed):
             self.history = [*self.history, self.remove_shift(shift)][-5:]
         self.previous_kind = finding.kind if finding.is_alarmed else None
 
@@ -75,10 +75,9 @@ class Window:
             if test.kind != "drop" and levels[index] >= 1 and sizes[index] >= 0.75 * sizes[best]
         ]
         best = max(candidates, key=levels.__getitem__, default=best)
+        limit = 1 if self.export_count else 1.5
         if self.previous_kind or self.is_superseded:
             limit = 0.7
-        else:
-            limit = 1 if self.export_count > ("time_coverage" in self.latest) else 1.5
         test, size = TESTS[best], min(max(sizes[best], 0), 100)
         rate = 1 - math.exp(-size) if test.kind == "drop" else min(math.exp(size) - 1, 1)
         name, trust = next(iter(test.loadings)), 0.25 if top >= 1 else 1
