@@ -19,15 +19,14 @@ class SimulatedLink:
         self.is_peer_lost = False
         self._queue_delays = deque([0.0] * FEEDBACK_TICK_COUNT, FEEDBACK_TICK_COUNT)
         monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: self.now))
-        monkeypatch.setattr(
-            pacing, "asyncio", SimpleNamespace(Lock=asyncio.Lock, sleep=self.advance_clock)
-        )
         self.pacer = pacing.Pacer()
+        self.pacer._schedule_admission = lambda _: asyncio.get_running_loop().call_soon(self.advance_clock)
 
-    async def advance_clock(self, _=None):
+    def advance_clock(self):
         self.now += TICK
         self._queue_delays.append(self.free_at - self.now)
         self.pacer.adjust_rate(TICK, self.is_peer_lost, self._queue_delays[0] > 0.04)
+        self.pacer._admit_waiters()
 
     async def run_round(self, transfer_count=400):
         """Return the share of the link's rate that the transfers reach."""
@@ -38,7 +37,7 @@ class SimulatedLink:
             self.free_at = max(self.free_at, self.now) + TRANSFER_BYTES / self.rate
             self.longest_queue_delay = max(self.longest_queue_delay, self.free_at - self.now)
         while self.now < self.free_at + 2:
-            await self.advance_clock()
+            self.advance_clock()
         return transfer_count * TRANSFER_BYTES / self.rate / (self.free_at - started_at)
 
 

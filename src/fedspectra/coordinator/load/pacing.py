@@ -14,6 +14,7 @@ _MIN_RATE = 1e5
 _MAX_RATE = 1e10
 _BURST_PERIOD = 0.05
 """Seconds' worth of bytes that may start at once."""
+_MIN_DELAY = 0.002
 _HISTORY_PERIOD = 3.0
 _IDLE_PERIOD = 1.0
 _FEEDBACK_DELAY = 0.4
@@ -43,7 +44,7 @@ class Pacer:
         self.peer_queued_bytes = 0
         """What waits at other replicas for the same link. The queues share `rate` by length."""
         self._growth_rate = _MAX_GROWTH_RATE
-        self._lock = asyncio.Lock()
+        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._has_waited = False
         self._credit = 0.0
         self._credited_at = 0.0
@@ -80,12 +81,11 @@ class Pacer:
     async def admit_transfer(self, byte_count: int) -> None:
         """Return, in arrival order, when a transfer of `byte_count` bytes may start."""
         self.queued_bytes += byte_count
+        self._waiters.append((byte_count, admitted := asyncio.get_running_loop().create_future()))
+        if len(self._waiters) == 1:
+            self._admit_waiters()
         try:
-            async with self._lock:
-                while (delay := self._add_credit()) > 0:
-                    self._has_waited = True
-                    await asyncio.sleep(min(delay, _BURST_PERIOD))
-                self._credit -= byte_count
+            await admitted
         finally:
             self.queued_bytes -= byte_count
 
@@ -115,6 +115,21 @@ class Pacer:
                 self.rate = min(self.rate * math.exp(self._growth_rate * interval), _MAX_RATE)
         elif is_congested and (has_waited or self._is_involved(now)):
             self._lower_rate(now, interval, has_waited)
+
+    def _admit_waiters(self) -> None:
+        """Admit the transfers that the credit covers, and schedule the next call if any remain."""
+        while self._waiters:
+            if (delay := self._add_credit()) > 0:
+                self._has_waited = True
+                self._schedule_admission(min(max(delay, _MIN_DELAY), _BURST_PERIOD))
+                return
+            byte_count, admitted = self._waiters.popleft()
+            if not admitted.cancelled():
+                self._credit -= byte_count
+                admitted.set_result(None)
+
+    def _schedule_admission(self, delay: float) -> None:
+        asyncio.get_running_loop().call_later(delay, self._admit_waiters)
 
     def _is_involved(self, now: float) -> bool:
         """Return whether this direction's transfers can be the cause of congestion at `now`."""
