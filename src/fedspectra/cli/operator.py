@@ -141,6 +141,16 @@ def create_observer(
     print(f"{output}: the read-only kit of {name}.")
 
 
+def revoke_observer(
+    kit_directory: OperatorKitArgument,
+    name: Annotated[str, typer.Argument(help="The name that `create-observer` was given.")],
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Refuse every read-only kit with NAME, for good."""
+    call_operator(kit_directory, timeout, lambda operator: operator.revoke_observer(name))
+    print(f"Revoked observer {name}.")
+
+
 def roll_back_model(
     kit_directory: OperatorKitArgument,
     version: Annotated[int, typer.Argument(min=0, help="The version whose model to publish.")],

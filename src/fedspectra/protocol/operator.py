@@ -22,6 +22,7 @@ AuditAction = Literal[
     "restore",
     "set-policy",
     "acknowledge",
+    "revoke-observer",
 ]
 OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 """Chosen by the caller, so that a repeated request is recorded once."""

@@ -87,3 +87,7 @@ async def test_observer_can_monitor_but_not_change_or_read_totals(tmp_path):
             ]:
                 with pytest.raises(RejectedError, match="has the role observer"):
                     await transport.request(method, path)
+
+            await run_command("revoke-observer", tmp_path / "operator", "monitor")
+            with pytest.raises(RejectedError, match="observer 'monitor' is revoked"):
+                await transport.request("GET", "/metrics")

@@ -151,6 +151,11 @@ class OperatorClient:
             client_id, await self._get_enrollment(client_id), revoked=True
         )
 
+    async def revoke_observer(self, name: str) -> None:
+        """Refuse every observer kit with `name`, for good."""
+        validate_name(name)
+        await self._request_json("POST", f"/v1/observers/{name}/revocation", AuditRecord)
+
     async def accept_baseline(self, client_id: ClientId) -> None:
         """Make the bank's current signature its trusted baseline."""
         current = await self._get_enrollment(client_id)

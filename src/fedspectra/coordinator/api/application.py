@@ -2,7 +2,9 @@
 
 import asyncio
 from collections import defaultdict
+from functools import partial
 
+from fedspectra.coordinator import audit
 from fedspectra.coordinator.api import (
     incidents,
     metrics,
@@ -54,6 +56,7 @@ class Application:
         self.progress = ProgressReporter()
         self._steering = BankSteering(replica.config.name, replica.load.slowness)
         self._replica = replica
+        self._revoked_observers: set[str] | None = None
         self._context = ApiContext(replica)
         self._allowances: defaultdict[str, RequestAllowance] = defaultdict(RequestAllowance)
 
@@ -107,6 +110,8 @@ class Application:
         check_availability()
         if is_bank and (instance_id := request.headers.get(INSTANCE_HEADER)):
             replica.duplicates.observe_request(request.identity.name, instance_id)
+        if needs_state and request.identity.role == "observer":
+            handler = partial(self._handle_observer, handler)
         is_change = needs_state and request.method not in ("GET", "HEAD")
         if is_change and (request.release or not is_bank):
             check_upgraded(replica.state)
@@ -116,6 +121,23 @@ class Application:
             else handler(self._context, request)
         )
         return await self.progress.await_response(request, response, check_availability)
+
+    async def _handle_observer(
+        self, handler: Handler, context: ApiContext, request: Request
+    ) -> Response:
+        if self._replica.is_ready:
+            records = await audit.read_audit_log(self._replica.member.gateway)
+            self._revoked_observers = {
+                each.subject for each in records if each.action == "revoke-observer"
+            }
+        elif self._revoked_observers is None:
+            raise UnavailableError(self._replica.describe_unreadiness())
+        if request.identity.name in self._revoked_observers:
+            raise RejectedError(
+                "forbidden",
+                f"observer {request.identity.name!r} is revoked. Create one with another name.",
+            )
+        return await handler(context, request)
 
     async def _handle_enrolled(self, request: Request, handler: Handler) -> Response:
         if not self._is_enrolled(request.identity):

@@ -23,8 +23,9 @@ from fedspectra.coordinator.enrollment import (
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.pki.identity import get_identity
+from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.kit import Enrollment, validate_name
 from fedspectra.protocol.operator import (
     AuditAction,
     AuditRecord,
@@ -127,6 +128,16 @@ async def post_renewal(context: ApiContext, request: Request) -> Response:
     record = create_audit_record(request, "renew", identity.name, detail)
     gateway = context.replica.member.gateway
     await audit.append_audit_record(gateway, report.operation_id, record)
+    _log_record(record)
+    return create_json_response(record)
+
+
+@ROUTES.add_route("POST", "/v1/observers/(?P<name>[^/]+)/revocation", "operator")
+async def post_observer_revocation(context: ApiContext, request: Request) -> Response:
+    validate_name(name := request.path_parameters["name"])
+    record = create_audit_record(request, "revoke-observer", name, "every kit of this name")
+    operation_id = compute_digest(f"{record.action} {name}".encode())[:32]
+    await audit.append_audit_record(context.replica.member.gateway, operation_id, record)
     _log_record(record)
     return create_json_response(record)
 
