@@ -21,6 +21,6 @@ def run_job(options: Namespace, job: tuple[str, int]) -> pl.DataFrame:
     if options.suite == "streams":
         records = measure_streams(seed, 2000 if options.quick else 20_000, faults)
     else:
-        source = create_source(dataset, seed, 6 if options.quick else 12, options.data)
+        source = create_source(dataset, seed, 4 if options.quick else 6, options.data)
         records = measure_recovery(source, seed, faults)
     return pl.DataFrame(records, infer_schema_length=None).with_columns(dataset=pl.lit(dataset))

@@ -54,6 +54,17 @@ def test_report_names_exactly_what_was_dropped(rows, is_dropped, expected, has_t
     assert [row[:2] for row in report.rows() if row[0] not in ignored] == expected
 
 
+def test_dates_are_compared_by_whole_days(rows):
+    is_dropped = (pl.col("timestamp") >= ONSET - DAY / 2) & (pl.col("channel") == "wire")
+    dates = pl.col("timestamp") // int(DAY) * int(DAY)
+    snapshot = create_graph(rows.filter(~is_dropped).with_columns(dates))
+    incident = create_incident("drop", 0.5, started_at=int(ONSET - DAY / 2))
+
+    report = find_missing_rows(snapshot, incident, None)
+
+    assert report.filter(dimension="channel")["value"].to_list() == ["wire"]
+
+
 def test_only_disagreements_about_missing_rows_are_listed():
     period = {"direction": "debit", "start_time": EPOCH, "end_time": EPOCH + 3600}
     disagreements = [

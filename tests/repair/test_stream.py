@@ -91,6 +91,20 @@ def test_incidents_with_a_short_gap_are_repaired_as_one():
     assert periods == [(10, 40), (100, 110)]
 
 
+def test_incident_is_located_within_a_day_whose_rows_mostly_have_only_a_date():
+    time = pl.col("timestamp") + 20_000 * DAY
+    times = pl.when(pl.col("transfer_id") % 10 == 0).then(time).otherwise(time // DAY * DAY)
+    rows, injected = corrupt_rows(export_days(40.5, 41).with_columns(times), "replayed_batch")
+    snapshot = append_rows(create_graph(export_days(0, 40.5).with_columns(times)), rows)
+    incident = create_incident("duplicate", 0.3, started_at=int(20_040.5 * DAY))
+
+    repair = repair_stream(snapshot, [incident], PARAMETERS, MODEL)
+
+    assert get_changed_rows(repair, "repeated_id") == {
+        snapshot.new_row_start + row for row in injected
+    }
+
+
 def test_closed_incident_leaves_later_rows_alone():
     snapshot = create_graph(export_days(0, 40))
     for start in (40, 45):

@@ -25,6 +25,7 @@ _HOUR, _DAY = 3600, 86_400
 _MAX_PERIOD_COUNT = 200
 _MIN_HOURLY_ROW_COUNT = 100
 _ACCOUNT_RANGE_COUNT = 64
+_MAX_DATE_SHARE = 0.05
 _MAX_RATIO = 0.75
 
 
@@ -50,15 +51,18 @@ def find_missing_rows(snapshot: Graph, incident: Incident, trusted: Graph | None
     ids = account_ids.gather(sample_rows(range(len(account_ids)))).sort()
     bounds = ids.gather_every(len(ids) // _ACCOUNT_RANGE_COUNT + 1)
     all_rows = range(snapshot.row_count)
-    window = measure_time_range(snapshot.read_transfers(sample_rows(all_rows)))
+    window = measure_time_range(sample := snapshot.read_transfers(sample_rows(all_rows)))
     if trusted is not None:
         observed = _draw_sample(snapshot, all_rows, bounds)
         expected = _draw_sample(trusted, range(trusted.row_count), bounds)
     elif window and (start := incident.started_at) is not None:
         end = incident.ended_at or max(window[1], incident.detected_at or start)
+        if sample.timestamp is not None and np.mean(sample.timestamp % _DAY == 0) > _MAX_DATE_SHARE:
+            start, end = start - start % _DAY, end - end % _DAY - 1  # Only whole days compare.
         cycles = (7 * _DAY, _DAY, 1)
         shifts = (cycle * ((end - start) // cycle + 1) for cycle in cycles)
-        if not (shift := next((each for each in shifts if start - each >= window[0]), None)):
+        shift = next((each for each in shifts if start - each >= window[0]), None)
+        if shift is None or end < start:
             return SCHEMA.to_frame()
         observed, expected = (
             _draw_sample(snapshot, locate_period(snapshot, start - each, end - each + 1), bounds)

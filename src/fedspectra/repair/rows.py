@@ -63,6 +63,9 @@ def locate_period(snapshot: Graph, start_time: float, end_time: float) -> range:
         return range(0)
     padded = np.pad(times[is_plausible], _MEDIAN_RADIUS, mode="edge")
     medians = np.median(sliding_window_view(padded, 2 * _MEDIAN_RADIUS + 1), axis=1)
-    first, last = np.maximum.accumulate(medians).searchsorted([start_time, end_time])
+    clock = np.maximum.accumulate(medians)
+    first, last = clock.searchsorted([start_time, end_time], "right")
+    # With dates in place of times, the clock stands still for a day, which may contain the start.
+    first = clock.searchsorted(clock[max(first - 1, 0)])
     bounds = np.concatenate(([-1], rows[is_plausible], [snapshot.snapshot_row_count]))
     return range(bounds[first] + 1, bounds[last + 1])

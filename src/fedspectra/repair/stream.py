@@ -20,7 +20,7 @@ from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
 from fedspectra.repair.rows import Rows, locate_period, sample_rows
 from fedspectra.repair.window import count_affected_rows
 
-_TIME_MARGINS = {"instant": 1800.0, "date": 86_400.0, "step": 1.0}
+_MARGIN_SECONDS = 1800
 """An incident's times are estimates, and a replayed row is older than its delivery."""
 _ONSET_MARGIN = 0.25
 """As a share of an incident's rows. A weak fault begins well before its evidence does."""
@@ -111,7 +111,7 @@ def locate_incidents(snapshot: Graph, incidents: Sequence[Incident]) -> list[ran
     for incident in incidents:
         start, stop = 0, row_count
         if snapshot.time_kind and (incident.started_at, incident.ended_at) != (None, None):
-            margin = _TIME_MARGINS[snapshot.time_kind]
+            margin = 1 if snapshot.time_kind == "step" else _MARGIN_SECONDS
             start_time = -math.inf if incident.started_at is None else incident.started_at - margin
             end_time = math.inf if incident.ended_at is None else incident.ended_at + margin
             period = locate_period(snapshot, start_time, end_time)
