@@ -91,6 +91,7 @@ def store_days(state: PairState, reports: Sequence[Report]) -> None:
 def _record_effects(state: PairState, measured: dict[int, DailyEffects | None]) -> None:
     for bank, daily in measured.items():
         state.daily_effects[bank] = daily.effects if daily else np.nan
+        state.daily_swings[bank] = daily.swings if daily else 0
         state.daily_variations[bank] = daily.variation if daily else np.nan
         if 0 < state.reported_days[bank] - state.accepted_days[bank] <= 2:
             # Only now is there a whole day of the change that an operator accepted.

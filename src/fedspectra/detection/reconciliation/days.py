@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedspectra.detection.reconciliation.effects import estimate_effects
-from fedspectra.detection.reconciliation.state import DAY_SPANS, Floats, Integers, PairState
+from fedspectra.detection.reconciliation.state import DAY_SPANS, NEVER, Floats, Integers, PairState
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 PAIR_ERROR = 0.02
@@ -13,6 +13,8 @@ DISPERSION = 0.05
 BOUNDARY_DISPERSION = 0.5
 """Variance per row of one day, from transfers that are in flight at the ends of a span."""
 UNKNOWN_OFFSET_DAYS = 0.25
+SWING_FACTOR = 3.0
+"""A long weekend holds back three days of batches."""
 
 
 class DailyEffects(NamedTuple):
@@ -22,9 +24,11 @@ class DailyEffects(NamedTuple):
     """The days that enough counterparties have too, latest first."""
     effects: Floats
     margins: Floats
-    """How far chance and the bank's time zone can move an effect."""
+    """How far chance, the bank's time zone and its settlement delays can move an effect."""
     variation: float
     """How far the two directions move apart from day to day, which shows settlement delays."""
+    swings: Floats
+    """[direction]: the rows that the bank both lacks on some day and exceeds on another."""
 
 
 def measure_days(state: PairState, bank: int, days: Integers, own: Floats) -> DailyEffects | None:
@@ -43,6 +47,9 @@ def measure_days(state: PairState, bank: int, days: Integers, own: Floats) -> Da
     asymmetries = np.diff(differences.sum(axis=2) / (sizes.sum(axis=2) + 1)) / 2
     variation = np.abs(asymmetries - np.sort(asymmetries, axis=0)[len(days) // 2]).mean()
 
+    totals = differences.sum(axis=2)
+    swings = np.minimum(totals.max(axis=0), -totals.min(axis=0)).clip(min=0)
+
     spans = np.minimum(DAY_SPANS, len(days))
     differences, sizes = (
         np.stack([values[:span].sum(axis=0) for span in spans]) for values in (differences, sizes)
@@ -50,11 +57,13 @@ def measure_days(state: PairState, bank: int, days: Integers, own: Floats) -> Da
     dispersions = (DISPERSION + BOUNDARY_DISPERSION / spans[:, None, None]).astype(np.float32)
     effects, variances = estimate_effects(differences, sizes, dispersions, PAIR_ERROR)
     offset_days = abs(state.clock_offsets[bank]) / SLOTS_PER_DAY
-    if not state.reported_slots[bank]:
+    if state.fitted_lags[bank] == NEVER:
         offset_days = UNKNOWN_OFFSET_DAYS
     errors = np.sqrt(dispersions[:, 0] / (sizes.sum(axis=2) + 1e-3)) + np.sqrt(variances)
     margins = 2 * errors + offset_days / spans[:, None]
-    return DailyEffects(days, effects, margins, float(variation))
+    in_flight = SWING_FACTOR * np.maximum(swings, state.daily_swings[bank])
+    margins += in_flight / (sizes.sum(axis=2) + 1e-3)
+    return DailyEffects(days, effects, margins, float(variation), swings)
 
 
 def get_shared_effect(effects: Floats) -> Floats:

@@ -156,6 +156,8 @@ class PairState:
     """[bank, direction]: the daily effect that an operator has accepted."""
     daily_variations: Floats = _declare_array((MEMBERS,), np.float32, np.nan)
     """`DailyEffects.variation`"""
+    daily_swings: Floats = _declare_array((MEMBERS, 2), np.float32)
+    """`DailyEffects.swings`"""
     normal_effects: Floats = _declare_array((MEMBERS, 2), np.float32, np.nan)
     """[bank, direction]: a slow average of the longest span's effect while it is healthy."""
     daily_faults: Floats = _declare_array((MEMBERS, 2), np.float32)
