@@ -63,3 +63,20 @@ I expected a large corrupted bank to hurt the others. With 34% of the accounts o
 row wrong (wrong join, uniform phantoms, duplicates, or 90% dropped), FedAvg was 1 to 2 points
 *above* the oracle in one seed: the bank's labels and features still teach something. Harm appeared
 only with 5 or 6 banks, and the reported poisoning cases were picked from that search. It is 3 to 4%.
+
+## Removing the fused encoder and the keyed dropout
+
+Stored examples needed one subgraph type for all training, which both would have had to follow.
+Commit 6a1ceb8 has them. CPU time of `train_update` at 200,000 accounts on one thread of a busy
+machine, median and range of nine alternating runs:
+
+| Path | Seconds |
+|---|---|
+| Fused encoder with its own backward pass, and masks from a window of a shared table | 0.33 (0.31 to 0.36) |
+| The network's own `encode` | 0.34 (0.29 to 0.39) |
+| **That, with masks from NumPy's generator** | 0.42 (0.34 to 0.46) |
+| That, with `torch.nn.functional.dropout` | 0.54 (0.51 to 0.58) |
+
+PyTorch's dropout also draws from a generator that all threads share. A batch now numbers its nodes by
+first use, so masks are independent of the graph's numbering without keys. The fused encoder also used
+all threads; in its place, validation, the link head and the next batch run beside the current step.

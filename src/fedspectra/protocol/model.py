@@ -44,7 +44,7 @@ class TrainingSpec(Message, frozen=True, kw_only=True):
     phantom_rate: Share = 0.3
     """Invented transfers per real one, in a random quarter of a bank's rounds."""
     server_learning_rate: Annotated[float, Meta(gt=0, le=10)] = 1.0
-    server_momentum: Share = 0.6
+    server_momentum: Share = 0.8
 
 
 class ValidationMetrics(Message, frozen=True, kw_only=True):
