@@ -118,7 +118,7 @@ def add_stream_evidence(contribution, phase, random, logs):
         "label_separation": phase.choice([0.8] * 9 + [0]),
         "label_odds": phase.choice([-3] * 19 + [3]),
         "sampled_labels": 64,
-        "zero_features": phase.choice([0] * 19 + [1]),
+        "binary_features": phase.choice([0] * 19 + [1]),
     }
     del scores["relative_volume"]
     feed = FeedStatus(

@@ -22,6 +22,7 @@ RELEASE_LEVEL = 0.5
 class AccountRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     """What the detector remembers of one bank's accounts table."""
 
+    latest: Signature = {}
     baseline: Signature = {}
     """The last healthy value of each statistic."""
     alarms: dict[str, int] = {}
@@ -40,6 +41,8 @@ class AccountTest:
     compare: Callable[[Signature, float], tuple[float, float]]
     """From the scores and the expected value to the change, and the change that is a fault."""
     uses_consortium: bool = True
+    min_spread: float = 0.0
+    """The least variation among the banks, for a statistic that is rounded coarsely."""
 
 
 def _compare_separation(scores: Signature, expected: float) -> tuple[float, float]:
@@ -70,12 +73,18 @@ ACCOUNT_TESTS = (
         "labels",
         _compare_separation,
     ),
-    AccountTest("label_odds", "The rare label has become the common one.", "labels", _compare_odds),
     AccountTest(
-        "zero_features",
-        "A feature is 0 for every account.",
+        "label_odds",
+        "The rare label has become the common one.",
+        "labels",
+        _compare_odds,
+        min_spread=0.6,
+    ),
+    AccountTest(
+        "binary_features",
+        "A numeric feature is 0, or 0 and 1, for every account.",
         "features",
-        _compare_count("zero_features"),
+        _compare_count("binary_features"),
     ),
     AccountTest(
         "constant_features",
@@ -88,10 +97,10 @@ ACCOUNT_TESTS = (
 
 
 class AccountDetector:
-    """Tests accounts tables against the `baselines` of the parent version's banks."""
+    """Tests accounts tables against the latest `signatures` of the parent version's banks."""
 
-    def __init__(self, baselines: Collection[Signature]) -> None:
-        values = stack_signatures([*baselines, {}], ACCOUNT_NAMES)
+    def __init__(self, signatures: Collection[Signature]) -> None:
+        values = stack_signatures([*signatures, {}], ACCOUNT_NAMES)
         centers, spreads = compute_center(values).ravel(), compute_spread(values).ravel()
         self._references = {
             name: (float(center), float(spread))
@@ -123,17 +132,19 @@ class AccountDetector:
                     first_snapshot=first_snapshot,
                 )
                 findings.append(finding)
-        return replace(record, baseline=baseline, alarms=alarms), findings
+        latest = {name: scores[name] for name in ACCOUNT_NAMES if name in scores}
+        return replace(record, latest=latest, baseline=baseline, alarms=alarms), findings
 
     def _compute_level(self, test: AccountTest, record: AccountRecord, scores: Signature) -> float:
         references = [(record.baseline[test.name], 0.0)] if test.name in record.baseline else []
         is_compared = test.uses_consortium and test.name not in record.accepted_names
         if is_compared and test.name in self._references:
-            references.append(self._references[test.name])
+            center, spread = self._references[test.name]
+            references.append((center, max(spread, test.min_spread)))
         level = 0.0
         for expected, spread in references:
             change, threshold = test.compare(scores, expected)
-            level = max(level, change / max(threshold, SPREAD_MULTIPLE * spread))
+            level = max(level, change / math.sqrt(threshold**2 + (SPREAD_MULTIPLE * spread) ** 2))
         return level
 
 
@@ -141,4 +152,4 @@ def accept_accounts(record: AccountRecord) -> AccountRecord:
     """Return `record` such that the next values of its alarmed statistics become the baseline."""
     baseline = {name: value for name, value in record.baseline.items() if name not in record.alarms}
     names = tuple(sorted({*record.accepted_names, *record.alarms}))
-    return AccountRecord(baseline=baseline, accepted_names=names)
+    return AccountRecord(latest=record.latest, baseline=baseline, accepted_names=names)

@@ -19,7 +19,7 @@ class SignatureDetector:
         self._windows = WindowDetector(
             [bank.window for bank in banks], MARGINS.scale_thresholds(threshold_factor)
         )
-        self._accounts = AccountDetector([bank.accounts.baseline for bank in banks])
+        self._accounts = AccountDetector([bank.accounts.latest for bank in banks])
 
     def assess_banks(
         self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
@@ -53,7 +53,7 @@ def create_first_banks(contributions: Sequence[Contribution], version: int) -> l
     return [
         BankState(
             window=add_window(WindowRecord(), each, version),
-            accounts=AccountRecord(baseline=each.scores),
+            accounts=AccountRecord(latest=each.scores),
         )
         for each in sorted(contributions, key=lambda each: each.client_id)
     ]

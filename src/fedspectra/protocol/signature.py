@@ -55,7 +55,7 @@ _SAMPLED_NAMES = (
     "double_pairs",
 )
 """Statistics with a standard error that falls with `sampled_rows`."""
-ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "zero_features")
+ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "binary_features")
 STATISTIC_NAMES = (
     *("degree_laplacian", "accounts", "relative_volume", "degree_cap", "flat_hubs"),
     *("silent_senders", "silent_sender_excess", "silent_ids", "foreign_rows"),

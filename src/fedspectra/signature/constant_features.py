@@ -14,7 +14,7 @@ flag does not change the statistic when its last account closes."""
 
 
 def measure_constant_features(graph: Graph) -> Signature:
-    """Return how many features have one value or none, and how many have only the value 0."""
+    """Return how many features have one value or none, and how many have no value but 0 and 1."""
     if not graph.feature_names or not graph.account_count:
         return {}
     sample_size = max(SAMPLE_VALUE_COUNT // len(graph.feature_names), MIN_SAMPLE_SIZE)
@@ -24,10 +24,13 @@ def measure_constant_features(graph: Graph) -> Signature:
     # NaN sorts last, and the value of a nearly constant feature is its median.
     medians = np.take_along_axis(values, known_counts[:, None] // 2, axis=1)
     varying_counts = (is_known & (values != medians)).sum(axis=1)
-    constancies = np.maximum(1 - varying_counts / MIN_VARYING_COUNT, 0)
-    rare_count = varying_counts[varying_counts < 2 * MIN_VARYING_COUNT].sum()
+    # A flag can be 0 at one healthy bank, so it must count alike at all of them.
+    other_counts = (is_known & (values != 0) & (values != 1)).sum(axis=1)[known_counts > 0]
+    rare_count = max(
+        each[each < 2 * MIN_VARYING_COUNT].sum() for each in (varying_counts, other_counts)
+    )
     return {
-        "constant_features": constancies.sum(),
+        "constant_features": np.maximum(1 - varying_counts / MIN_VARYING_COUNT, 0).sum(),
+        "binary_features": np.maximum(1 - other_counts / MIN_VARYING_COUNT, 0).sum(),
         "constant_features.error": np.sqrt(rare_count) / MIN_VARYING_COUNT,
-        "zero_features": constancies[medians[:, 0] == 0].sum(),
     }

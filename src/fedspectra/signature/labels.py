@@ -27,11 +27,11 @@ DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 def measure_labels(graph: Graph) -> Signature:
     """Return the statistics of class 0 against the other classes; none if either is too small.
 
-    As in training, empty labels count as class 0 at a bank that has no label 0.
+    As in training, empty labels count as class 0 at a bank whose only label is 1.
     """
     labels = graph.labels
     is_positive, is_negative = labels > 0, labels == 0
-    if not is_negative.any():
+    if not is_negative.any() and labels.max(initial=0) == 1:
         is_negative = ~is_positive
     counts = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
     if min(counts) < MIN_CLASS_SIZE:

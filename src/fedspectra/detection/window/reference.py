@@ -39,13 +39,14 @@ class Windows:
 class Reference:
     """How the banks of `records` differ from each other and from their own baselines.
 
-    Banks with an alarm are left out, so that banks with one defect do not clear each other. If they
-    are the majority, an event at all banks is the likelier cause, and they stay.
+    The robust summaries set aside a few faulty banks. If more have an alarm, these are left out, so
+    that they do not clear each other. If most have one, a common event is the likelier cause.
     """
 
     def __init__(self, records: Collection[WindowRecord]) -> None:
         healthy = [record for record in records if record.kind is None]
-        members = healthy if 2 * len(healthy) >= len(records) else [*records]
+        has_many_alarms = 2 + len(records) // 10 < len(records) - len(healthy) <= len(records) / 2
+        members = healthy if has_many_alarms else [*records]
         windows = Windows(members or [WindowRecord()])
         self._center = compute_center(windows.values)
         self._center[NAMES.index("repeated_ids")] = 0

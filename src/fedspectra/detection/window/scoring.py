@@ -6,7 +6,7 @@ import numpy as np
 
 from fedspectra.detection.window.hypotheses import TESTS
 from fedspectra.detection.window.margins import Margins
-from fedspectra.detection.window.matrices import NAMES, Floats, replace_absent
+from fedspectra.detection.window.matrices import MIN_BANK_COUNT, NAMES, Floats, replace_absent
 from fedspectra.detection.window.reference import Reference, Windows
 from fedspectra.detection.window.variation import Estimate
 
@@ -47,6 +47,8 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
     sizes[_IS_VOLUME & is_early] = 0
     # A week of history cannot tell a hole from a closed weekend, and a stream has time slots.
     sizes[_IS_TIME_GAP & [record.export_count < 2 for record in windows.records]] = 0
+    # How many pairs recur varies with the calendar, which only the other banks can show.
+    sizes[(_IS_SEASONAL & _IS_DIFFERENCE & (reference.bank_counts < MIN_BANK_COUNT)).ravel()] = 0
     # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.
     sizes[_IS_DIFFERENCE & (previous_kinds != "") & (previous_kinds != KINDS)] = 0
     # The fix of duplicates or phantoms that were never detected also removes rows.

@@ -47,7 +47,7 @@ class Matrices:
 class Reference:
     def __init__(self, windows) -> None:
         alarmed_count = sum(window.kind is not None for window in windows)
-        if alarmed_count <= len(windows) / 2:
+        if 2 + len(windows) // 10 < alarmed_count <= len(windows) / 2:
             windows = [window for window in windows if window.kind is None]
         members = Matrices(windows)
         self._middle = np.array([compute_center(column) for column in members.values.T])
@@ -92,6 +92,8 @@ class Reference:
             thresholds[index] = factor * np.sqrt(test.floor**2 + squares)
             if "relative_volume" in test.loadings:
                 size = size * ~is_early
+            if "pair_retention" in test.loadings:
+                size = size * (n >= 5)
             if "time_gaps" in test.loadings:
                 size = size * [window.export_count == 2 for window in windows]
             if "difference" in test.marks:

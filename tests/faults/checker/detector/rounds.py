@@ -35,7 +35,7 @@ class Detector:
         reference = Reference([bank.window for bank in parent])
         account_references = {}
         for name in ACCOUNT_KINDS:
-            values = [b.accounts.baseline[name] for b in parent if name in b.accounts.baseline]
+            values = [b.accounts.latest[name] for b in parent if name in b.accounts.latest]
             account_references[name] = compute_center(values), compute_spread(values)
         current = Round(settings["false_incident_rate"] ** -0.25, _compute_common_modes(parent))
 

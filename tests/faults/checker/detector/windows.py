@@ -10,7 +10,7 @@ from tests.faults.checker.detector.specification import TESTS
 ACCOUNT_KINDS = {
     "label_separation": "labels",
     "label_odds": "labels",
-    "zero_features": "features",
+    "binary_features": "features",
     "constant_features": "features",
 }
 
@@ -101,6 +101,7 @@ class Window:
 
 @dataclass
 class Accounts:
+    latest: dict = field(default_factory=dict)
     baseline: dict = field(default_factory=dict)
     alarms: set[str] = field(default_factory=set)
     accepted: set[str] = field(default_factory=set)
@@ -112,13 +113,14 @@ class Accounts:
 
     def assess_scores(self, scores: dict, references: dict) -> list[Finding]:
         """`references` has the center and the spread of each statistic."""
-        findings = []
+        findings, self.latest = [], scores
         for name, kind in ACCOUNT_KINDS.items():
             level = 0.5
             if name in scores:
                 pairs = [(self.baseline.get(name, math.nan), 0)]
                 if name != "constant_features" and name not in self.accepted:
-                    pairs.append(references[name])
+                    center, spread = references[name]
+                    pairs.append((center, max(spread, 0.6 * (name == "label_odds"))))
                 levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
                 level = max(levels, default=0)
             if level < 0.5:
@@ -141,4 +143,4 @@ def _compute_level(name: str, scores: dict, expected: float, spread: float) -> f
         limit = max(1.5 * abs(expected), 2)
     else:
         change, limit = x - expected, max(0.9, 4 * scores.get("constant_features.error", 0))
-    return change / max(limit, 4 * spread)
+    return change / math.hypot(limit, 4 * spread)
