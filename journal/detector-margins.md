@@ -1,5 +1,7 @@
 # Fitting the detector's margins
 
+This is the design of release 0.1. [window-tests.md](window-tests.md) replaced it.
+
 ## Problem
 
 The first detector had about 110 constants that were set by hand on six generators, and it flagged

@@ -33,6 +33,7 @@ def parse_arguments():
     parser.add_argument("--quick", action="store_true", help="40 banks and one seed")
     parser.add_argument("--data", type=Path, help="directory of the public graphs")
     parser.add_argument("--seed", type=int, default=9000, help="the first seed")
+    parser.add_argument("--banks", type=int, default=400)
     parser.add_argument("--seed-count", type=int, default=3)
     parser.add_argument("--processes", type=int, default=min(len(os.sched_getaffinity(0)), 8))
     return parser.parse_args()
@@ -40,7 +41,7 @@ def parse_arguments():
 
 def run_family(family, arguments, executor):
     """Return the replayed rows of every consortium of `family`."""
-    bank_count, seed_count = (40, 1) if arguments.quick else (400, arguments.seed_count)
+    bank_count, seed_count = (40, 1) if arguments.quick else (arguments.banks, arguments.seed_count)
     seed_count *= PUBLIC_SEED_MULTIPLE if family == "public" else 1
     replays = []
     for position, (generator, mode) in enumerate(FAMILIES[family]):

@@ -20,7 +20,9 @@ class SimulatedLink:
         self._queue_delays = deque([0.0] * FEEDBACK_TICK_COUNT, FEEDBACK_TICK_COUNT)
         monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.pacer = pacing.Pacer()
-        self.pacer._schedule_admission = lambda _: asyncio.get_running_loop().call_soon(self.advance_clock)
+        self.pacer._schedule_admission = lambda _: asyncio.get_running_loop().call_soon(
+            self.advance_clock
+        )
 
     def advance_clock(self):
         self.now += TICK

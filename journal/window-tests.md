@@ -1,0 +1,128 @@
+# Simpler tests of a window
+
+## Problem
+
+The first release judged windows with 55 tests on 99 reported numbers, and about 110 coefficients that the
+repository could not regenerate. It accepted a lasting fault after 8 snapshots. Five banks with one defect
+became each other's nearest peers, and cleared each other. The target was the same accuracy with much less.
+
+**That target is missed.** There are now 27 tests on 46 numbers, and 34 fitted coefficients. On the
+held-out generator they catch 6 points fewer faults in the first snapshot, with more false flags.
+
+## What each part adds
+
+A prototype replayed the first release's signatures of 9 generators, 5 public graphs and 13 stream
+histories, and refitted after each change. Figures are percent false flags / recall in the first affected
+snapshot, on the generators, in sample, with two rounds per snapshot. Each is one run.
+
+| Design | Result |
+|---|---|
+| 30 tests, with nearest peers | 0.22 / 77.5 |
+| 29 tests, without nearest peers | 0.25 / 77.1 |
+| 28 tests with peers, and 17 shared coefficients | 0.13 / 74.8 |
+
+| Change by itself, from 25 tests without peers (0.22 / 77.0) | Result | Taken |
+|---|---|---|
+| No profile statistics as controls | 0.22 / 76.7 | yes |
+| No sender and receiver activity | 0.21 / 76.6 | yes |
+| No new baseline after a merger | 0.17 / 76.7 | yes |
+| No variance for the previous common shift | 0.23 / 77.0 | yes |
+| No prior variance of the history | 0.22 / 76.7 | yes |
+| One rule for differences from an alarmed window, not three | 0.24 / 77.0; trust restored 89% against 85% | yes |
+| No contrasts | 0.21 / 75.9 | no |
+| No `pair_collision` | 0.27 / 76.6 | no |
+| No mixture bounds | 0.26 / 75.4 | no |
+| No standard errors | 0.33 / 76.0 | no; they are scaled to the rounded sample size |
+| Root sum of squares of a kind's levels, not their maximum | 0.21 / 76.8 | no |
+
+The final tests, in percent of 10,386 faulty windows of the tuning generators (77.0 together), and their
+false alarms in 21,600 healthy ones. `silent_senders` adds nothing here, and
+stays because it added a point of recall at one round per snapshot.
+
+| Test | Catches | Only it catches | False |
+|---|---|---|---|
+| `repeated_ids`, consortium | 6.9 | 0.9 | 0 |
+| `identical_rows`, consortium | 18.9 | 0.3 | 0 |
+| `identical_rows`, history | 8.5 | 0.0 | 0 |
+| `near_copies`, consortium | 23.0 | 0.1 | 0 |
+| `near_copies`, history | 11.4 | 0.0 | 0 |
+| `equal_amounts`, consortium | 23.0 | 0.1 | 0 |
+| `equal_amounts`, history | 12.9 | 0.5 | 0 |
+| `double_pairs`, consortium | 16.7 | 1.0 | 13 |
+| `partner_affinity`, consortium | 6.4 | 1.1 | 9 |
+| `partner_affinity`, history | 8.8 | 1.7 | 7 |
+| `account_affinity`, consortium | 5.7 | 2.1 | 4 |
+| `account_affinity`, history | 4.8 | 0.5 | 4 |
+| `foreign_rows`, consortium | 2.5 | 0.5 | 0 |
+| `foreign_rows`, history | 1.6 | 0.0 | 0 |
+| `late_rows`, consortium | 12.5 | 2.6 | 1 |
+| `lost_rows`, consortium | 11.4 | 2.3 | 0 |
+| `pair_retention`, consortium | 3.4 | 1.6 | 0 |
+| `relative_volume`, history | 8.8 | 1.6 | 18 |
+| `silent_senders`, history | 3.2 | 0.0 | 0 |
+| `silent_sender_excess`, consortium | 2.4 | 0.6 | 5 |
+| `silent_ids`, consortium | 2.9 | 1.4 | 0 |
+| `degree_cap`, consortium | 3.2 | 0.2 | 1 |
+| `flat_hubs`, consortium | 5.8 | 1.6 | 4 |
+| `time_gaps`, consortium | 4.1 | 1.0 | 0 |
+| `time_gaps`, history | 1.9 | 0.0 | 0 |
+| `id_gaps`, consortium | 7.2 | 1.3 | 0 |
+| `id_gaps`, history | 2.6 | 0.0 | 0 |
+
+## Runs on the held-out generator
+
+200 banks per consortium, two rounds per snapshot. "Every" is the share of all faulty snapshots flagged.
+
+| Seeds | Detector | False | With history | From the start | First | Every | False, 10 banks |
+|---|---|---|---|---|---|---|---|
+| 9100-9105 | First release | 0.18 | 91.3 | 58.8 | 65.3 | 63.0 | 1.1 |
+| 9100-9105 | This design, first run | 0.98 | 85.6 | 36.7 | 54.8 | 57.7 | 4.2 |
+| 9200-9203 | First release | 0.13 | 89.6 | 66.9 | 65.1 | 60.4 | 0.3 |
+| 9200-9203 | This design, tuned after that run | 0.37 | 85.9 | 53.9 | 58.8 | 57.4 | 2.7 |
+
+On 16 cuts of amlsim_fanin, tolokers, pubmed and actor, which the fit does not use, the first release has
+0.20 / 77.2 and flags 86% of all faulty snapshots, 94% of them with the right kind. This design has
+0.55 / 77.5, 90% and 86%. Its false flags are nearly all at two banks.
+
+Most of the remaining gap is copies at 10% where banks differ in their columns, uniform phantoms, and lost
+time ranges in the first snapshot. A fitted multiple per test gained 4 points on the first held-out seeds, for
+26 more coefficients and 1.15% false flags instead of 0.35%, so it was not taken.
+
+## Wrong guesses
+
+- **Seven generators are enough for the fit.** That fit had 0.60 / 68.4 on two earlier held-out generators,
+  where the first release, which was tuned on them, has 0.47 / 74.2. The fit now reads those two from the
+  Git history.
+- **A gap in time is a safe test.** `time_gaps` alarmed 45 of 922 healthy stream histories of about a week.
+  It now needs a second full export, and no other test alarms one of them.
+- **A first export should need 1.5 times the threshold,** since it may start a stream. That lowered false
+  alarms in first windows from 11 to 5 of 6,482, and their recall by 5 to 10 points. Only later windows
+  of a stream need it now.
+- **`time_coverage` is stable.** It gave most false flags of the first held-out run, when an event moved
+  it at some of the banks. Alone it caught 0.3%, so it is retired.
+- **Alarmed banks should always leave the reference.** Among 10 banks, each removal narrowed the spread and
+  alarmed the next. They now leave only once they are more than the robust summaries set aside.
+- **A feature that is 0 at one bank is a fault.** Flags of real graphs are often 0 in one community. Against
+  other banks, the count is therefore of features with only 0 and 1.
+
+## Labels
+
+The global model's validation figures fall for a new fraud pattern as they do for shuffled labels, and use few
+labels. A regression on the bank's own labels has neither problem. Its separation is 0.55-0.8 on generated
+banks, 0.75-0.99 on amlsim_fanin and 0.3-0.7 on tolokers, against 0 ± 0.85 / sqrt(labels) after a shuffle. Of 45
+stream banks with at least 16 fraud labels, the comparison with other banks alone caught 43 shuffles and 45
+inversions, and alarmed none of 230 healthy banks. The limits were widened slightly afterwards.
+
+## Traffic in the published scores
+
+`tests/detection/test_traffic_privacy.py` predicts a bank's rows per round from the nearest entries of
+banks with known counts. Guessing is within a factor of 1.5 in 15% of the rounds.
+
+| Published | Within a factor of 1.5 |
+|---|---|
+| Every slot's standard errors, as powers of 2 (a similar set of banks) | 69% |
+| The same for reconciliation | 79% |
+| Slot errors only where the accumulation needs them, with `sampled_rows` | 39% |
+| `sampled_rows` alone, which stops growing at about 131,072 rows | 36% |
+
+Rounding each error was not enough, because a dozen errors cross their powers of 2 at different counts.
