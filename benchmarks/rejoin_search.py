@@ -39,7 +39,7 @@ def run_search(bounds: Bounds) -> tuple[SearchResult, float]:
     gc.disable()  # The states have no reference cycles.
     start = time.process_time()
     result = search_states(bounds)
-    print(bounds, result.state_count, *result.counterexample, sep=" | ", flush=True)
+    print(" | ".join([str(bounds), str(result.state_count), *result.counterexample]), flush=True)
     return result, time.process_time() - start
 
 

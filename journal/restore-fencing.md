@@ -105,14 +105,20 @@ The objection that survivors would block a backup on a new machine stands, and i
 operator moves their `etcd/` away. Requiring every answer even after a lost majority would be simpler still, but two of
 three machines would have to be replaced before any round commits.
 
-Four rules went away or changed, each after a counterexample of the exhaustive search:
+Five rules went away or changed, each after a counterexample of the exhaustive search:
 
 | Sequence | Change |
 |---|---|
 | Of 5 replicas, one is rolled back and runs, one is restored, and one joins the restore. The running member's veto sent the rest back to the old cluster, which had lost all three copies of a version | A running member no longer vetoes. If it commits, it has later data |
 | The founder is rolled back to before the joins, and elects itself. The others followed it, or waited for the operator | Nobody follows a tentative member once one is confirmed, and the founder rejoins empty |
 | Of 3 replicas, the restored one had been rolled back, one lags and one is silent. The restore took effect without a version that only the silent one had | "All but one answer with data" became "all answer" |
-| That founder and a healthy member stopped each other without end | A founder stops nobody |
+| A restore is cancelled, but a learner of it remains. The old cluster loses its leader, and waits for that restore for good | A restore without its founder's log gives way |
+| A rolled-back founder and a healthy member stopped each other without end | A founder stops nobody |
+
+One halt was left, and the search now exempts it. On 5 replicas, a partition lets the old cluster resume
+while a second voter joins the restore. That voter returns to the old cluster, which then loses its leader
+before it commits a version or the founder follows. The restore takes effect again without a quorum. Nothing
+is lost, and the recovery is that of an interrupted restore.
 
 Reading the survivor had two more holes. `--force-new-cluster` drops the entries after the member's own
 commit index, which can include the latest committed version, so the copy first gets a hard state that

@@ -74,7 +74,7 @@ recovery run to its end. That also gives a check of progress. The first model le
 quorum and every replica pause before a join, and had passed 32,000 states for one fault on 5 replicas when
 it was stopped. Counting a partial quorum as a write, and pausing one replica at a time, gave 14,000 in all.
 
-Besides [four findings about restores](restore-fencing.md#survivors-do-veto), the deeper run had two on 5
+Besides [five findings about restores](restore-fencing.md#survivors-do-veto), the deeper run had two on 5
 replicas that the test suite's depth had missed:
 
 | Sequence | Change |

@@ -116,7 +116,7 @@ def _replace_disk(
     world: World, index: int, disk: Disk, fault: str, description: str
 ) -> Iterator[Step]:
     """Yield the step, unless docs/guarantees.md excludes it: a rollback beside too many faults."""
-    may_halt = world.may_halt or _interrupts_restore(world, index)
+    may_halt = world.may_halt or is_in_shared_restore(world, index)
     replica = world.replicas[index].kill_process().write_disk(disk, disk_fault=fault)
     world = world.replace_replicas({index: replica})
     epoch = max(world.serving_epochs)
@@ -138,8 +138,11 @@ def _replace_disk(
         )
 
 
-def _interrupts_restore(world: World, index: int) -> bool:
-    """Return whether replica `index` and another hold a tentative restore: a documented halt."""
+def is_in_shared_restore(world: World, index: int) -> bool:
+    """Return whether replica `index` and another hold a tentative restore.
+
+    If either then loses that data, the cluster may halt, as docs/guarantees.md says.
+    """
     epoch = world.replicas[index].disk.state.epoch
     members = [each for each in world.replicas if each.disk.state.epoch == epoch]
     return epoch not in world.serving_epochs and sum(each.disk.is_usable for each in members) > 1

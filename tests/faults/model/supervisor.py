@@ -13,7 +13,7 @@ from fedspectra.coordinator.etcd.membership import ClusterMember, find_other_lea
 from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
 from fedspectra.coordinator.etcd.status import MemberState, MemberStatus, describe_member
 from tests.faults.model import raft
-from tests.faults.model.faults import repeat_failure
+from tests.faults.model.faults import is_in_shared_restore, repeat_failure
 from tests.faults.model.state import Disk, Role, Step, ViolationError, World
 
 DAMAGE_REPORT = EtcdExitedError("panic: invalid page type\n\ngoroutine 1:\ngo.etcd.io/bbolt.(*DB)")
@@ -44,9 +44,7 @@ class Supervisors:
                 yield Step(f"{index} times out", result, is_recovery=True)
                 yield from _iter_rejoins(result, index, status, is_recovery=True)
             elif not replica.is_running:
-                options = self._list_decisions(
-                    index, connected, partitioned, replica.disk.state.is_founder
-                )
+                options = self._list_decisions(index, connected, partitioned)
                 for decision, is_recovery in options.items():
                     if is_recovery or not world.is_connected:
                         yield from _apply_decision(world, index, decision, is_recovery)
@@ -88,7 +86,6 @@ def _list_decisions(
     index: int,
     connected: tuple[MemberStatus, ...],
     partitioned: tuple[MemberStatus, ...],
-    is_founder: bool,
 ) -> dict[object, bool]:
     """Return the decisions of replica `index` for all sets of answers, true where all answer."""
     names = [str(other) for other in range(len(connected))]
@@ -102,7 +99,6 @@ def _list_decisions(
                     names[index],
                     answers,
                     names,
-                    is_founder=is_founder,
                     awaits_silent_replicas=False,
                 )
                 if isinstance(decision, Follow):
@@ -188,6 +184,7 @@ def _discard_data(world: World, index: int, leader: int, state: MemberState) -> 
         raise ViolationError(f"{index} discards a committed version that {leader} lacks")
     if state.epoch != replica.disk.state.epoch:
         replica = replica._replace(disk_fault="lost")
+        world = world._replace(may_halt=world.may_halt or is_in_shared_restore(world, index))
     replica = replica.write_disk(Disk(state), failures=FailureRecord())
     return world.replace_replicas({index: replica})
 

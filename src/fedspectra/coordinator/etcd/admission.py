@@ -127,7 +127,6 @@ class MemberAdmission:
             self._config.name,
             {**statuses, self._config.name: own_status},
             [replica.name for replica in self._config.replicas],
-            is_founder=data.state.is_founder,
             awaits_silent_replicas=time.monotonic() < self._silence_deadline,
         )
         return decision, statuses

@@ -62,13 +62,12 @@ def decide_start(
     statuses: Mapping[str, MemberStatus],
     replica_names: Sequence[str],
     *,
-    is_founder: bool,
     awaits_silent_replicas: bool,
 ) -> Wait | Bootstrap | Resume | Unblock | Follow:
     """Return the next step of the stopped member `name`.
 
-    `statuses` has the replicas that answered, `name` included. `is_founder` is from the member's
-    state. With `awaits_silent_replicas`, the member is not the first to vote unless all answered.
+    `statuses` has the replicas that answered, `name` included. With `awaits_silent_replicas`, the
+    member is not the first to vote unless all answered.
     """
     epoch = select_epoch(statuses, len(replica_names))
     if (peer := find_peer_with_leader(statuses, epoch)) is not None:
@@ -82,6 +81,7 @@ def decide_start(
     silent_names = ", ".join(other for other in replica_names if other not in statuses)
     has_voter = any(status.is_voting for status in members.values())
     if members[name].has_log and not (awaits_silent_replicas and silent_names and not has_voter):
+        is_founder = statuses[name].is_founder
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
         if is_only_member or can_start(name, members, replica_names):
             return Resume()

@@ -57,9 +57,9 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
 
 
 def find_latest_restore(statuses: Mapping[str, MemberStatus]) -> MemberStatus | None:
-    """Return a member of the latest tentative epoch of which some member has a log."""
-    tentative = (status for status in statuses.values() if status.replaced_term and status.has_log)
-    return max(tentative, key=lambda status: status.epoch, default=None)
+    """Return the founder of the latest tentative epoch. Without its log, a restore gives way."""
+    founders = (status for status in statuses.values() if status.is_founder and status.has_log)
+    return max(founders, key=lambda status: status.epoch, default=None)
 
 
 def select_epoch(statuses: Mapping[str, MemberStatus], replica_count: int) -> int:

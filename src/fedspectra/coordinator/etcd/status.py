@@ -61,9 +61,10 @@ class MemberStatus(
     """
 
     epoch: int = 0
+    is_founder: bool = False
     replaced_term: EpochTerm | None = None
     discard_limit: EpochPosition | None = None
-    """These three are the fields of `MemberState`."""
+    """These four are the fields of `MemberState`."""
     is_voting: bool = False
     """Whether etcd is running on a usable log, or is about to."""
     has_leader: bool = False
@@ -99,6 +100,7 @@ def describe_member(
         latest_change = state.replaced_change or EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
     return MemberStatus(
         epoch=state.epoch,
+        is_founder=state.is_founder,
         replaced_term=state.replaced_term,
         discard_limit=state.discard_limit,
         is_voting=has_leader or (is_active and position != NO_LOG),
