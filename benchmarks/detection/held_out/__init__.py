@@ -1,4 +1,4 @@
-"""A generator of bank histories, written independently of the detector. Do not fit margins to it."""
+"""A generator of bank histories, written independently of the detector. Do not fit on it."""
 
 from dataclasses import dataclass, replace
 
