@@ -33,6 +33,14 @@ STREAM_STATISTICS = (
         min_error=0.006,
     ),
     Statistic(
+        name="old_copies",
+        meaning="More rows than usual repeat the accounts and the amount of an earlier day's row.",
+        kind="duplicate",
+        advice="Check whether old rows are loaded again under new timestamps.",
+        min_error=0.05,
+        has_common_mode=True,
+    ),
+    Statistic(
         name="new_pairs",
         meaning="More rows than usual are between accounts that have no history with each other.",
         kind="phantom",
@@ -63,7 +71,7 @@ STREAM_STATISTICS = (
         kind="drop",
         advice="Look up some missing ids in the source system, and check the export's filters.",
         threshold=7.0,
-        min_error=0.015,
+        min_error=0.04,
     ),
     Statistic(
         name="time_gaps",
@@ -139,7 +147,7 @@ STREAM_STATISTICS = (
         meaning="Accounts that only ever receive are sending, and the reverse.",
         kind="swapped",
         advice=_SWAP_ADVICE,
-        min_error=0.05,
+        min_error=0.1,
         has_common_mode=True,
     ),
     Statistic(
@@ -155,7 +163,7 @@ STREAM_STATISTICS = (
         meaning="Ordinary amounts have been replaced by far larger or far smaller ones.",
         kind="amount_scale",
         advice="Check the unit and the decimal separator of the amount column.",
-        min_error=0.2,
+        min_error=0.25,
         has_common_mode=True,
     ),
 )

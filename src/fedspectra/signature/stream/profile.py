@@ -7,8 +7,12 @@ import numpy as np
 
 from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
 from fedspectra.signature.stream.calendar import Calendar
-from fedspectra.signature.stream.duplicates import fit_ceilings, measure_duplicates
-from fedspectra.signature.stream.id_gaps import IdSequence, fit_id_sequence, measure_id_gaps
+from fedspectra.signature.stream.duplicates import (
+    fit_ceilings,
+    measure_duplicates,
+    measure_old_copies,
+)
+from fedspectra.signature.stream.id_gaps import IdSequence
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.novelty import NoveltyModel
 from fedspectra.signature.stream.panel import CHANNEL_GROUP, Panel, list_slice_keys
@@ -66,7 +70,7 @@ class Profile(msgspec.Struct, kw_only=True):
             ceilings=fit_ceilings(history),
             novelty=novelty,
             amount_quantiles=fit_amount_quantiles(history, is_healthy),
-            id_sequence=fit_id_sequence(sample, history.slots, is_healthy_slot),
+            id_sequence=IdSequence.fit(sample, history.slots, is_healthy_slot),
             calendar=calendar,
             median_row_count=median_row_count,
             direction_shares=direction_shares,
@@ -90,7 +94,7 @@ class Profile(msgspec.Struct, kw_only=True):
         slices = self.panel.find_slices(keys)
         presence = find_presence(rows, self.panel, slices)
         surges = self._measure_surges(rows)
-        moments |= measure_duplicates(rows, surges)
+        moments |= measure_duplicates(rows, surges) | measure_old_copies(rows, strata, surges)
         moments |= self.novelty.measure_rows(rows, strata, surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
         exposures = measure_exposures(
@@ -99,7 +103,7 @@ class Profile(msgspec.Struct, kw_only=True):
         moments |= self.silence.measure_slots(self.panel, presence, exposures, is_incident_open)
         moments["time_gaps"] = self.time_gaps.measure_rows(rows)
         if self.id_sequence is not None:
-            moments["id_gaps"] = measure_id_gaps(sample, rows.slots, self.id_sequence)
+            moments["id_gaps"] = self.id_sequence.measure_rows(sample, rows.slots)
         if self.amount_quantiles is not None and rows.transfers.amount is not None:
             moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
         return moments

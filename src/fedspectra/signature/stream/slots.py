@@ -71,7 +71,8 @@ def assign_timed_slots(timestamps: Floats, clock: Clock | None) -> Slots:
     start, end = _find_extent(times)
     times = np.minimum(times, end)
     clock = clock or Clock(start, start)
-    gap = times[len(times) // 4] - clock.latest_time - (end - times[len(times) // 4]) / 3
+    quartile = times[len(times) // 4]
+    gap = quartile - (end - quartile) / 3 - (clock.time if end > clock.time else clock.latest_time)
     is_late = end < clock.time - LATE_SECONDS
     late_count = is_late * (clock.late_count + (end > clock.latest_time))
     start = start if late_count >= MAX_LATE_DELIVERY_COUNT else clock.time

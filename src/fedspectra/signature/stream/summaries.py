@@ -24,6 +24,12 @@ SUMMARY_DTYPE = np.dtype(
 Summaries = NDArray[np.void]
 """An array of `SUMMARY_DTYPE`, in slot order."""
 
+MIN_ROW_COUNT = 4
+"""In a slot with fewer rows, a score of pairs or amounts would describe a single transfer."""
+_DESCRIBES_ROWS = [
+    each.kind in ("phantom", "swapped", "amount_scale") or each.name == "old_copies"
+    for each in STREAM_STATISTICS
+]
 _ONSET_MARGIN = 3 * SLOT_SECONDS
 
 
@@ -36,6 +42,8 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
         name, _, stratum = key.partition("/")
         for field, value in enumerate(values):
             target[STATISTIC_INDICES[name], field, int(stratum or 0)] = value
+    row_counts = np.bincount(rows.slot_indices, minlength=rows.slots.count)
+    summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, _DESCRIBES_ROWS)] = 0
     return summaries
 
 
