@@ -43,7 +43,7 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
         for field, value in enumerate(values):
             target[STATISTIC_INDICES[name], field, int(stratum or 0)] = value
     row_counts = np.bincount(rows.slot_indices, minlength=rows.slots.count)
-    summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, _DESCRIBES_ROWS)] = 0
+    summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, np.array(_DESCRIBES_ROWS))] = 0
     return summaries
 
 
