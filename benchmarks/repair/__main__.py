@@ -15,7 +15,7 @@ import scipy.stats
 from benchmarks.quality.consortia import PUBLIC_DATASETS
 from benchmarks.repair.jobs import SUITES, run_job
 
-_MIN_LOSS = 0.005
+_MIN_LOSS = 0.002
 """A recovered share of a smaller loss is noise."""
 
 
@@ -27,6 +27,7 @@ def main(arguments: Sequence[str] | None = None) -> dict:
     parser.add_argument("--dataset", nargs="+", choices=("economy", "tuning", *PUBLIC_DATASETS))
     parser.add_argument("--data", type=Path, help="holds the public datasets")
     parser.add_argument("--first-seed", type=int, default=200)
+    parser.add_argument("--faults", nargs="+", help="default: all")
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--records", type=Path, help="Parquet file for the results per bank")

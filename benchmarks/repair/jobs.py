@@ -17,7 +17,7 @@ def run_job(options: Namespace, job: tuple[str, int]) -> pl.DataFrame:
     """Return one record per bank and case."""
     set_thread_count(1)
     dataset, seed = job
-    faults = _QUICK_FAULTS if options.quick else None
+    faults = _QUICK_FAULTS if options.quick else options.faults
     if options.suite == "streams":
         records = measure_streams(seed, 2000 if options.quick else 20_000, faults)
     else:

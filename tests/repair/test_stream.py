@@ -105,6 +105,15 @@ def test_incident_is_located_within_a_day_whose_rows_mostly_have_only_a_date():
     }
 
 
+def test_copies_from_before_the_estimated_onset_are_hidden_too():
+    rows, injected = corrupt_rows(export_days(30, 42), "duplicate_new_id")
+    snapshot = append_rows(create_graph(export_days(0, 30)), rows)
+
+    hidden_rows = get_changed_rows(repair_since_onset(snapshot, "duplicate"), "copy")
+
+    assert len(hidden_rows) == pytest.approx(len(injected), rel=0.01)
+
+
 def test_closed_incident_leaves_later_rows_alone():
     snapshot = create_graph(export_days(0, 40))
     for start in (40, 45):

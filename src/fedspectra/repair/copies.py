@@ -14,6 +14,7 @@ _FIRST_PERIODIC_CLASS = CLASS_COUNT - 6
 _IS_COPY_CLASS = (_CLASSES >= SIMULTANEOUS) & (_CLASSES <= _LAST_COPY_CLASS)
 _MIN_COPY_SHARE = 0.4
 _MIN_REPEATED_SHARE = 0.3
+_MIN_ONSET_SHARE = 0.005
 _RATE_MARGIN = 1.1
 
 
@@ -44,3 +45,18 @@ def estimate_copy_shares(
         limit = 0  # This fault's copies keep their ids.
     limit = max(limit, excess[:first_limited_class].sum())
     return np.asarray(np.diff(excess.cumsum().clip(max=limit), prepend=0) / np.maximum(counts, 1))
+
+
+def find_copy_onset(earlier: PairClasses, classes: PairClasses) -> int:
+    """Return the index from which the sample `earlier` has copies like the `classes` that follow.
+
+    The result is `len(earlier)` unless `classes` has far more copies than the oldest rows.
+    """
+    is_earlier_copy, is_copy = (
+        (each >= REPEATED) & (each < _FIRST_PERIODIC_CLASS) for each in (earlier, classes)
+    )
+    normal_share = is_earlier_copy[: len(earlier) // 4].sum() / (len(earlier) // 4 + 1)
+    if is_copy.mean() < 2 * normal_share + _MIN_ONSET_SHARE:
+        return len(earlier)
+    excess = np.cumsum(is_earlier_copy - (normal_share + is_copy.mean()) / 2)
+    return int(np.append(0, excess).argmin())

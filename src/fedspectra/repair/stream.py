@@ -14,6 +14,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 from fedspectra.repair.changes import Change, Reason, Repair, apply_changes
+from fedspectra.repair.copies import find_copy_onset
 from fedspectra.repair.history import find_removed_accounts
 from fedspectra.repair.pairs import PairClasses, PairClassifier
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
@@ -38,12 +39,20 @@ def repair_stream(
     (journal/repair-streams.md).
     """
     ranges = locate_incidents(snapshot, incidents)
-    classifier, baseline = PairClassifier.from_snapshot(snapshot), None
-    baseline_rows = sample_rows(range(snapshot.row_count))
-    for rows in ranges:
-        baseline_rows = baseline_rows[(baseline_rows < rows.start) | (baseline_rows >= rows.stop)]
-    if len(baseline_rows) >= MIN_BASELINE_ROW_COUNT and any(ranges):
-        baseline = baseline_rows, classifier.classify_rows(snapshot, baseline_rows)
+    if not any(ranges):
+        return Repair(snapshot)
+    classifier = PairClassifier.from_snapshot(snapshot)
+    sampled = sample_rows(range(snapshot.row_count))
+    classes = classifier.classify_rows(snapshot, sampled)
+    # The rows can show an earlier onset than the incidents, of which only the latest are known.
+    index, first = next((index, rows) for index, rows in enumerate(ranges) if rows)
+    first_classes = classifier.classify_rows(snapshot, sample_rows(first))
+    earlier_classes = classes[sampled < first.start]
+    if (onset := find_copy_onset(earlier_classes, first_classes)) < len(earlier_classes):
+        ranges[index] = range(sampled[onset], first.stop)
+    is_correct = ~np.any([(sampled >= rows.start) & (sampled < rows.stop) for rows in ranges], 0)
+    has_baseline = is_correct.sum() >= MIN_BASELINE_ROW_COUNT
+    baseline = (sampled[is_correct], classes[is_correct]) if has_baseline else None
 
     selections: dict[Reason, list[Rows]] = defaultdict(list)
     open_filter = None
