@@ -28,4 +28,5 @@ all later ones, and a table that had mostly vanished was believed.
 
 AMLSim written by Spark, partitioned, as Parquet and as gzipped CSV, has the clean files' counts and
 31 of its 39 scores. The other 8 are estimated from samples that follow the row order, which Spark
-changes; the largest difference was 2.9 standard errors.
+changes; the largest difference was 2.9 standard errors. Those samples now take the rows and
+accounts with the lowest content hashes, within a budget of 524,288 rows.

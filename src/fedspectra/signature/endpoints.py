@@ -10,6 +10,7 @@ from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
 from fedspectra.signature.features import AccountRows, SignalReader, Signals
 from fedspectra.signature.grouping import group_rows
+from fedspectra.signature.partners import sample_partners
 
 Words = NDArray[np.uint32]
 
@@ -27,7 +28,7 @@ def describe_endpoints(graph: Graph, nodes: Words, rows: Words, direction: Direc
     are its features, its partners' mean features and its mean amount.
     """
     groups = group_rows(nodes)
-    found = graph.sample_transfers(nodes[groups.first_rows], direction, FANOUT, 0, ["amount"])
+    found = sample_partners(graph, nodes[groups.first_rows], direction, FANOUT)
     transfers = found.transfers
     partners = transfers.src if direction == "incoming" else transfers.dst
     amounts = np.zeros(len(transfers)) if transfers.amount is None else transfers.amount

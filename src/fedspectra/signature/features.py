@@ -28,6 +28,7 @@ class SignalReader:
         self._features = view_read_only(graph.features)
         rows = np.sort(account_rows[account_rows >= 0])
         rows = rows[np.diff(rows, prepend=-1) > 0]
+        rows = rows[np.argsort(graph.node_keys.take(graph.account_nodes.take(rows)))]
         self.scale_rows = rows[:: len(rows) // SCALE_ROW_COUNT + 1]
         self._scale = _estimate_scale(self._features.take(self.scale_rows, axis=0))
         self._sum_scale = np.empty((2, 0), np.float32)

@@ -13,11 +13,13 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
 from fedspectra.signature.grouping import Floats, Indices, Mask
+from fedspectra.signature.partners import sample_partners
+from fedspectra.signature.sampling import choose_nodes
 
 CLASS_SAMPLE_SIZE = 1024
 MIN_CLASS_SIZE = 16
 MAX_PROBED_SHARE = 0.01
-"""Random probes find the sample of a large class sooner than a list of its members does."""
+"""A scan of the keys finds the sample of a large class sooner than a list of its members does."""
 MAX_LOG_ODDS = 3
 """Every fraud rate below 8% is reported alike."""
 FOLD_COUNT = 4
@@ -36,7 +38,7 @@ def measure_labels(graph: Graph) -> Signature:
     counts = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
     if min(counts) < MIN_CLASS_SIZE:
         return {}
-    positives, negatives = (_sample_rows(mask) for mask in (is_positive, is_negative))
+    positives, negatives = (_sample_rows(graph, mask) for mask in (is_positive, is_negative))
     rows = np.append(positives, negatives)
     is_rare = is_positive if counts[0] < counts[1] else is_negative
     covariates = _describe_accounts(graph, rows, is_rare)
@@ -48,14 +50,15 @@ def measure_labels(graph: Graph) -> Signature:
     }
 
 
-def _sample_rows(is_member: Mask) -> Indices:
-    """Return the account rows of at most `CLASS_SAMPLE_SIZE` members, in random order."""
-    generator = np.random.default_rng(0)
-    share = min(2 * CLASS_SAMPLE_SIZE / np.count_nonzero(is_member), 1)
+def _sample_rows(graph: Graph, is_member: Mask) -> Indices:
+    """Return the account rows of the `CLASS_SAMPLE_SIZE` members with the lowest keys."""
+    share = 2 * CLASS_SAMPLE_SIZE / int(np.count_nonzero(is_member))
     if share < MAX_PROBED_SHARE:
-        rows = generator.choice(len(is_member), int(share * len(is_member)), replace=False)
-        return rows[is_member[rows]][:CLASS_SAMPLE_SIZE]
-    return generator.permutation(np.flatnonzero(is_member))[:CLASS_SAMPLE_SIZE]
+        rows = graph.account_rows[choose_nodes(graph, share)].astype(np.intp)
+        rows = rows[(rows >= 0) & is_member[rows]]
+    else:
+        rows = np.flatnonzero(is_member)
+    return rows[np.argsort(graph.node_keys[graph.account_nodes[rows]])[:CLASS_SAMPLE_SIZE]]
 
 
 def _describe_accounts(graph: Graph, rows: Indices, is_rare: Mask) -> Floats:
@@ -66,7 +69,7 @@ def _describe_accounts(graph: Graph, rows: Indices, is_rare: Mask) -> Floats:
     nodes, columns = graph.account_nodes[rows], []
     for direction in DIRECTIONS:
         columns.append(describe_endpoints(graph, nodes, np.full_like(nodes, NO_ROW), direction))
-        found = graph.sample_transfers(nodes, direction, 4 * FANOUT, 0, ())
+        found = sample_partners(graph, nodes, direction, 4 * FANOUT)
         src, dst = found.transfers.src, found.transfers.dst
         partner_rows = graph.account_rows[dst if direction == "outgoing" else src]
         is_counted = (partner_rows >= 0) & is_rare[partner_rows] & (src != dst)

@@ -19,6 +19,7 @@ from fedspectra.signature.endpoints import (
 )
 from fedspectra.signature.features import Signals
 from fedspectra.signature.grouping import Floats, Indices, Mask, find_members
+from fedspectra.signature.partners import hash_transfers
 from fedspectra.signature.sampling import WeightedSample, choose_accounts, hash_pairs
 
 NAMES = ("partner_affinity", "account_affinity")
@@ -79,7 +80,9 @@ def _count_phantoms(sample: WeightedSample, real: Indices, accounts: NDArray[np.
 
 def _draw_null_rows(sample: WeightedSample, rng: np.random.Generator) -> tuple[Indices, Indices]:
     """Return the rows that give each degree-preserving null row its sender and its receiver."""
-    rows = sample.pairs.first_rows
+    order = np.argsort(hash_transfers(sample.graph, sample.transfers), kind="stable")
+    rows = np.empty_like(sample.pairs.first_rows)
+    rows[sample.pairs.index[order]] = order
     totals = np.cumsum(sample.weights[rows] * sample.pairs.sizes)
     rows = rows[totals.searchsorted((np.arange(NULL_COUNT) + 0.5) / NULL_COUNT * totals[-1])]
     # Inbound rows are shuffled apart, so that every null row has an own endpoint.
