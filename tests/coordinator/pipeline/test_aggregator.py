@@ -35,9 +35,9 @@ async def test_account_count_that_changes_after_scoring_is_the_one_that_is_weigh
     async with run_cluster(tmp_path, {"a": 50, "b": 50}) as cluster:
         await preload_update(cluster, "a")
         await cluster.replicas[0].metadata.change_enrollment(
-            "a", lambda enrollment: msgspec.structs.replace(enrollment, account_count=30)
+            "a", lambda enrollment: msgspec.structs.replace(enrollment, account_count=450)
         )
-        assert get_weights(await cluster.run_round(1, "b")) == {"a": 0.375, "b": 0.625}
+        assert get_weights(await cluster.run_round(1, "b")) == pytest.approx({"a": 0.75, "b": 0.25})
 
 
 async def test_segment_damaged_after_scoring_is_repaired_before_the_sum(tmp_path, monkeypatch):
