@@ -60,6 +60,18 @@ No incident of these mechanisms was caught from the own table: declined payments
 partners (5), old rows with a new time and id (5), a load test among real accounts (2), lost credits
 (2) and randomly lost rows (1).
 
+## Larger and tidier banks
+
+A later run, at commit e48a190, had 80 healthy bank-days and no incident:
+
+```sh
+python -m benchmarks.stream_detection.held_out --seeds 60 61 62 63 64 65 66 67 --banks 10 --days 1 \
+  --min-accounts 60000 --max-accounts 1000000 --faulty-share 0 --messiness 0.3
+```
+
+The own table gave 3 false incidents, all `id_gaps`. Reconciliation added 6, four of them
+`missing_daily_rows` in the first two rounds, and raised the flagged rounds from 1.0% to 4.4%.
+
 ## Limits
 
 - With 45 incidents, a share near 50% is uncertain by 15 points. A false incident that overlaps a fault
