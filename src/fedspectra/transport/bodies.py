@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Sequence
 
 from fedspectra.protocol.base import Buffer
 
-_CHUNK_BYTES = 128 << 10
+_CHUNK_BYTES = 256 << 10
 
 
 def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:

@@ -44,11 +44,14 @@ async def post_update(context: ApiContext, request: Request) -> Response:
     await check_known_version(replica, request)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
-        body = await request.read_body(max_bytes)
-        if length <= _INLINE_VALIDATION_BYTES:
-            update = validation.validate_update(body, layout, client_id)
-        else:
-            update = await asyncio.to_thread(validation.validate_update, body, layout, client_id)
+        parts = await request.read_parts(max_bytes)
+
+        def validate_parts() -> validation.ValidatedUpdate:
+            body, parts[:] = b"".join(parts), []
+            return validation.validate_update(body, layout, client_id)
+
+        is_small = length <= _INLINE_VALIDATION_BYTES
+        update = validate_parts() if is_small else await asyncio.to_thread(validate_parts)
         return create_json_response(await replica.acceptor.accept_update(update))
 
 
