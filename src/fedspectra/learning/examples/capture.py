@@ -22,7 +22,6 @@ from fedspectra.learning.inputs.sampling import (
     DIRECTIONS,
     FANOUT,
     Nodes,
-    merge_partners,
     sort_distinct,
 )
 from fedspectra.learning.inputs.subgraphs import sample_subgraph
@@ -99,7 +98,7 @@ def _limit_rows(
         rows = np.concatenate([cases[:case_count], controls])[:count]
         nodes = builder.graph.account_nodes[rows]
         for _ in range(hop_count):
-            nodes = sort_distinct(nodes, builder.sample_transfers(nodes).partners)
+            nodes = sort_distinct(nodes, builder.sample_edges(nodes).partners)
         if len(nodes) <= max_node_count or count <= 1 + _CONTROLS_PER_CASE:
             return rows
         count = max(int(0.9 * count * max_node_count / len(nodes)), 1 + _CONTROLS_PER_CASE)
@@ -122,19 +121,17 @@ def _encode_activity(graph: Graph, nodes: Nodes, period: Window) -> NDArray[np.u
 
 def _list_evidence(builder: InputBuilder, nodes: Nodes) -> NDArray[Any]:
     """Return the fraud labels within two hops of each of `nodes`, as `EVIDENCE_DTYPE`."""
-    graph = builder.graph
-
-    def list_edges(owners: Nodes) -> tuple[NDArray[np.int64], Nodes]:
-        edges = merge_partners(builder.sample_transfers(owners))
-        return np.repeat(np.arange(len(owners)), np.diff(edges.offsets[::2])), edges.partners
-
-    example_indices, partners = list_edges(nodes)
-    distinct = sort_distinct(partners)
-    indices, labelled = list_edges(distinct)
-    # A partner shows its own label too.
-    through, labelled = np.append(distinct[indices], distinct), np.append(labelled, distinct)
-    rows = graph.account_rows[labelled]
+    graph, edges = builder.graph, builder.sample_edges(nodes)
+    partners = sort_distinct(edges.partners)
+    outer = builder.sample_edges(partners)
+    # A partner shows its own label, and those of its partners.
+    candidates = np.append(partners, outer.partners)
+    owners = np.append(partners, np.repeat(partners, np.diff(outer.offsets[::2])))
+    rows = graph.account_rows[candidates]
     is_fraud = (rows >= 0) & (builder.tables.labels[rows] > 0)
-    shown = pl.DataFrame({"partner": through[is_fraud], "key": graph.node_keys[labelled[is_fraud]]})
-    pairs = pl.DataFrame({"example": example_indices, "partner": partners}).join(shown, "partner")
+    shown = pl.DataFrame(
+        {"partner": owners[is_fraud], "key": graph.node_keys[candidates[is_fraud]]}
+    )
+    indices = np.repeat(np.arange(len(nodes)), np.diff(edges.offsets[::2]))
+    pairs = pl.DataFrame({"example": indices, "partner": edges.partners}).join(shown, "partner")
     return pairs.drop("partner").unique().to_numpy(structured=True).astype(EVIDENCE_DTYPE)

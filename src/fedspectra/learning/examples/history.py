@@ -37,11 +37,13 @@ from fedspectra.protocol.model import ModelSpec
 logger = logging.getLogger(__name__)
 
 COHORT_SIZE = 16_384
-_STATIC_COHORT_SIZE = 2048
+_MIN_COHORT_SIZE = 2048
+_LARGE_ACCOUNT_COUNT = 500_000
+"""A cohort of a larger bank holds almost none of its fraud, so it only supplies controls."""
 _COHORTS_PER_DELAY = 6
 _MIN_WINDOW_SHARE = 0.24
 """An example shows at least this share of a window. A share of 1/4 would fix the weekday."""
-_MAX_INITIAL_COHORT_COUNT = 8
+_MAX_INITIAL_COHORT_COUNT = 6
 
 
 class ExampleSettings(Message, frozen=True, kw_only=True):
@@ -109,9 +111,11 @@ def advance_examples(
         if cutoffs := _schedule_cohorts(log, cohort_time):
             source, cohort_time = _create_source(graph, log, log, model), cutoffs[-1]
             late = log.entries[log.entries["is_late"]]
+            is_large = graph.account_count > _LARGE_ACCOUNT_COUNT
+            size = _MIN_COHORT_SIZE if is_large else COHORT_SIZE
             for cutoff in cutoffs:
                 is_case = (late["time"] > cutoff) & (late["time"] <= cutoff + log.label_delay)
-                segments.append(source.capture_segment(cutoff, late["key"][is_case], COHORT_SIZE))
+                segments.append(source.capture_segment(cutoff, late["key"][is_case], size))
 
     expiry_time = time.time() - settings.retention_days * DAY_SECONDS
     segments = [
@@ -163,7 +167,7 @@ def _capture_new_labels(
         yield source.capture_segment(
             log.window.end,
             new["key"][new["is_static"]],
-            0 if len(examples.log.entries) else _STATIC_COHORT_SIZE,
+            0 if len(examples.log.entries) else _MIN_COHORT_SIZE,
         )
     late = new[new["is_late"]]
     if len(late) == 0 or examples.log.window is None:

@@ -36,6 +36,7 @@ from fedspectra.learning.inputs.sampling import (
     Nodes,
     TransferSample,
     TransferSampler,
+    merge_partners,
     sort_distinct,
 )
 from fedspectra.learning.inputs.transfer_statistics import (
@@ -137,13 +138,24 @@ class InputBuilder:
         """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
         return self._sampler.sample_transfers(nodes, self._seed, self._phantom_rate)
 
+    def sample_edges(self, nodes: Nodes) -> Edges:
+        """Return the distinct sampled partners of `nodes`, in parallel and in little memory."""
+
+        def sample_chunk(start: int, stop: int) -> Edges:
+            return merge_partners(self.sample_transfers(nodes[start:stop]))
+
+        chunks = run_in_parallel(sample_chunk, max(len(nodes), 1), chunk_size=_CHUNK_SIZE)
+        sizes = np.concatenate([np.diff(each.offsets) for each in chunks])
+        partners = np.concatenate([each.partners for each in chunks])
+        return Edges(np.append(0, sizes.cumsum()), partners)
+
     def build_node_inputs(self, nodes: Nodes) -> tuple[NDArray[np.float32], LabelSets]:
         """Return the inputs and the label sets of `nodes`."""
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
         builder = copy.copy(self)
         if (cutoff := self._sampler.cutoff) is not None:
-            related = sort_distinct(nodes, self.sample_transfers(nodes).partners)
+            related = sort_distinct(nodes, self.sample_edges(nodes).partners)
             degrees = estimate_degrees_until(self.graph, related, cutoff)
             builder.tables = self.tables._replace(degrees=degrees)
         has_table = len(self.tables.partner_records) > 0

@@ -44,7 +44,7 @@ def estimate_degrees_until(graph: Graph, nodes: Words, cutoff: float) -> tuple[W
         out_degree[chunk] = estimate_degrees(chunk, "outgoing", graph.out_degree)
         in_degree[chunk] = estimate_degrees(chunk, "incoming", graph.in_degree)
 
-    run_in_parallel(write_degrees, len(nodes), chunk_size=1 << 14)
+    run_in_parallel(write_degrees, len(nodes), chunk_size=1 << 12)
     return out_degree, in_degree
 
 
