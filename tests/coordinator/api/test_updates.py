@@ -7,7 +7,7 @@ import pytest
 import safetensors.numpy
 
 from fedspectra.protocol.tensors import encode_tensors
-from fedspectra.protocol.wire import RejectedError
+from fedspectra.protocol.wire import Receipt, RejectedError, decode_message
 from tests.coordinator.cluster import create_update, encode_update, run_cluster
 
 
@@ -97,3 +97,12 @@ async def test_late_update_is_discounted_and_a_stale_one_is_refused(tmp_path):
         with pytest.raises(RejectedError, match="base_version 0 is too old") as raised:
             await cluster.submit("stale", 0)
         assert raised.value.code == "stale"
+
+
+async def test_admission_returns_the_receipt_only_for_the_accepted_bytes(tmp_path):
+    async with run_cluster(tmp_path, {"a": 50, "b": 50}) as cluster:
+        receipt = await cluster.submit("a", 0)
+        path = f"/v1/updates/0/{receipt.update_digest}?bytes=100"
+        assert decode_message((await cluster.request("a", "GET", path)).body, Receipt) == receipt
+        assert (await cluster.request("b", "GET", path)).status == 204
+        assert (await cluster.request("a", "GET", f"/v1/updates/0/{'0' * 64}")).status == 204

@@ -36,7 +36,7 @@ async def run_first_round(cluster, banks):
             task.cancel()
 
 
-async def test_burst_on_slow_links_commits_without_repeated_uploads(tmp_path, caplog):
+async def test_burst_on_slow_links_is_spread_out_and_commits(tmp_path, caplog):
     caplog.set_level(logging.INFO, "fedspectra.transport")
     banks = {f"bank-{index}": 1 for index in range(50)}
     async with run_linked_cluster(tmp_path, banks, {"x": np.zeros(25_000, np.float32)}) as cluster:
@@ -44,7 +44,25 @@ async def test_burst_on_slow_links_commits_without_repeated_uploads(tmp_path, ca
             link.rate = 1e6
         async with run_first_round(cluster, banks):
             assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
-    assert len(banks) <= caplog.text.count("uploading") <= 1.5 * len(banks)
+    upload_times = [record.created for record in caplog.records if "uploading" in record.message]
+    assert len(banks) <= len(upload_times) <= 1.5 * len(banks)
+    # The links need 5 s for the updates, which were all ready at once.
+    assert upload_times[len(banks) - 1] - upload_times[0] > 1
+
+
+async def test_no_body_is_sent_while_the_link_has_no_room(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "fedspectra.transport")
+    banks = dict.fromkeys("abcdef", 1)
+    async with run_cluster(tmp_path, banks, 3) as cluster:
+        pacers = [replica.load.uploads for replica in cluster.replicas.values()]
+        for pacer in pacers:
+            pacer._credit = -float("inf")
+        async with run_first_round(cluster, banks):
+            await wait_until(lambda: sum(len(pacer._waiters) for pacer in pacers) >= len(banks))
+            assert "uploading" not in caplog.text
+            for pacer in pacers:
+                pacer._credit = 0.0
+            assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
 
 
 async def test_slow_disks_on_every_replica_commit_without_repeated_uploads(
