@@ -215,6 +215,7 @@ async def test_flagged_bank_reports_why_and_trains_on_its_repair(files, client, 
 
     async def script(run_round):
         first = await run_round(files.create_version(0))
+        unrepaired_report = client.graphs.current.report
         flagged_version = files.create_version(1, first, DUPLICATE_DIAGNOSIS)
         await run_round(flagged_version)
         await wait_until(lambda: client.graphs.current.report.repaired_scores)
@@ -224,8 +225,9 @@ async def test_flagged_bank_reports_why_and_trains_on_its_repair(files, client, 
         assert get_metric(client, "flagged") == 1
         assert get_metric(client, "fault_rate", kind="duplicate") == 0.3
 
-        while client.graphs.current.report != first.report:
+        while client.graphs.current.graph.overlay:
             await run_round(files.create_version(2, counted=repaired))
+        assert client.graphs.current.report == unrepaired_report
         assert get_metric(client, "flagged") == 0
 
     await run_rounds(script)
