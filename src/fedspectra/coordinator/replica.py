@@ -192,6 +192,7 @@ class Replica:
             loop_lag=self.load.get_loop_lag(),
             peak_delays=self.load.slowness.get_peak_delays(),
             download_time=self.load.estimate_download_time(),
+            download_rate=self.load.downloads.rate,
             upload_rate=self.load.uploads.rate,
             queued_upload_bytes=self.load.uploads.queued_bytes,
             has_slow_disk=self.load.slowness.has_slow_disk,

@@ -16,6 +16,7 @@ def create_report(slow_cause=None, download_time=0.0, **delays):
         loop_lag=0.0,
         peak_delays=HEALTHY_DELAYS | delays,
         download_time=download_time,
+        download_rate=1e6,
         upload_rate=1e6,
         queued_upload_bytes=0,
         has_slow_disk=False,

@@ -40,6 +40,7 @@ class LoadReport(Message, frozen=True, kw_only=True):
     """The recent maximum of each delay that `SlownessTracker` compares."""
     download_time: float
     """How long its link needs for a round's downloads, or 0 if it has never been full."""
+    download_rate: float
     upload_rate: float
     queued_upload_bytes: int
     has_slow_disk: bool

@@ -39,7 +39,7 @@ class LoadMonitor:
         self.replicated_at = -math.inf
         """When a file last moved to or from a peer, on the clock of `time.monotonic`."""
         self._pools = pools
-        self._is_aggregator = False
+        self._is_aggregator = self._has_peer_rate = False
         self._bank_count = self._download_bytes = 0.0
         self._get_disk_delay = get_disk_delay
         self._sampled_at = time.monotonic()
@@ -110,6 +110,7 @@ class LoadMonitor:
     def _adjust_rates(self, aggregator_link: PeerLink | None) -> None:
         # This replica's own link is at fault if the paths to all of its live peers are slow.
         own_links, now = [link for link in self.links.values() if link.report], time.monotonic()
+        self._adopt_peer_rate()
         self._share_upload_rate(aggregator_link, now - self.downloads.restarted_at < _STALL_MEMORY)
         is_stalled = bool(own_links) and all(link.is_stalled() for link in own_links)
         upload_links = [aggregator_link] if aggregator_link else own_links
@@ -120,6 +121,13 @@ class LoadMonitor:
                 is_slow = is_congested = True
                 pacer.restart()
             pacer.adjust_rate(SAMPLE_INTERVAL, is_slow, is_congested)
+
+    def _adopt_peer_rate(self) -> None:
+        """Start at half of the peers' rate, so that a restarted replica delays no round."""
+        if not self._has_peer_rate and (reports := self.list_reports()):
+            self._has_peer_rate = True
+            for pacer in (self.uploads, self.downloads):
+                pacer.rate = max(pacer.rate, min(each.download_rate for each in reports) / 2)
 
     def _share_upload_rate(self, aggregator_link: PeerLink | None, has_stalled: bool) -> None:
         """Every upload crosses the aggregator's link, so the aggregator sets the rate for all."""
