@@ -15,8 +15,8 @@ lasts minutes and an upload under load lasts seconds, so no request timeout fits
 | `102 Processing` every 0.3 s, and a timeout on received bytes | Chosen |
 
 aiohttp's client cannot do the last: its read timeout starts only after the body is sent, and an
-interim reply cancels it. `protocol/connection.py` is therefore a small HTTP/1.1 client of our
-own. A replica that has lost its majority ends its requests with 503, so it cannot keep clients
+interim reply cancels it. Release 0.1.0 therefore had an HTTP client of its own;
+`transport/inactivity.py` now adds only the timer to aiohttp. A replica that has lost its majority ends its requests with 503, so it cannot keep clients
 by looking busy. Replicas count missed heartbeats and not seconds, so a stalled process does not
 accuse the others when it wakes.
 

@@ -36,3 +36,29 @@ The profile had promised a third at 64 KB, and the gain is a sixth. The rest of 
 client is flat: TLS and the kernel 0.23 ms, SHA-256 and the norm 0.05 ms, and no Python function
 above 0.02 ms. With 400 clients at 64 KB the round time did not change measurably, because that
 round is a chain of latencies and the loops are idle half of the time.
+
+## Back to aiohttp
+
+A bank's security review has to read whatever faces the network, and a proxy or a load balancer may
+now be in front. Our server, client and TLS transport were therefore replaced by aiohttp on uvloop;
+6a1ceb8 has the old path. What remains ours is the inactivity timer, which watches aiohttp's
+connection, and one line that writes an interim reply.
+
+CPU time of the server's event loop per request, in microseconds, with 100 connections. One run each
+on a busy machine, where repeats differ by about a quarter:
+
+| | Upload, 64 KB | Download, 64 KB | Upload, 1 MB | Download, 1 MB |
+|---|---|---|---|---|
+| 6a1ceb8, which encrypts large writes in threads | 278 | 163 | 1,898 | 144 |
+| aiohttp, chunks of 128 KB | 252 | 175 | 1,722 | 1,603 |
+| With glibc's thresholds raised | 312 | 235 | 1,989 | 1,283 |
+| With those and chunks of 256 KB | 272 | 172 | 1,654 | 1,103 |
+| With those and a 1 MB read buffer | 320 | 244 | 1,684 | 1,510 |
+
+Only the chunk size was kept. Writing in chunks also avoids most of the memory that
+tls-transport.md found: 1.3 GiB at 1,000 clients and 1 MB, and not 2 to 3. Handshakes are back on the
+event loop, so a client now allows one twice its inactivity timeout.
+
+The first comparison with Flower gave only 1.4 times its speed at both sizes. aiohttp was the wrong
+suspect. The pacer queued transfers on an `asyncio.Lock`, which admits one waiter per iteration of the
+event loop, while each iteration also read many uploads.

@@ -1,5 +1,7 @@
 # Moving 1,000 payloads through TLS
 
+This transport was later removed: see http-server.md. Commit 6a1ceb8 has it.
+
 ## Problem
 
 At 1,000 clients and 1 MB, one replica peaked at 1.9 to 3.2 GiB although it reads only 128 MiB of

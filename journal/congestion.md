@@ -1,0 +1,80 @@
+# Overload must only queue
+
+## Problem
+
+With the replicas' links at 50 Mbit/s, release 0.1.0 committed nothing for 288 s. Hundreds of
+uploads started at once and raft's packets were lost with theirs. A replica then declared the
+majority lost and ended every request, and the banks uploaded again. Slow disks on a majority did
+the same. Hedged copies, takeovers after 1 s and background repair all added traffic just then.
+
+The set-up is that of docs/performance.md: 400 banks, 104 KB updates, 2 s of work. Its links drop
+packets after about 50 ms of queue, and its kernels use BBR. Deep queues and CUBIC were tried only in
+a loopback relay and a simulation. The aggregator receives 41 MB, which takes 6.6 s; with the work
+and 0.9 s of round trips, the bound is 9.5 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Longer backoff; upload jitter | Measured before this work: medians of 18.5 s and 23.9 s |
+| A longer election timeout | Not built: failover must stay within 3 s |
+| `Expect: 100-continue` as the admission | aiohttp's client sends the body on any interim reply, also on our 102 |
+| A window of concurrent transfers | Not built: a server cannot see when a download has arrived, and a stalled bank would hold a slot |
+| The kernel's `TCP_INFO` as the signal | Not built: behind a load balancer it describes the first hop only |
+| A rate, steered by probes between the replicas, and an admission request | Chosen |
+
+The admission request also returns the receipt of an earlier attempt. It costs a round trip, so a
+replica asks for it only below 50 MB/s.
+
+## Steps, all replicas at 50 Mbit/s
+
+One run each. Each row adds to the one above, so rows with several changes do not separate them.
+
+| Commit | Change | Rounds | Median, slowest, s | Lost leaders logged |
+|---|---|---|---|---|
+| 51b567b | aiohttp, otherwise as released | 2 in 54 s | 18, 19 | 14 |
+| 6487a5e | Pacers; requests kept while nobody commits; no takeover from a working aggregator | 3 | 15.9, 17.2 | 1 |
+| 5ee1d7b | Slower growth and gentler cuts; zstd for a version's files | 4 | 15.9, 18.1 | 0 |
+| dc834de | Congestion is three slow probes, or one lost | 8 | 13.9, 15.6 | 1 |
+| dfde558 | One upload rate, set by the aggregator and shared by queue length | 13 | 11.3, 15.1 | 1 |
+| a316f22 | Restart from a low rate after a stall | 17 | 12.2, 16.4 | 0 |
+| 640be24 | Restart only from over 16 MB/s; growth only while used; copies count against downloads | 33 | 10.6, 13.4 | 4, one election |
+
+zstd by itself cut the time from seal to commit from 0.9 s to 0.35 s.
+
+Wrong guesses:
+
+- Quick growth with deep cuts oscillated, because a transfer shows in the probes 0.4 s after its
+  admission. Gentle cuts at every 20 ms of queue used 60% of the link: each segment is a burst.
+- Three independent upload rates are unfair. One replica was at 0.6 MB/s with 150 waiting banks
+  while the aggregator's link was idle.
+- A retransmission timeout looks like a stall, so restarting at every stall made things worse.
+- The aggregator's rate grew to 10 GB/s while a peer's queue waited for that peer's own link.
+
+Not solved: when a link drops from hundreds of Mbit/s at the upload peak, what is already admitted
+still overflows it. That cost the one election above. With 1,000 banks and 10 Mbit/s, bodies were
+uploaded 1.72 times in that round, and 1.003 times in the later ones, which still lost the leader
+three times in 20 minutes.
+
+## Interim replies are traffic too
+
+1,000 waiting banks got 330 KB/s of `102 Processing`, in bursts as large as the queue of a 10 Mbit/s
+link, and background repair fetched segments because a congested replica looked lost. With dfde558
+that round had 59% of its updates after 144 s, at 3.6 uploads per body. Replicas now spread the
+replies, advise a longer timeout that keeps them at 4% of the link, and repair only when no upload
+waits. With the restart, the round took 214 s at 2.0 uploads per body, and 181 s with 640be24.
+
+## A slow disk in every majority
+
+One of three replicas is cut off, and another has 20 IOPS. The bound is 6.8 s: a healthy round plus
+70 operations, half for 43 MB and half for five syncs in a row.
+
+| Change | Median, slowest round, s |
+|---|---|
+| dc834de | 29.8, 42.3 |
+| No heartbeats through etcd, one large batch at a time, and a backend batch interval of 2 s | 9.7, 15.1; 10.1, 12.1 |
+| The same with etcd's default interval. Chosen | 10.0, 17.4 |
+
+A follower answers nothing while it syncs, so eight heartbeats a second made the leader step down
+every 2 s. The batch interval gained nothing in the median, and delayed the detection of a damaged
+database. At 2 MiB/s the bytes dominate: 25.6 s before, and 24.7 s after.
