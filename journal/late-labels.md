@@ -21,7 +21,7 @@ reports on `generate --append`.
 | The same without `labelled_at` | 0.640 | |
 
 The other design, one window that lags by 42 days, is `--measure lagged_window`. On the reported data it
-reached 0.448 against the store's 0.562 and the trees' 0.414, with a fraction of the examples. It also needs
+reached 0.451 against the store's 0.567 and the trees' 0.414, with a fraction of the examples. It also needs
 70 days of rows, 2.5 times the store, and learns a new pattern six weeks late.
 
 A cohort holds a small bank whole, but only a few thousand accounts of a large one, so a bank of
@@ -131,3 +131,15 @@ rounds 3 to 24, 4 seeds:
 With momentum 0.6 the reported benchmark had missed its target for large banks, which prompted this
 comparison. Amplifying the updates of surprised banks would be faster still, but wrong labels surprise
 a model just as much, so it was not built.
+
+## Targets that are missed
+
+| Measure | Target | Result |
+|---|---|---|
+| Rounds to 50% recall from 3 large banks | Twice pooled training's 6 to 15 | 8, 19, and three seeds at 31% to 39% recall after 40 |
+| Validation AUPRC against later labels | Within 0.05 | 0.08 too low; 0.13 on a first snapshot |
+| Static labels, against 6a1ceb8's figures | No worse | Economy 0.777 (0.784), amlsim_fanin 0.868 (0.872), tolokers 0.561 (0.560), PubMed 85.9% (86.6%) |
+
+From small banks the federation is no slower than pooled training, but neither reaches 50% in most seeds.
+The static differences are within the intervals, except on PubMed. There the new intercept costs 0.2
+points, and the detector now flags one of the ten clients (two other seeds).
