@@ -94,7 +94,7 @@ def test_spellings_of_a_category_are_equal(spellings):
 
 
 def test_different_categories_stay_different():
-    values = ["BBB", "BBB-", "BBB+", "1", "-1", "01", "A-1", "A 1", "NA", None]
+    values = ["BBB", "BBB-", "BBB+", "1", "-1", "01", "A-1", "A 1", "DE", "NA", None]
     assert len(set(convert_column("x", values, categorical=("x",)))) == len(values)
 
 
@@ -142,3 +142,59 @@ def test_ids_can_be_unique_only_within_a_bank(tmp_path):
     accounts = convert_accounts(accounts, TableOptions(columns=columns))
     assert accounts.columns == ["account_id", "label"]
     assert transfers.row(0)[:2] == tuple(accounts["account_id"]) == ("10/8000EBD30", "2/8000EBD30")
+
+
+@pytest.mark.parametrize("label", ["01", "+1", "1.", "1E+00", "1,0000", "t", "Y", b"1"])
+@pytest.mark.parametrize("key", ["1", "01", "true"])
+def test_label_value_matches_any_notation(key, label):
+    assert convert_column("label", [label], label_values={key: 0}) == [(0,)]
+
+
+def test_abbreviated_label_value_does_not_map_false():
+    assert convert_column("label", ["F", "N", "0"], label_values={"F": 1}) == [(1,), (0,), (0,)]
+
+
+def test_exported_notations_of_an_id_are_read(tmp_path):
+    content = 'src;dst\n7,0;="007"\n7.000000000000000000e+00;Null\n0E-10;NOTPROVIDED\n'
+    transfers = read_parts(tmp_path, content)
+    assert transfers.equals(read_parts(tmp_path, "src,dst\n7,007\n7,\n0,\n"))
+    with pytest.raises(InputError, match="'#REF!' is a spreadsheet error"):
+        read_parts(tmp_path, "src,dst\n1,#REF!\n")
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (["12,-", "12,50-", "12,50 -", "12,50+"], [12, -12.5, -12.5, 12.5]),
+        (["Fr. 1'234.\u2013", "- 1.50", "\u20131.50"], [1234, -1.5, -1.5]),
+        (["EUR12.50", "12.50EUR"], [12.5, 12.5]),
+        (["1 200,50 kr"], [1200.5]),
+        ([" $ -   ", " $ (1.50)"], [0, -1.5]),
+    ],
+)
+def test_statement_notations_of_amounts_are_read(tmp_path, cells, expected):
+    assert read_column(tmp_path, "amount", cells) == expected
+
+
+@pytest.mark.parametrize("values", [[f"{n} days" for n in range(30)], ["#DIV/0!"] * 2 + ["1.5"]])
+def test_measurements_do_not_become_a_category(values):
+    with pytest.raises(InputError, match=r"is not a number.*--categorical"):
+        convert_column("x", values)
+
+
+def test_na_is_a_category_only_among_region_codes():
+    assert set(convert_column("x", ["36 months", "NA"])[1]) == {None}
+    assert None not in convert_column("x", ["DE", "NA"])[1][1:]
+
+
+def test_long_decimal_categories_are_not_rounded():
+    digits = ["12345678901234567891", "12345678901234567892", "0.5"]
+    decimals = pl.Series(map(Decimal, digits), dtype=pl.Decimal(38, 4))
+    expected = convert_column("x", digits, categorical=("x",))
+    assert convert_column("x", decimals, categorical=("x",)) == expected
+
+
+def test_binary_columns_are_text():
+    assert convert_column("x", [b"DE", b"FR"]) == convert_column("x", ["DE", "FR"])
+    with pytest.raises(InputError, match='"channel" has type Binary'):
+        encode_column("channel", [b"\xff"])

@@ -78,3 +78,42 @@ def test_int96_date_after_2262_is_exact(tmp_path):
     table = pa.table({"account_id": [1], "closed_at": [datetime(9999, 12, 31)]})
     pq.write_table(table, tmp_path / "a", use_deprecated_int96_timestamps=True)
     assert read_accounts(tmp_path / "a", TableOptions())["closed_at"][0] == 2_932_896
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "31JAN2024:13:45:00",
+        "2024-01-31-13.45.00.000000",
+        "20240131-13:45:00",
+        "31-JAN-24 02.45.00.000000 PM +01:00",
+        "Wed Jan 31 13:45:00 UTC 2024",
+        "2024-01-31 14:45:00 +0100 CET",
+        "2024-01-31 14:45:00 GMT+1",
+        "Jan 31 2024  1:45:00:000PM",
+    ],
+)
+def test_database_and_runtime_formats_are_one_instant(tmp_path, text):
+    times = read_column(tmp_path, "timestamp", [text, "0000-00-00 00:00:00"])
+    assert times == pytest.approx([1706708700, float("nan")], abs=0, nan_ok=True)
+
+
+@pytest.mark.parametrize(
+    ("cells", "date_order"),
+    [
+        (["31012024", "1022024"], None),
+        (["01312024", "02012024"], None),
+        (["240131", "240201"], "year-first"),
+        (["31JAN2024", "2024-02-01Z"], None),
+    ],
+)
+def test_undelimited_dates_are_not_steps(tmp_path, cells, date_order):
+    times = read_column(tmp_path, "timestamp", cells, date_order=date_order)
+    assert times == [1706659200, 1706745600]
+
+
+@pytest.mark.parametrize("text", ["01022024", "240105", "1.70671E+12"])
+def test_ambiguous_numeric_time_is_refused(tmp_path, text):
+    with pytest.raises(InputError, match="--time-unit"):
+        read_column(tmp_path, "timestamp", [text])
+    assert read_column(tmp_path, "timestamp", [text], time_unit="step") == [float(text)]

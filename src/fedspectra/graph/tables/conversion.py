@@ -26,11 +26,18 @@ from fedspectra.graph.tables.row_kinds import (
     reject_change_rows,
     reject_double_entries,
 )
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, BANK_ROLES, REQUIRED_ROLES, TableOptions
+from fedspectra.graph.tables.source import (
+    ACCOUNT_ROLES,
+    BANK_ROLES,
+    REQUIRED_ROLES,
+    TRANSFER_ID_ROLES,
+    TableOptions,
+)
 from fedspectra.graph.tables.timestamps import convert_timestamps
 
 CASH_PREFIX = "cash:"
 _FORMAT_SAMPLE_SIZE = 1000
+_ID_ROLES = ("account_id", *TRANSFER_ID_ROLES)
 _PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")
 """Some part files of a table may lack these."""
 _EMPTY_ID = "is an empty id. Fill in or remove the row."
@@ -64,6 +71,7 @@ class Converter:
         roles = (role for role in self.roles if role not in _PARTIAL_ROLES)
         context.set_format("columns", ", ".join(roles))
         self.reject_total_rows(batch, [len(batch) - 1], context)
+        batch = self._decode_binary_columns(batch, context)
         # An unambiguous column determines the decimal separator for the others.
         for column in self.number_columns:
             if context.get_format("decimal_separator") is None:
@@ -77,6 +85,16 @@ class Converter:
         """Refuse "Total" as an id in the `last_rows` of the files that `batch` comes from."""
         for role in self.roles.keys() & {*REQUIRED_ROLES, "transfer_id"}:
             reject_total_rows(batch[self.roles[role]], last_rows, context)
+
+    def _decode_binary_columns(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
+        """Read binary columns other than ids as text, which Impala and Hive write unannotated."""
+        for name, dtype in zip(batch.columns, batch.dtypes, strict=True):
+            if dtype == pl.Binary and name not in map(self.roles.get, _ID_ROLES):
+                try:
+                    batch = batch.with_columns(batch[name].cast(pl.String))
+                except pl.exceptions.PolarsError:
+                    raise context.create_type_error(batch[name], "numbers or strings") from None
+        return batch
 
     def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         if self._features is None:

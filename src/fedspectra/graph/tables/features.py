@@ -16,12 +16,19 @@ from fedspectra.graph.tables.columns import Header, normalize_name
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.labels import BOOLEAN_VALUES
 from fedspectra.graph.tables.numbers import (
+    COMMON_CURRENCY,
     convert_numbers,
     parse_plain_numbers,
 )
 from fedspectra.graph.tables.row_kinds import is_operation_name
 from fedspectra.graph.tables.source import LABEL_ROLES, TableOptions
-from fedspectra.graph.tables.text import clean_text, is_missing, is_text, normalize_value
+from fedspectra.graph.tables.text import (
+    SPREADSHEET_ERROR,
+    clean_text,
+    is_missing,
+    is_text,
+    normalize_value,
+)
 from fedspectra.graph.tables.text_times import DATE_PREFIX
 from fedspectra.graph.tables.timestamps import convert_timestamps
 from fedspectra.protocol.errors import InputError
@@ -31,12 +38,17 @@ CATEGORY_LIMIT = 10_000
 _SECONDS_PER_DAY = 86_400
 _SAMPLE_SIZE = 10_000
 _CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
+_REGION_CODE = re.compile(r"[a-z]{2}|emea|apac|latam")
 _ROW_INDEX_NAME = re.compile(r"|Unnamed: \d+|__index_level_\d+__")
 _NUMBER_LIKE = (
     r"^(([A-Z]{3} |[A-Z]{1,2}\p{Sc})?\W*\d[\d.,\s'\u2019]*([eE][+-]?\d+)?\W*( [A-Z]{3})?"
+    rf"|{COMMON_CURRENCY} ?-?\d[\d.,\s']*|-?\d[\d.,\s']*{COMMON_CURRENCY}|{SPREADSHEET_ERROR}"
     r"|\D{0,5}\d[\d.,\s']*[.,]\d\d\D{0,5}|[+-]?(?i)inf(inity)?)$"
 )
 """A number, with or without a currency, or one with two decimals and any short unit."""
+_QUANTITY = r"^\W{0,2}\d([\d.,]* \p{Ll}{1,8}|\d*\.\d+[kKMB])$"
+_MAX_QUANTITY_CATEGORIES = 20
+"""Terms such as "36 months" are categories. More distinct values than this are a measurement."""
 
 
 @dataclass(frozen=True)
@@ -169,6 +181,7 @@ def _is_categorical(values: pl.Series) -> bool:
     # A frequent word such as "unknown" does not make a category of many different numbers.
     is_distinct_scalar = is_scalar.filter(text.is_first_distinct())
     has_many_scalars = is_distinct_scalar.sum() > 2 and _is_majority(is_distinct_scalar)
+    has_many_scalars |= text.unique().str.contains(_QUANTITY).sum() > _MAX_QUANTITY_CATEGORIES
     return not (_is_majority(is_scalar) or has_many_scalars or _is_boolean(text).all())
 
 
@@ -195,7 +208,9 @@ def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
 def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
     if values.dtype.is_nested():
         raise context.create_type_error(values, "strings")
-    text = (values.cast(pl.Float64) if values.dtype.is_decimal() else values).cast(pl.String)
+    text = values.cast(pl.String)
+    if values.dtype.is_decimal():
+        text = text.str.replace(r"(\.\d+?)0+$", "${1}")
     categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
     if len(categories) > CATEGORY_LIMIT:
         raise InputError(
@@ -203,13 +218,19 @@ def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
             f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
             "Name it in --ignore."
         )
-    codes = pl.Series([_hash_category(name) for name in categories], dtype=pl.UInt8)
+    codes = pl.Series(_hash_categories(categories), dtype=pl.UInt8)
     return text.replace_strict(categories, codes, default=None).cast(pl.UInt8)
 
 
-def _hash_category(text: str) -> int | None:
-    """Return the category's code, or None for a missing marker other than the country code NA."""
-    value = normalize_value(text)
-    if is_missing(value) and value != "na":
-        return None
-    return hashlib.sha256(value.encode()).digest()[0]
+def _hash_categories(categories: list[str]) -> list[int | None]:
+    """Return the code of each of a column's distinct `categories`, or None if it is missing.
+
+    NA is Namibia or North America if another value is a region code, and otherwise missing.
+    """
+    values = [normalize_value(category) for category in categories]
+    present = {value for value in values if not is_missing(value)}
+    if any(map(_REGION_CODE.fullmatch, present)):
+        present.add("na")
+    return [
+        hashlib.sha256(value.encode()).digest()[0] if value in present else None for value in values
+    ]

@@ -11,12 +11,13 @@ from numpy.typing import NDArray
 from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.ids import export_values, view_text
 from fedspectra.graph.tables.context import FileContext
-from fedspectra.graph.tables.text import MISSING_MARKERS, is_text
+from fedspectra.graph.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, is_text
 
 _REFORMATTED_NUMBER = (
     r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
 )
-_JVM_DOUBLE = r"^-?[1-9]\.\d+E\d+$"
+_EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
+"""A JVM double, a float from `numpy.savetxt`, or a JVM decimal zero: none has lost digits."""
 _TOTAL_ROW = re.compile(r"(?i)\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*")
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
@@ -118,10 +119,14 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
     text = (
         text if is_plain else text.str.strip_chars_end("\0").str.strip_chars().str.normalize("NFC")
     )
-    if (is_null := text.is_in(MISSING_MARKERS)).any():
+    if not is_plain and text.str.contains("^[=#]").any():
+        problem = "is a spreadsheet error, not an id. Correct the cell."
+        context.reject_values(text, text.str.contains(SPREADSHEET_ERROR), problem)
+        text = text.str.replace(r'^="(.*)"$', "${1}")  # This formula preserves leading zeros.
+    if (is_null := text.is_in([*MISSING_MARKERS, "NOTPROVIDED"])).any():
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
-        text = _expand_jvm_doubles(text)
+        text = _expand_scientific_ids(text)
         if context.separator is not None:
             context.reject_values(
                 text,
@@ -129,15 +134,16 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
                 "is an id that was reformatted as a number. Export the column as text, or use "
                 "Parquet if the ids really have this form.",
             )
+            text = text.str.replace(r"^(-?\d{1,15}),0+$", "${1}")
         # A writer that holds integers as floats adds ".0", which would break the join.
         text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
         text = text.str.replace_all(r"[\xa0\u202f]", " ")
     return text
 
 
-def _expand_jvm_doubles(text: pl.Series) -> pl.Series:
+def _expand_scientific_ids(text: pl.Series) -> pl.Series:
     """Rewrite 1.2345678E7, as the JVM prints a double, if it is an exact integer."""
-    if not (is_double := text.str.contains(_JVM_DOUBLE)).any():
+    if not (is_double := text.str.contains(_EXACT_SCIENTIFIC)).any():
         return text
     numbers = text.cast(pl.Float64, strict=False)
     is_exact = is_double & (numbers.abs() < 2.0**53) & (numbers == numbers.floor())

@@ -21,9 +21,10 @@ def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
     if not (is_text(values) or values.dtype.is_numeric() or values.dtype in (pl.Boolean, pl.Null)):
         raise context.create_type_error(values, "numbers")
     named = {normalize_value(text): index for text, index in context.options.label_values.items()}
-    for word, digit in (("false", "0"), ("true", "1")):
-        if (index := named.get(word, named.get(digit))) is not None:
-            named = {word: index, digit: index} | named
+    for text, index in list(named.items()):
+        # A key such as "f" can abbreviate "fraud", so it does not also map 0.
+        if (number := {"false": 0, "true": 1}.get(text, _parse_integer(text))) is not None:
+            named.setdefault(str(number), index)
     if not values.dtype.is_integer() and not values.dtype.is_float():
         values = values.cast(pl.String)
     distinct = values.unique().drop_nulls()
@@ -52,8 +53,15 @@ def _parse_label(value: str, named: Mapping[str, int]) -> int | None:
     """Return the class of the normalized `value`, None if it is missing, or `_INVALID`."""
     if value not in named and is_missing(value):
         return None
+    number = BOOLEAN_VALUES.get(value, _parse_integer(value))
+    index = named.get(value, None if number is None else named.get(str(number), number))
+    return index if index is not None and UNLABELLED <= index <= MAX_LABEL else _INVALID
+
+
+def _parse_integer(value: str) -> int | None:
+    """Return the integer that the normalized `value` denotes, as "02" and "2e0" do, or None."""
     try:
-        number = float(named.get(value, BOOLEAN_VALUES.get(value, value.replace("_", " "))))
+        number = float(value.replace("_", " "))
     except ValueError:
-        return _INVALID
-    return int(number) if number.is_integer() and UNLABELLED <= number <= MAX_LABEL else _INVALID
+        return None
+    return int(number) if number.is_integer() else None

@@ -14,7 +14,9 @@ _NUMBER_PATTERNS = {
 }
 _OTHER_SEPARATOR = {".": ",", ",": "."}
 _UNAMBIGUOUS_NUMBER = re.compile(r"-?\d+([.,])(\d\d?|\d{4,})")
-_CURRENCY = r"[A-Z]{0,2}\p{Sc}|^[A-Z]{3}\b|\b[A-Z]{3}$"
+COMMON_CURRENCY = r"(EUR|USD|GBP|CHF|JPY|CNY|CAD|AUD|INR|(kr|Fr|Rs)\.?|zł|Kč|Ft|lei)"
+"""Unlike any three capitals, these are currencies even without a space next to the digits."""
+_CURRENCY = r"[A-Z]{0,2}\p{Sc}|^[A-Z]{3}\b|\b[A-Z]{3}$" + f"|^{COMMON_CURRENCY}|{COMMON_CURRENCY}$"
 
 
 def convert_numbers(values: pl.Series, context: FileContext, dtype: pl.DataType) -> pl.Series:
@@ -113,9 +115,11 @@ def _check_currency(text: pl.Series, context: FileContext) -> None:
 def _remove_decoration(text: pl.Series) -> pl.Series:
     """Remove currencies and digit group spaces, and rewrite other minus notations."""
     return (
-        text.str.replace(rf"\s*({_CURRENCY})\s*", "")
+        text.str.replace(r"^\p{Sc}\s+-$|^-\s+\p{Sc}$", "0")  # A spreadsheet's accounting format.
+        .str.replace(rf"\s*({_CURRENCY})\s*", "")
         .str.replace_all(r"[\s'\u2019](\d{3})", "${1}")
-        .str.replace(r"^\((.+)\)$|^\u2212(.+)$|^(.+)-$", "-${1}${2}${3}")
+        .str.replace(r"\b([.,][-\u2013\u2014]+|\+)$", "")  # "12,-" is 12.00, not -12.
+        .str.replace(r"^\((.+)\)$|^(?:[\u2212\u2013] ?|- )(.+)$|^(.+?) ?-$", "-${1}${2}${3}")
     )
 
 

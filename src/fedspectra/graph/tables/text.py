@@ -9,9 +9,14 @@ import polars as pl
 MISSING_MARKERS = [
     *("", "-", "?", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
     *("None", "NULL", "null", "(null)", "[NULL]", r"\N"),
+    *("NONE", "none", "Null", "(NULL)", "[null]", "<null>", "<NULL>", "<nil>", "(blank)"),
+    *("0000-00-00", "0000-00-00 00:00:00"),
 ]
+SPREADSHEET_ERROR = r"^#(REF!|VALUE!|DIV/0!|NUM!|NULL!|NAME\?|##+)$"
 _LOWER_CASE_MARKERS = sorted({marker.lower() for marker in MISSING_MARKERS})
-_FLOAT_OR_DECIMAL = re.compile(r"-?(0|[1-9][0-9]*)\.[0-9]+(e\+?[0-9]{1,2})?|0e-[0-9]{1,2}")
+_FLOAT_OR_DECIMAL = re.compile(
+    r"-?(0|[1-9][0-9]*)\.[0-9]+(e\+?[0-9]{1,2})?|(0e-|-?[0-9]e\+)[0-9]{1,2}"
+)
 _HYPHEN_BETWEEN_WORDS = re.compile(r"(?<=[^\W\d]{2})-(?=[^\W\d]{2})")
 
 
@@ -35,7 +40,7 @@ def normalize_value(text: str) -> str:
     text = "_".join(unicodedata.normalize("NFKC", text).casefold().strip("\0").split())
     if _FLOAT_OR_DECIMAL.fullmatch(text) and (number := Decimal(text)) == int(number):
         return str(int(number))
-    return _HYPHEN_BETWEEN_WORDS.sub("_", re.sub(r"^(-?[0-9]+),00?$", r"\1", text))
+    return _HYPHEN_BETWEEN_WORDS.sub("_", re.sub(r"^(-?[0-9]+),(00?|0{4,})$", r"\1", text))
 
 
 def is_missing(normalized_value: str) -> bool:

@@ -14,14 +14,32 @@ from fedspectra.graph.tables.text import clean_text
 DATE_PREFIX = (
     r"^((\d{1,4}[-/.] ?\d{1,2}[-/.] ?\d{1,4}|\d{4}-?W\d\d-?\d?)([\sTtZ,+]|$)"
     r"|(19|20)\d\d-[0-3]\d\d$|\d{4}-?\d{3,4}[T ]\d\d(:?\d\d){0,2}([.,Z+-]|$)"
+    r"|\d{4}-?\d\d-?\d\d-\d\d[.:]\d\d[.:]\d\d"
+    r"|\d\d(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\d{4}\b"
     r"|(\p{L}{3,9},? )?(\d{1,2}[-. ]+\p{L}{3,9}|\p{L}{3,9}\.? \d{1,2})[-.,\s]+\d{2,4}\b)"
 )
 _DATE_AND_TIME = (
     r"^(?<date>.+?)(?:(?:[Tt]|,?\s+)(?<hour>\d{1,2}):(?<minute>[0-5]\d)"
     r"(?::(?<second>[0-6]\d)(?:[.,](?<fraction>\d{1,6})\d*)?)?\s*(?<meridiem>[AaPp][Mm])?"
-    r"\s*(?:[Zz]|UTC|GMT)?(?:(?<sign>[+\u2212-])(?<offset_hour>\d\d):?(?<offset_minute>\d\d)?)?"
+    r"\s*(?:[Zz]|UTC|GMT)?(?:(?<sign>[+\u2212-])(?<offset_hour>\d\d?):?(?<offset_minute>\d\d)?)?"
     r"(?:\[[\w/+-]+\])?)?$"
 )
+_DIALECT_REWRITES = {
+    # SAS: 31JAN2024:13:45:00
+    r"^(\d\d)(\p{L}{3})(\d{4})(?:[: ]|$)": "${1} ${2} ${3} ",
+    # Db2: 2024-01-31-13.45.00; FIX: 20240131-13:45:00
+    r"^(\d{4}-?\d\d-?\d\d)-(\d\d[.:]\d\d[.:])": "${1} ${2}",
+    # Oracle: 31-JAN-24 01.45.00.000000 PM
+    r"(\d \d\d?)\.(\d\d)\.(\d\d)": "${1}:${2}:${3}",
+    # java.util.Date and ctime: Wed Jan 31 13:45:00 UTC 2024
+    r"^(\p{L}{3} \p{L}{3} +\d\d?) (\d\d:.+) (\d{4})$": "${1} ${3} ${2}",
+    # Go: 13:45:00 +0100 CET
+    r"( [+-]\d{4}) [A-Z]{3,5}$": "${1}",
+    # SQL Server: 13:45:00:123
+    r"(:\d\d:\d\d):(\d{3})": "${1}.${2}",
+    # XML Schema: 2024-01-31Z
+    r"^(\d{4}-\d\d-\d\d)(Z|\+\d\d:\d\d)$": "${1}T00:00${2}",
+}
 _TWO_DIGIT_YEAR = r"^\d\d?\W+\w+\W+\d\d?$"
 _ISO_FORMATS = {
     r"(\d{4})(\d\d)(\d\d)": "%Y %m %d",
@@ -42,7 +60,8 @@ _ORDERED_FORMATS = {
 def parse_text_times(values: pl.Series, context: FileContext) -> pl.Series:
     """Return Float64 Unix seconds, and NaN for each missing value."""
     text = clean_text(values)
-    fields = _insert_colons(text).str.extract_groups(_DATE_AND_TIME).struct.unnest()
+    rewritten = _insert_colons(_rewrite_dialects(text))
+    fields = rewritten.str.extract_groups(_DATE_AND_TIME).struct.unnest()
     microseconds = _parse_dates(fields["date"], values, context) + _compute_time_of_day(fields)
     context.reject_values(
         values,
@@ -56,6 +75,15 @@ def parse_text_times(values: pl.Series, context: FileContext) -> pl.Series:
         "is ambiguous: it can be in the last century or in the future. Write four-digit years.",
     )
     return pl.Series(microseconds.to_numpy() / 1e6)
+
+
+def _rewrite_dialects(text: pl.Series) -> pl.Series:
+    """Rewrite the default formats of databases and runtimes so that `_DATE_AND_TIME` matches."""
+    if not text.str.contains("|".join(_DIALECT_REWRITES)).any():
+        return text
+    for pattern, replacement in _DIALECT_REWRITES.items():
+        text = text.str.replace(pattern, replacement)
+    return text.str.strip_chars_end()
 
 
 def _insert_colons(text: pl.Series) -> pl.Series:
