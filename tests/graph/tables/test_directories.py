@@ -1,7 +1,10 @@
 """Directories as data tools leave them."""
 
 import gzip
+import json
 import os
+import struct
+import zlib
 
 import polars as pl
 import pytest
@@ -52,6 +55,29 @@ def test_delta_table_has_the_rows_of_its_latest_version(tmp_path):
     DeltaTable(tmp_path).optimize.compact()
     DeltaTable(tmp_path).delete("src = 1")
     assert sorted(read_parts(tmp_path).rows()) == [(0, "a b%"), (2, "a b%"), (3, "a b%")]
+
+
+def test_delta_table_is_refused_once_it_has_a_deletion_vector(tmp_path):
+    frame = pl.DataFrame({"src": [0, 1], "dst": 2})
+    configuration = {"delta.enableDeletionVectors": "true"}
+    write_deltalake(tmp_path, frame.to_arrow(), configuration=configuration)
+    assert len(read_parts(tmp_path)) == 2
+
+    # The magic number, and one portable Roaring bitmap that holds the row index 1.
+    bitmap = struct.pack("<IQIIIHHIH", 1681511377, 1, 0, 12346, 1, 0, 0, 16, 1)
+    path = tmp_path / "deletion_vector.bin"
+    path.write_bytes(struct.pack(f">BI{len(bitmap)}sI", 1, len(bitmap), bitmap, zlib.crc32(bitmap)))
+    lines = (tmp_path / f"_delta_log/{0:020}.json").read_text().splitlines()
+    (added,) = (action["add"] for action in map(json.loads, lines) if "add" in action)
+    vector = {"storageType": "p", "pathOrInlineDv": path.as_uri(), "offset": 1}
+    vector |= {"sizeInBytes": len(bitmap), "cardinality": 1}
+    actions = [
+        {"remove": {"path": added["path"], "dataChange": True}},
+        {"add": added | {"deletionVector": vector}},
+    ]
+    write_files(tmp_path, {f"_delta_log/{1:020}.json": "\n".join(map(json.dumps, actions))})
+    with pytest.raises(InputError, match="uses column mapping or deletion vectors"):
+        read_parts(tmp_path)
 
 
 def test_iceberg_table_is_refused(tmp_path):

@@ -198,3 +198,39 @@ def test_binary_columns_are_text():
     assert convert_column("x", [b"DE", b"FR"]) == convert_column("x", ["DE", "FR"])
     with pytest.raises(InputError, match='"channel" has type Binary'):
         encode_column("channel", [b"\xff"])
+
+
+@pytest.mark.parametrize(
+    ("name", "first", "second"),
+    [
+        ("op", "C", "U"),
+        ("cdc_op", "I ", "D "),
+        ("row_kind", "+I", "-D"),
+        ("eventName", "INSERT", "REMOVE"),
+        ("_ab_cdc_deleted_at", "", "2024-01-31"),
+        ("is_deleted", "0.0", "1.0"),
+        ("CdtDbtInd", "DBIT", "CRDT"),
+        ("Payment Currency", "Euro", "Yen"),
+    ],
+)
+def test_marker_column_is_checked_unless_ignored(tmp_path, name, first, second):
+    content = f"src,dst,amount,{name}\n1,2,5,{first}\n2,1,5,"
+    with pytest.raises(InputError, match=f'--ignore "?{name}'):
+        read_parts(tmp_path, content + second)
+    assert len(read_parts(tmp_path, content + second, ignore=(name,))) == 2
+    assert len(read_parts(tmp_path, content + first)) == 2
+    assert convert_column("label", [1], ignore=(name,)) == [(1,)]
+
+
+def test_direction_column_is_refused_only_with_a_counterparty(tmp_path):
+    content = "src,dst,amount,direction\n1,8,5,out\n9,1,6,in\n"
+    assert len(read_parts(tmp_path, content)) == 2
+    with pytest.raises(InputError, match="as in a statement"):
+        read_parts(tmp_path, content.replace("dst", "cpty"), columns={"dst": "cpty"})
+
+
+def test_currency_column_applies_across_parts_to_unconverted_amounts(tmp_path):
+    parts = [f"src,dst,amount,amount_usd,ccy\n1,2,5,6,{code}\n" for code in ("EUR", "eur", "JPY")]
+    with pytest.raises(InputError, match=r"2\.csv: .*has JPY but .*0\.csv has EUR"):
+        read_parts(tmp_path, *parts)
+    assert read_parts(tmp_path, columns={"amount": "amount_usd"})["amount"].to_list() == [6] * 3

@@ -19,13 +19,10 @@ from fedspectra.graph.tables.identifiers import (
     reject_total_rows,
 )
 from fedspectra.graph.tables.labels import convert_labels
+from fedspectra.graph.tables.marker_columns import find_marker_check
 from fedspectra.graph.tables.numbers import convert_numbers, learn_decimal_separator
 from fedspectra.graph.tables.routing import convert_channels, qualify_ids
-from fedspectra.graph.tables.row_kinds import (
-    is_operation_name,
-    reject_change_rows,
-    reject_double_entries,
-)
+from fedspectra.graph.tables.row_kinds import reject_double_entries
 from fedspectra.graph.tables.source import (
     ACCOUNT_ROLES,
     BANK_ROLES,
@@ -55,12 +52,13 @@ class Converter:
             self._features = None
             self.number_columns = select_feature_columns(header, self.roles.values(), options)
         used = {*map(normalize_name, [*options.ignore, *self.roles.values(), *self.number_columns])}
-        self._operation_columns = [
-            name
+        self._marker_checks = {
+            name: check
             for name in header.names
-            if "src" in self.roles and is_operation_name(name) and normalize_name(name) not in used
-        ]
-        columns = [*self.roles.values(), *self.number_columns, *self._operation_columns]
+            if "src" in self.roles and normalize_name(name) not in used
+            if (check := find_marker_check(name))
+        }
+        columns = [*self.roles.values(), *self.number_columns, *self._marker_checks]
         self.columns = list(dict.fromkeys(columns))
         """The file's columns that a batch must have."""
         self.needs_first_batch = self._features is None and options.features is None
@@ -115,8 +113,6 @@ class Converter:
         return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values])
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
-        for column in self._operation_columns:
-            reject_change_rows(batch[column], context)
         src = self._convert_ids(batch, "src", "src_bank", context)
         dst = self._convert_ids(batch, "dst", "dst_bank", context)
         if src.has_nulls():
@@ -129,6 +125,9 @@ class Converter:
                 converted[role] = _convert_attribute(role, batch[column], context)
         transfers = pl.DataFrame([values.alias(role) for role, values in converted.items()])
         reject_double_entries(transfers, context)
+        for column, check in self._marker_checks.items():
+            if not batch[column].dtype.is_nested():
+                check(batch[column].cast(pl.String, strict=False), transfers, context)
         return transfers
 
     def _convert_ids(

@@ -15,12 +15,12 @@ import polars as pl
 from fedspectra.graph.tables.columns import Header, normalize_name
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.labels import BOOLEAN_VALUES
+from fedspectra.graph.tables.marker_columns import find_marker_check
 from fedspectra.graph.tables.numbers import (
     COMMON_CURRENCY,
     convert_numbers,
     parse_plain_numbers,
 )
-from fedspectra.graph.tables.row_kinds import is_operation_name
 from fedspectra.graph.tables.source import LABEL_ROLES, TableOptions
 from fedspectra.graph.tables.text import (
     SPREADSHEET_ERROR,
@@ -69,7 +69,7 @@ def select_feature_columns(
     ignored = {
         header.require_column(name, "Correct the name given to --ignore.")
         for name in options.ignore
-        if not is_operation_name(name) or header.find_column(name)
+        if not find_marker_check(name) or header.find_column(name)
     }
     return [
         header.require_column(name, "")
