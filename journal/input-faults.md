@@ -12,6 +12,10 @@ all later ones, and a table that had mostly vanished was believed.
 | Spellings of ids | Rewriting the text changes the ids in a bank's scores | IBANs, UUIDs and `7.00` are folded in the key only. Other spellings can be different ids, so a sample of unmatched endpoints is respelled in the shapes of the accounts, and 10% of hits is an error |
 | Quotes | Two stray quotes are valid CSV, so no choice of dialect finds them | The scan that cuts blocks also counts misplaced quotes under both escapes, and refuses a record whose first and last lines both look like rows |
 | Statement and change-data rows | Converting them needs the bank's sign convention and keys | An error |
+| `NA` as a category | Always missing loses Namibia and North America; always a value misreads R's exports | A value only if its batch has a two-letter or region code. A part with only Namibian accounts therefore has a missing country |
+| Category collisions | More bits only where values collide gives banks that call `build_graph` different widths; more bits everywhere changes the released feature names | Still 8 bits |
+| A separate currency column | The amounts may already be converted | An error, unless the amount's name implies a conversion or the column is ignored |
+| Debit and credit marks | A payer-to-payee export can have a `direction` column too | An error only if a fifth of the debits have a mirrored credit, or `dst` is named as a counterparty |
 | Cash | One shared node is a hub; one per row hides repeats | One node per account |
 | Order of label files | Names are random under Spark, and the order of arrival is lost in a rebuild | Modification time. A copy that drops the times can still reorder corrections; `labelled_at` cannot |
 | Replaced file of equal size and mtime | A content hash reads every file in every check | The inode change time. `chmod` then costs a full read |
