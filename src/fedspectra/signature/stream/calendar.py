@@ -40,7 +40,7 @@ class Calendar(msgspec.Struct, frozen=True):
             medians = np.nan_to_num(np.where(np.isnan(medians), overall, medians))
             minima = _view_neighbors(medians, _BATCH_RADIUS).min(axis=1)
             envelope = _view_neighbors(minima, _BATCH_RADIUS).max(axis=1)
-            row_counts[kind] = _view_neighbors(envelope, 3).mean(axis=1)
+            row_counts[kind] = np.minimum(_view_neighbors(envelope, 3).mean(axis=1), envelope)
 
         pauses = np.zeros(SLOTS_PER_DAY)
         occupied = np.flatnonzero((history.sum_by_slot(history.is_current) > 0) | ~is_healthy_slot)

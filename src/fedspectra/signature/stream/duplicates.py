@@ -5,12 +5,11 @@ import numpy as np
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import HOUR_SECONDS, Floats, Mask
+from fedspectra.signature.stream.slots import Floats
 
 _MAX_COPY_COUNT = 1.3
 """A payment that had already recurred within a day, such as a fee, recurs legitimately."""
 _BATCH_COPY_SHARE = 0.02
-_MIN_OLD_DELAY = 3 * HOUR_SECONDS
 _REPLAYED_SHARE = 0.8
 _MIN_ORDINARY_SHARE = 0.4
 _CONTROL_SLOT_COUNT = 6
@@ -36,20 +35,6 @@ def measure_duplicates(rows: Rows, surges: Floats) -> dict[str, Moments]:
     }
     if rows.transfers.transfer_key is not None:
         moments["repeated_ids"] = Moments(rows.sum_by_slot(rows.has_repeated_id), row_counts)
-    return moments
-
-
-def measure_old_copies(rows: Rows, strata: tuple[Mask, Mask], surges: Floats) -> dict[str, Moments]:
-    """Count, per stratum, the rows that repeat a payment of hours or days ago.
-
-    Standing orders do so legitimately, and come in a batch that `surges` shows.
-    """
-    is_old, moments = (rows.copy_delays > _MIN_OLD_DELAY) & (rows.copy_delays < np.inf), {}
-    for index, stratum in enumerate(strata):
-        is_counted = stratum & rows.is_ordinary & rows.has_lookback
-        counts = rows.sum_by_slot(is_counted)
-        total = rows.sum_by_slot(is_counted & is_old & ~rows.is_new_pair)
-        moments[f"old_copies/{index}"] = Moments(total, counts, (2 * surges * counts) ** 2)
     return moments
 
 

@@ -10,7 +10,6 @@ from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.duplicates import (
     fit_ceilings,
     measure_duplicates,
-    measure_old_copies,
 )
 from fedspectra.signature.stream.id_gaps import IdSequence
 from fedspectra.signature.stream.moments import Moments
@@ -63,9 +62,9 @@ class Profile(msgspec.Struct, kw_only=True):
         direction_shares = directions.sum(axis=1) / max(counts.sum(), 1)
         exposures = measure_exposures(directions, direction_shares, exposure * is_healthy_slot)
         silence = Silence.fit(panel, presence, exposures)
-        if is_date_only:
-            # Its history's slots have equal row counts, which hides the short runs of quiet hours.
-            silence.rates[panel.groups == CHANNEL_GROUP] /= 5
+        # A channel's share varies with the hour. With dates only, the history's slots have equal
+        # row counts, which also hides the short runs of quiet hours.
+        silence.rates[panel.groups == CHANNEL_GROUP] /= 12 if is_date_only else 3
         return cls(
             ceilings=fit_ceilings(history),
             novelty=novelty,
@@ -94,7 +93,7 @@ class Profile(msgspec.Struct, kw_only=True):
         slices = self.panel.find_slices(keys)
         presence = find_presence(rows, self.panel, slices)
         surges = self._measure_surges(rows)
-        moments |= measure_duplicates(rows, surges) | measure_old_copies(rows, strata, surges)
+        moments |= measure_duplicates(rows, surges)
         moments |= self.novelty.measure_rows(rows, strata, surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
         exposures = measure_exposures(

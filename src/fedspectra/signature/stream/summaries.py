@@ -27,8 +27,7 @@ Summaries = NDArray[np.void]
 MIN_ROW_COUNT = 4
 """In a slot with fewer rows, a score of pairs or amounts would describe a single transfer."""
 _DESCRIBES_ROWS = [
-    each.kind in ("phantom", "swapped", "amount_scale") or each.name == "old_copies"
-    for each in STREAM_STATISTICS
+    each.kind in ("phantom", "swapped", "amount_scale") for each in STREAM_STATISTICS
 ]
 _ONSET_MARGIN = 3 * SLOT_SECONDS
 
