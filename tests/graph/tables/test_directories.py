@@ -95,3 +95,25 @@ def test_part_that_renames_the_label_is_refused(tmp_path):
 def test_url_is_refused_with_the_advice_to_mount_it(tmp_path):
     with pytest.raises(InputError, match=r"^s3://bucket/transfers: .*Mount"):
         list_parts(tmp_path / "s3://bucket/transfers")
+
+
+@pytest.mark.parametrize(
+    "logs",
+    [
+        {"k=1/_committed_2": '{"added": ["b", "c"], "removed": ["a"]}'},
+        {
+            "_spark_metadata/8": 'v1\n{"path": "s3://x/k=1/a"}',
+            "_spark_metadata/9.compact": 'v1\n{"path": "s3://x/k=1/b"}',
+            "_spark_metadata/10": 'v1\n{"path": "s3://x/k=1/c"}',
+        },
+    ],
+)
+def test_spark_commit_log_selects_the_parts(tmp_path, logs):
+    write_files(tmp_path, dict.fromkeys(["k=1/a", "k=1/b", "k=1/c"], CONTENT) | logs)
+    assert [part.path.name for part in list_parts(tmp_path)] == ["b", "c"]
+
+
+def test_suffixed_temporary_files_and_backups_are_skipped(tmp_path):
+    skipped = ["a.csv.tmp-ab12", "a.csv.uploading", "a.csv.bak.gz", "a.bak.csv", "schema.json"]
+    write_files(tmp_path, dict.fromkeys(["a.csv", "a.csv.1", *skipped], CONTENT))
+    assert [part.path.name for part in list_parts(tmp_path)] == ["a.csv", "a.csv.1"]

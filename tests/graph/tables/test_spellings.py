@@ -234,3 +234,8 @@ def test_currency_column_applies_across_parts_to_unconverted_amounts(tmp_path):
     with pytest.raises(InputError, match=r"2\.csv: .*has JPY but .*0\.csv has EUR"):
         read_parts(tmp_path, *parts)
     assert read_parts(tmp_path, columns={"amount": "amount_usd"})["amount"].to_list() == [6] * 3
+
+
+@pytest.mark.parametrize("content", ['"src", "dst"\n"1", "2"\n', "src|dst\n---|---\n1|2\n"])
+def test_padded_quotes_and_header_underline_are_not_data(tmp_path, content):
+    assert read_parts(tmp_path, content).rows() == [(1, 2)]

@@ -127,7 +127,7 @@ class CsvFile:
                     raise self._create_row_error(invalid_rows[0], context) from error
                 raise
         context.record_offset += table.num_rows + len(skipped_rows)
-        batch = self._remove_non_data_rows(pl.DataFrame(table))
+        batch = _remove_padded_quotes(self._remove_non_data_rows(pl.DataFrame(table)))
         return pl.DataFrame([batch.to_series(self.names.index(c)).alias(c) for c in columns])
 
     def _remove_non_data_rows(self, batch: pl.DataFrame) -> pl.DataFrame:
@@ -135,6 +135,8 @@ class CsvFile:
         # The query below costs 1 ms per column, which a file's own header need not.
         if len(batch) and [(cell or "").strip(_PADDING) for cell in batch.row(0)] == self._header:
             batch = batch[1:]
+            if len(batch) and all(set(cell or "") == {"-"} for cell in batch.row(0)):
+                batch = batch[1:]  # sqlcmd and SQL*Plus underline the header.
         # The comparisons select every first cell that starts with padding, without a copy.
         first = pl.first().fill_null("")
         is_candidate = (first < "#") | (first >= "\xa0")
@@ -181,6 +183,13 @@ class CsvFile:
             f"invalid CSV data ({error}). Check for an unclosed quote. Pass --quoting none if "
             "quotes are ordinary text, or --quoting doubled or backslash if the row is right."
         )
+
+
+def _remove_padded_quotes(batch: pl.DataFrame) -> pl.DataFrame:
+    """Unquote the cells of a file with rows such as `"a", "b"`, which the parser leaves quoted."""
+    if not any(cell and cell.startswith(' "') for row in batch.head(8).rows() for cell in row):
+        return batch
+    return batch.select(pl.all().str.replace(r'^ +"(.*)" *$', "${1}"))
 
 
 def _find_header(lines: Iterator[str], required_names: set[str]) -> tuple[int, str, list[str]]:

@@ -18,7 +18,7 @@ _REFORMATTED_NUMBER = (
 )
 _EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
 """A JVM double, a float from `numpy.savetxt`, or a JVM decimal zero: none has lost digits."""
-_TOTAL_ROW = re.compile(r"(?i)\s*((grand |sub)?totals?|sum|summe|gesamt):?\s*")
+_TOTAL_ROW = re.compile(r"(?i)\s*((grand |sub)?totals?|sum|summe|gesamt|trailer):?\s*")
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
 )

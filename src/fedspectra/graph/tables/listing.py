@@ -5,9 +5,11 @@ import re
 import stat
 from collections.abc import Iterator
 from functools import lru_cache
+from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
 
+from fedspectra.graph.tables.commit_logs import read_removed_names, read_streamed_names
 from fedspectra.graph.tables.delta import list_delta_parts
 from fedspectra.graph.tables.parts import Part, Partition, stat_part
 from fedspectra.graph.tables.source import Location
@@ -16,11 +18,13 @@ from fedspectra.protocol.errors import InputError
 _SKIPPED_NAME = re.compile(
     r"(\.|~\$).*|#.*#|_[^=]*|lost\+found|\$recycle\.bin|system volume information|.*(~|_\$folder\$)"
     r"|.*\.(tmp|temp|part|partial|filepart|inprogress|crdownload|_copying_|swp)"
-    r"|.*\.(bak|backup|old|orig)([._-]?\d[\d._-]*)?",
+    r"|.*\.(in[-_]progress|download|uploading|incomplete|te?mp[._-]?[0-9a-f-]+)"
+    r"|.*\.(bak|bkp|backup|old|orig|save)([._-]?\d[\d._-]*)?(\.gz)?|.*\.bak\.(csv|parquet)",
     re.IGNORECASE,
 )
 _AUXILIARY_FILE_NAME = re.compile(
     r"(readme|license|manifest|(sha\d+|md5)sums)(\..*)?|success|done|thumbs\.db|desktop\.ini"
+    r"|schema\.(ini|json)|.*\.(sig|avsc)"
     r"|.*\.(md|md5|sha\d+|crc|done|ok|ready|success|complete|trg|ctl|lock|log|manifest)",
     re.IGNORECASE,
 )
@@ -56,6 +60,18 @@ def _walk_directory(directory: str, partition: Partition) -> Iterator[Part]:
     if any(name.text == "_delta_log" for name, _ in items):
         yield from list_delta_parts(directory, partition)
         return
+    names = [name.text for name, _ in items]
+    removed_names = read_removed_names(directory, names)
+    parts = _walk_entries([item for item in items if item[0].text not in removed_names], partition)
+    log_directory = Path(directory, "_spark_metadata")
+    if log_directory.name in names and (committed_names := read_streamed_names(log_directory)):
+        parts = (part for part in parts if part.name.rpartition("/")[2] in committed_names)
+    yield from parts
+
+
+def _walk_entries(
+    items: list[tuple["_Name", os.DirEntry[str]]], partition: Partition
+) -> Iterator[Part]:
     jobs: dict[str, list[Part]] = {}
     for name, entry in items:
         if name.is_table_metadata:
