@@ -1,6 +1,7 @@
 """A hash table of fixed size that remembers how recently and how often each key occurred."""
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,14 +32,14 @@ class DecayingCounter:
 
     def add_keys(
         self, keys: NDArray[np.uint64], positions: Floats, is_counted: Mask | None = None
-    ) -> tuple[Floats, Floats]:
+    ) -> tuple[NDArray[Any], NDArray[Any]]:
         """Count the well-mixed `keys` in order, each at its position: a time or a row number.
 
         A key for which `is_counted` is False is only looked up.
 
         Returns:
             Per key, the distance to its previous position (infinity if there is none), and its
-            count just before it was added.
+            count just before it was added. Both are float32.
         """
         table = (self._tags, self._positions, self._counts)
         is_counted = np.ones(len(keys), np.bool_) if is_counted is None else is_counted
@@ -54,8 +55,8 @@ def _add_keys(
     keys: NDArray[np.uint64],
     positions: Floats,
     is_counted: Mask,
-) -> tuple[Floats, Floats]:
-    distances, counts = np.empty(len(keys)), np.empty(len(keys))
+) -> tuple[NDArray[Any], NDArray[Any]]:
+    distances, counts = np.empty(len(keys), np.float32), np.empty(len(keys), np.float32)
     for index, key in enumerate(keys):
         ahead = _find_bucket(keys[min(index + PREFETCH_DISTANCE // 4, len(keys) - 1)], len(tags))
         prefetch(tags, ahead)

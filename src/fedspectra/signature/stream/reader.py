@@ -18,7 +18,7 @@ from fedspectra.signature.stream.slots import (
     is_calendar_time,
 )
 
-MAX_SAMPLE_ROW_COUNT = 8_000_000
+MAX_SAMPLE_ROW_COUNT = 4_000_000
 MAX_LOOKBACK_SLOT_COUNT = 14 * SLOTS_PER_DAY
 _PROBE_COUNT = 1024
 

@@ -111,11 +111,7 @@ class RowIndex:
             delays, _ = self._ids.add_keys(hash_rows(transfers, ("amount", "transfer_key")), times)
             has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
 
-        reversed_rows = Transfers(transfers.row, transfers.dst, transfers.src)
-        pair_keys = np.column_stack([hash_rows(transfers, ()), hash_rows(reversed_rows, ())])
-        distances, _ = self._pairs.add_keys(
-            pair_keys.ravel(), numbers.repeat(2), np.arange(pair_keys.size) % 2 == 0
-        )
+        distances = self._add_pairs(transfers, numbers)
         pair_distances = distances[::2]
         # A pair counts once per period, so a block whose pairs recur stays visible.
         is_partner = pair_distances > numbers % self._partner_distance
@@ -153,6 +149,13 @@ class RowIndex:
             is_routine=is_routine,
             is_ordinary=is_routine & _holds_for_both(recent_shares <= _MAX_ORDINARY_SHARE),
         )
+
+    def _add_pairs(self, transfers: Transfers, numbers: Floats) -> Floats:
+        """Return each row's distances to the last row of its pair and of the reverse, in turn."""
+        reversed_rows = Transfers(transfers.row, transfers.dst, transfers.src)
+        keys = np.column_stack([hash_rows(transfers, ()), hash_rows(reversed_rows, ())])
+        is_counted = np.tile([True, False], len(keys))
+        return self._pairs.add_keys(keys.ravel(), numbers.repeat(2), is_counted)[0]
 
 
 def _count_endpoints(counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Floats) -> Floats:
