@@ -56,10 +56,9 @@ def classify_rows(state: PairState, rows: Rows) -> None:
 
     A batch posting at one bank looks like a deficit at all others, so excesses are found first.
     """
-    index, is_reported = (rows.indices, slice(None), rows.banks), state.slots.is_reported
+    index = rows.indices, slice(None), rows.banks
     state.volumes[index] = rows.volumes
-    ordered = np.sort(np.where(is_reported[:, None], state.volumes, np.inf), axis=0)
-    usual = ordered[is_reported.sum(axis=0)[rows.banks] // 3, :, rows.banks]
+    usual = slots.compute_usual_volumes(state, rows.banks)
     state.has_excess[index] = rows.volumes > SPIKE_FACTOR * usual + 3 * np.sqrt(usual + 1)
     for _ in range(2):
         references = slots.select_references(state, rows, state.has_excess)

@@ -23,6 +23,7 @@ FOREIGN_TOLERANCE = 1.5
 MAX_DISPERSION = 1.5
 """Above this, the two banks' booking times are unrelated, and only whole days are compared."""
 SETTLING_SLOTS = 6
+MAX_BULK_DEVIATION = 1.5
 PAUSE_SHARE = 0.5
 MAX_BURST_SHARE = 0.015
 COARSE_DEVIATIONS = 1.5
@@ -77,6 +78,10 @@ def score_counts(
 
     one_sided = standardize(-effects, missing_tolerances + mix_tolerances)
     one_sided[np.isnan(missing)] = np.nan
+    # A large loss lowers the bank's own count. If that is steady, payers have sent bulk files.
+    is_steady = rows.volumes > (1 + effects / 3) * slots.compute_usual_volumes(state, rows.banks)
+    is_bulk = is_steady & (effects < -slots.BURST_EFFECT / 2) & ~state.is_flagged[rows.banks, None]
+    one_sided[is_bulk] = np.minimum(one_sided[is_bulk], MAX_BULK_DEVIATION)
     both_extra = _combine_directions(extra)
     # Direct debits are posted in both directions at once.
     may_be_batch = slots.compute_burst_shares(state, rows).min(axis=1) > MAX_BURST_SHARE

@@ -128,6 +128,13 @@ def compute_burst_shares(state: PairState, rows: Rows) -> Floats:
     return np.asarray(shares[rows.indices], np.float32)
 
 
+def compute_usual_volumes(state: PairState, banks: Integers) -> Floats:
+    """Return the lower tercile of the stored slots' counts of `banks`, by [row, direction]."""
+    is_reported = state.slots.is_reported
+    ordered = np.sort(np.where(is_reported[:, None], state.volumes, np.nan), axis=0)
+    return np.asarray(ordered[is_reported.sum(axis=0)[banks] // 3, :, banks])
+
+
 def weigh_pairs(sizes: Floats) -> Floats:
     """Return weights per row of traffic under which all large pairs count alike."""
     return LARGE_PAIR_SIZE / (LARGE_PAIR_SIZE + sizes)
