@@ -20,6 +20,7 @@ MIN_PHANTOM_SHARE = 0.15
 """Healthy graphs have unlikely pairs too, but rarely so many."""
 UNLIKELY_SCORE = -3
 """A row with this `account_affinity` is less plausible than nine in ten uniform pairs."""
+_MIN_Z_SCORE = 4
 _GROUP_ROW_COUNT = 1 << 18
 _WRONG_ROW_REASONS = ("repeated_ids", "identical_rows", "near_copies", "foreign_rows")
 
@@ -58,6 +59,9 @@ def _find_unlikely_pairs(graph: Graph) -> Rows:
     if len(sample.transfers) < MIN_ROW_COUNT:
         return {}
     scores = score_mixtures(sample, 0).get("account_affinity")
-    if scores is None or 1 - np.nanmean(scores) < MIN_PHANTOM_SHARE:
+    if scores is None:
+        return {}
+    standard_error = np.nanstd(scores) / np.sqrt(np.isfinite(scores).sum())
+    if 1 - np.nanmean(scores) < max(MIN_PHANTOM_SHARE, _MIN_Z_SCORE * standard_error):
         return {}
     return {"unlikely_pairs": sample.transfers.row[scores <= UNLIKELY_SCORE]}
