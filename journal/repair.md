@@ -158,3 +158,115 @@ At ten times the size I expected about 50 s, and the second version took 121-129
 CPU-seconds: 1.4 µs per row, against about 0.35 µs at 4M. It was not profiled at that size. The
 likely cause is that each of about 14 random accesses per row then misses the TLB as well as the
 cache. [background-work.md](background-work.md) has the profile at that size and what followed.
+
+## Results of the released repair (6a1ceb8)
+
+[repair-streams.md](repair-streams.md) has what replaced its phantom step. These were its documented figures.
+
+```
+python -m benchmarks.repair --data DIRECTORY_OF_PUBLIC_DATASETS
+```
+
+The share of a corrupted bank's lost AUPRC that repair recovers, on labels that the bank does not
+have. Each figure is a mean over 5 seeds with its 95% interval, at fault rates of 10, 30 and 50%.
+The diagnosis has the right kind and a rate that is typically off by 40%; the detector is not
+part of this benchmark. The target is 50%.
+
+All scores are those of `predict`, which [adapts the model](../docs/model.md#adaptation) to the graph, clean,
+corrupted or repaired. What adaptation wins back is therefore not counted as repair.
+
+### Economy generator
+
+12 banks of 4,000 to 12,000 accounts, with mixed optional columns. No parameter was fitted on it.
+
+| History | Duplicates | Phantoms | Drops | Mixtures |
+|---|---|---|---|---|
+| *Clean AUPRC, and without repair (sliding)* | *0.769, 0.742* | *0.769, 0.573* | *0.769, 0.653* | *0.769, 0.488* |
+| Trusted, sliding window | 96 ± 11% | 62 ± 8% | 100 ± 10% | 62 ± 8% |
+| The same, with a wrong diagnosis | 152 ± 41% | 57 ± 12% | 94 ± 8% | 57 ± 11% |
+| Trusted, disjoint window | 94 ± 6% | 58 ± 11% | 115 ± 10% | 49 ± 14% |
+| Trusted, fault in appended rows | 83 ± 29% | **0 ± 2%** | **-1 ± 3%** | **5 ± 1%** |
+| Only a flagged snapshot | 91 ± 19% | 8 ± 10% | 45 ± 11% | 15 ± 5% |
+| None | 91 ± 19% | **-1 ± 3%** | 0% | 0% |
+
+Where repair does not help, adaptation makes the loss smaller:
+
+| AUPRC, clean and corrupted | Shared model | Adapted model | Loss |
+|---|---|---|---|
+| Phantoms in appended rows | 0.845, 0.739 | 0.859, 0.779 | 0.106 to 0.080 |
+| Phantoms without history | 0.752, 0.529 | 0.769, 0.573 | 0.223 to 0.196 |
+
+| Healthy bank, flagged by mistake | Change in AUPRC |
+|---|---|
+| No history | -0.001 ± 0.002 |
+| Appended rows | 0.000 ± 0.002 |
+| Sliding window; disjoint window | +0.024 ± 0.013; +0.052 ± 0.013 |
+| The trusted snapshot had an undetected fault | -0.003 ± 0.006 |
+
+Gains for a healthy bank, and recoveries above 100%, come from `imputed`: in this generator old
+rows are extra evidence of the same fraud. If all undetected fraud is new, that step is withheld,
+and a disjoint window recovers no phantoms or drops.
+
+FedSDR's rule lowers the shared model's AUPRC by 0.20 to 0.25 in every case tried, for a healthy bank too
+(`python -m benchmarks.repair alternatives`). [The journal](repair.md) has the other
+designs.
+
+### Public data
+
+Each dataset is split into 6 banks. The trusted snapshot has 60% of the rows and the current one
+all of them, so about 40% of the damage is outside the overlap.
+
+| Dataset (clean AUPRC) | History | Duplicates | Phantoms | Drops | Healthy, change in AUPRC |
+|---|---|---|---|---|---|
+| AMLSim fan-in (0.782) | Trusted | 74 ± 16% | 39 ± 16% | 45 ± 5% | 0.000 ± 0.000 |
+| | None | 47 ± 31% | 2 ± 6% | 0% | 0.000 ± 0.000 |
+| Tolokers (0.497) | Trusted | no loss | 38 ± 23% | 70 ± 81% | 0.000 ± 0.000 |
+| | None | no loss | 18 ± 21% | 0% | 0.000 ± 0.001 |
+
+"No loss" is a loss of at most 0.005.
+
+AMLSim is by Suzumura and Kanezashi (IBM). Tolokers is by Toloka and Platonov et al.
+
+### Time and memory
+
+A repair reads the columns in order, 2 to 4 times for each comparison that its steps need. If only
+appends and expiries have followed the trusted snapshot, it compares just the appended rows and the
+earlier rows between the same endpoints, until a compaction drops the expired rows. It logs each
+decision, and the progress of any step that takes more than 5 s.
+
+| 40M accounts, 600M transfers, 30% of the rows faulty | `--cases` | Time | Peak anonymous memory |
+|---|---|---|---|
+| Duplicates, no history | `duplicate` | 11 to 12 s | 5.5 GiB |
+| Drops, with a trusted export | `drop_export` | 13 to 15 s | 7.4 GiB |
+| Phantoms, with a trusted export | `phantom_export` | 38 to 41 s | 9.9 GiB |
+| Phantoms in ten appends of 0.1% | `phantom_appends` | 6 to 7 s | 3.5 GiB |
+
+These are two or three runs of the benchmark's repair alone, published, scored and reported, on 8 cores
+of a shared AMD EPYC (Zen 5) machine with the whole store in memory.
+[Bank performance](../docs/bank-performance.md) has phantoms without history, in 32 GiB.
+
+- A repair has its own worker threads, so a round keeps its own, and never waits for a repair.
+- A bank runs one repair or one `predict` at a time, across processes. The second waits.
+- A round reads its samples in a few large batches, in the order of the store. If background work
+  has evicted part of the store from the page cache, the round is slower by the time to read it.
+
+`python -m benchmarks.repair.scale [--accounts N] [--cases NAME ...] [--memory-gib N]` times each kind
+of repair, with rounds and `predict` beside it.
+
+### A trusted export that does not fit
+
+A trusted snapshot that was a full export of its own is a second store. If the columns of both are not
+in the page cache, the repair streams the trusted rows from the disk and evicts them as it goes (Linux 5.4
+or later). The current store stays cached, and the result is the same.
+
+| `phantom_export` at 40M accounts, `--memory-gib 32` | Three runs on an idle machine | Target |
+|---|---|---|
+| Repair, which reads 64 to 75 GB | 81, 104, 89 s | |
+| Inference | 66, 83, 77 s | |
+| Both | **147, 187, 165 s** | 120 s |
+| Median round beside them | 4.5, 3.5, 8.0 s | 20 s |
+| Slowest round, beside inference | **53, 73, 44 s** | 20 s |
+
+Rounds are slow beside inference because the current store, the client's overlay and inference need
+38 GiB together.
+
