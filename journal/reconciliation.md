@@ -36,6 +36,9 @@ per 400 bank-days, on 6 seeds with 2 sets of faults each.
   the wide network. It now also grows with how far debits and credits move apart from day to day.
 - **That limit failed on an independent generator** (4 false incidents in 545 bank-days), where only a
   minority books on business days. Each bank's margin now includes its own swing.
+- **Payers' bulk files** in a consortium of 10 looked like missing credits there. A large one-sided
+  deficit now counts in full only if the bank's own count falls too. One of those 30 banks is still
+  flagged: it lacks 6-11% of its counterparties' rows over 14 days, where the others agree.
 - **A Sunday as the baseline for a Monday** flagged a bank that does not export wires.
 - **Leaving a drop that spans the history to the slots** missed 10% at a small bank for 17 rounds.
   The days now open that incident, and the slots close it.
@@ -50,10 +53,10 @@ sale. Both got a tolerance, which cost 2 points of recall, so these figures coun
 | Caught | Instant rail | Wide network | Mixed rails |
 |---|---|---|---|
 | Without a channel column | 73% | 34% | 27% |
-| With one | | 47% | 35% |
+| With one | | 47% | 34% |
 
 With mixed rails a slot's standard error is 5-10% at these bank sizes, so faults under 15% are nearly
-all missed (4 of 126). Counts cannot see a wrong account at the right bank (0 of 56).
+all missed (3 of 126). Counts cannot see a wrong account at the right bank (0 of 56).
 
 ## Storage
 
