@@ -17,6 +17,8 @@ _IDLE_TIMEOUT = 3600.0
 _HANDSHAKE_TIMEOUT = 20.0
 _CONNECTION_BACKLOG = 4096
 _SHUTDOWN_TIMEOUT = 1.0
+_READ_BUFFER_BYTES = 1 << 20
+"""A connection delivers at most twice this much per iteration of the event loop."""
 
 
 async def serve_requests(
@@ -45,6 +47,7 @@ async def serve_requests(
         handler_cancellation=True,
         access_log=None,
         auto_decompress=False,
+        read_bufsize=_READ_BUFFER_BYTES,
         keepalive_timeout=_IDLE_TIMEOUT,
     )
     acceptor = await asyncio.get_running_loop().create_server(

@@ -19,7 +19,9 @@ from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import Receipt, RejectedError
 
-_WORKER_COUNT = 3
+_WORKER_COUNT = 10
+_MAX_PARTIAL_BATCH_COUNT = 3
+"""Further batches start only if they are full, so that small updates share a transaction."""
 _MAX_BATCH_BYTES = 8 << 20
 _MAX_DISK_BOUND_BATCH_BYTES = 56 << 20
 """On a slow disk, one large batch at a time needs the fewest syncs."""
@@ -47,7 +49,7 @@ class Acceptor:
         self._chain = chain
         self._is_disk_bound = is_disk_bound
         self._active_batch_count = 0
-        self._batch_ended = Signal()
+        self._batch_may_start = Signal()
         self._queue: deque[_Submission] = deque()
         self._queued = asyncio.Event()
 
@@ -72,6 +74,8 @@ class Acceptor:
             attempted = asyncio.get_running_loop().create_future()
             self._queue.append(_Submission(update, attempted))
             self._queued.set()
+            if self._active_batch_count and self._can_start_batch():
+                self._batch_may_start.notify()
             await attempted
 
     async def find_receipt(self, key: UpdateKey) -> Receipt | None:
@@ -116,8 +120,8 @@ class Acceptor:
         while True:
             await self._queued.wait()
             basis = await self._get_open_view()
-            if self._active_batch_count and self._is_disk_bound():
-                await self._batch_ended.wait()
+            if not self._can_start_batch():
+                await self._batch_may_start.wait()
                 continue
             if not (submissions := self._take_submissions(basis)):
                 continue
@@ -128,7 +132,7 @@ class Acceptor:
             except (StorageError, UnavailableError) as error:
                 failure = f"the update was not stored: {error}"
             self._active_batch_count -= 1
-            self._batch_ended.notify()
+            self._batch_may_start.notify()
             for _, attempted in submissions:
                 if attempted.done():
                     continue
@@ -136,6 +140,13 @@ class Acceptor:
                     attempted.set_exception(UnavailableError(failure))
                 else:
                     attempted.set_result(None)
+
+    def _can_start_batch(self) -> bool:
+        if self._is_disk_bound():
+            return not self._active_batch_count
+        queued_bytes = len(self._queue) * len(self._queue[0].update.body) if self._queue else 0
+        is_full = queued_bytes >= _MAX_BATCH_BYTES
+        return is_full or self._active_batch_count < _MAX_PARTIAL_BATCH_COUNT
 
     def _take_submissions(self, basis: StateView) -> list[_Submission]:
         """Remove the next batch from the queue: updates that `basis` allows to be recorded."""
