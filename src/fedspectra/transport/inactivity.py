@@ -34,7 +34,8 @@ class InactivityTimer:
 
     def __enter__(self) -> None:
         self._token = _CURRENT_TIMER.set(self)
-        self._schedule_check(_CONNECT_FACTOR * self._timeout, is_recheck=False)
+        self._connect_by = time.monotonic() + _CONNECT_FACTOR * self._timeout
+        self._schedule_check(self._timeout, is_recheck=False)
 
     def __exit__(self, error_type: object, *_: object) -> None:
         self._handle.cancel()
@@ -54,7 +55,8 @@ class InactivityTimer:
 
     def _check_activity(self, is_recheck: bool) -> None:
         monitor = self._monitor
-        remaining = monitor.active_at + self._timeout - time.monotonic() if monitor else 0.0
+        expires_at = monitor.active_at + self._timeout if monitor else self._connect_by
+        remaining = expires_at - time.monotonic()
         if remaining <= 0 and is_recheck:
             self._deadline.reschedule(0)
         else:
