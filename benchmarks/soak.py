@@ -20,13 +20,13 @@ from random import Random
 
 import uvloop
 
-from tests.faults.cluster import Cluster, ClusterSettings, run_cluster
+from tests.faults.cluster import Cluster, ClusterSettings, run_cluster, verify_versions
 from tests.faults.history import Fault
 from tests.faults.injection.catalog import FAULT_GROUPS, FAULTS, inject_fault
 from tests.faults.load import Workload
 
-WORKLOAD = Workload(training_time=0.03, delay_probability=0.005)
-LEAK_CHECK_WORKLOAD = Workload(training_time=0.01, delay_probability=0.001)
+WORKLOAD = Workload(training_time=0.03, delay_probability=0.005, is_stream=True)
+LEAK_CHECK_WORKLOAD = Workload(training_time=0.01, delay_probability=0.001, is_stream=True)
 FAULTS_WITHOUT_RESTART = [*FAULT_GROUPS["pause"], *FAULT_GROUPS["network"]]
 ROUNDS_PER_SAMPLE = 100
 MAX_GROWTH = 1.15
@@ -87,6 +87,8 @@ async def run_shard(
             for name in faults:
                 await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
+        await cluster.stop_load()
+        await verify_versions(directory)
         violations = await cluster.check_promises()
     if isinstance(faults, int):
         result["peak_rounds_per_minute"] = count_peak_rates(cluster.record.list_commit_times())

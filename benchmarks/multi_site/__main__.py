@@ -85,6 +85,7 @@ def report_run(options: argparse.Namespace) -> None:
     """Read every version from every replica, check the gathered history, and print the figures."""
     from benchmarks.multi_site.history import WallClockHistory
     from benchmarks.multi_site.report import summarize_run
+    from tests.faults.cluster import verify_versions
     from tests.faults.observer import Observer
 
     async def read_all_versions() -> None:
@@ -96,6 +97,7 @@ def report_run(options: argparse.Namespace) -> None:
 
     asyncio.run(read_all_versions())
     summary = summarize_run(options.directory, options.dataset)
+    summary["recomputed_reconciliations"] = len(asyncio.run(verify_versions(options.directory)))
     print(json.dumps(summary))
     sys.exit(bool(summary["violations"]))
 

@@ -12,10 +12,12 @@ from benchmarks.multi_site.history import WallClockHistory
 from benchmarks.multi_site.synthetic import STRAGGLER_SLOWDOWN, STRAGGLER_STRIDE
 from fedspectra.client.operator import OperatorClient
 from fedspectra.graph.compute import set_thread_count
+from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.simulation.cluster.worker import BankPlan, SimulatedClient
 from fedspectra.simulation.dataset import list_banks
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
+from tests.faults.load import record_training
 
 _STOP_FILE = "stop"
 
@@ -53,17 +55,24 @@ async def _wait_for_version(directory: Path, version: int) -> None:
 
 def _run_process(directory: Path, plans: list[BankPlan]) -> None:
     set_thread_count(1)
-    ClientNetwork(WallClockHistory(directory / "history"))
     uvloop.run(_run_clients(directory, plans))
 
 
 async def _run_clients(directory: Path, plans: list[BankPlan]) -> None:
+    history = WallClockHistory(directory / "history")
+    ClientNetwork(history)
+
+    class RecordedClient(SimulatedClient):
+        async def produce_update(self, model_version: ModelVersion) -> Update:
+            record_training(history, self.client_id, model_version)
+            return await super().produce_update(model_version)
+
     async def run_client(client: SimulatedClient) -> None:
         CURRENT_CLIENT.set(client.client_id)
         await client.run()
 
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(run_client(SimulatedClient(plan))) for plan in plans]
+        tasks = [group.create_task(run_client(RecordedClient(plan))) for plan in plans]
         while not (directory / _STOP_FILE).exists():
             await asyncio.sleep(0.2)
         for task in tasks:

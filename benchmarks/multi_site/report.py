@@ -47,13 +47,14 @@ def summarize_run(directory: Path, dataset: Path) -> dict[str, object]:
             for exchange in record.exchanges
             if exchange.status == 409
         ),
+        "counted_updates": record.count_entries(),
         "detection": _count_detections(manifests, dataset),
         "machines": {
             path.stem: _summarize_usage(path, start, end)
             for path in sorted(directory.glob("usage/*.jsonl"))
         },
         "first_commit_time": round(start, 1),
-        "each_round_seconds": np.diff(commit_times).round(1).tolist(),
+        "each_round_seconds": np.diff(commit_times).round(2).tolist(),
         "first_violations": [str(violation) for violation in violations[:5]],
         "violations": len(violations),
     }

@@ -11,6 +11,8 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from fedspectra.client.operator.reconciliation import verify_reconciliation
+from fedspectra.client.operator.verification import verify_replica
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
@@ -82,6 +84,14 @@ def write_remote_consortium(
         for index, host in enumerate(hosts, start=1)
     ]
     write_consortium(directory, settings, addresses)
+
+
+async def verify_versions(directory: Path) -> list[int]:
+    """Run the product's own audit, and return the versions whose reconciliation it recomputed."""
+    kit_directory = directory / "kits" / "operator"
+    url = read_kit(kit_directory).replicas[0].url
+    await verify_replica(url, kit_directory)
+    return await verify_reconciliation(url, kit_directory)
 
 
 class Cluster:
@@ -180,11 +190,14 @@ class Cluster:
         yield
         self.history.write_event(Outage(start, time.monotonic()))
 
-    async def check_promises(self) -> list[Violation]:
-        """Stop the load, read every version from every running replica, and check the history."""
+    async def stop_load(self) -> None:
         for load in self.loads:
             assert not load.has_failed, load.log_path.read_text()[-3000:]
             await load.kill()
+
+    async def check_promises(self) -> list[Violation]:
+        """Stop the load, read every version from every running replica, and check the history."""
+        await self.stop_load()
         killed = [replica.name for replica in self.replicas if not replica.is_running]
         await self.observer.read_all_versions(
             [a.name for a in self.addresses if a.name not in killed]

@@ -83,6 +83,13 @@ class Rollback(Event):
     version: int
 
 
+class PolicyChange(Event):
+    """An operator had `policy` published as `version`."""
+
+    version: int
+    policy: dict
+
+
 class Restore(Event):
     """An operator restored `source_version` as `version` at `time`, with every replica stopped.
 
@@ -123,6 +130,7 @@ AnyEvent = (
     | Exchange
     | EnrollmentChange
     | Rollback
+    | PolicyChange
     | Restore
     | Fault
     | Outage

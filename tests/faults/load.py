@@ -20,6 +20,7 @@ from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 from tests.faults.failpoints import CLIENT_STEPS, Failpoints
 from tests.faults.history import HistoryWriter, Training
 from tests.faults.processes import ControlledProcess, serve_commands
+from tests.faults.stream import add_stream_report
 from tests.faults.workload import create_update
 
 RESTART_DELAY = 0.5
@@ -37,6 +38,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     max_delay: float = 1.0
     stragglers: tuple[str, ...] = ()
     """Banks whose every training takes 10 times as long."""
+    is_stream: bool = False
+    """Whether updates are float16, and have stream evidence and control totals."""
 
 
 class LoadProcess(ControlledProcess):
@@ -86,7 +89,8 @@ class Load:
             if random.random() < workload.delay_probability:
                 duration += random.uniform(0, workload.max_delay)
             await asyncio.sleep(duration)
-            return create_update(client, version.version, version.parameters, random)
+            update = create_update(client, version.version, version.parameters, random)
+            return add_stream_report(update, client, version) if workload.is_stream else update
 
         kit_directory = self._directory / "kits" / "banks" / client
         state_directory = self._directory / "state" / client
@@ -97,7 +101,9 @@ class Load:
                 if error.code != "forbidden":
                     raise
             except (CertificateError, ssl.SSLError):
-                pass  # The kit has a new key, and its certificate follows.
+                # Only a kit with a new key may fail, until its certificate follows.
+                if not (kit_directory / "request.pem").exists():
+                    raise
             await asyncio.sleep(RESTART_DELAY)
 
 

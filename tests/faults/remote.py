@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import json
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from tests.faults.cluster import (
     create_account_counts,
     create_policy,
     observe_cluster,
+    verify_versions,
     write_remote_consortium,
 )
 from tests.faults.load import Workload
@@ -32,22 +34,28 @@ def write_kits(options: argparse.Namespace) -> None:
 async def run_load(options: argparse.Namespace) -> dict:
     clients = sorted(path.name for path in (options.directory / "kits" / "banks").iterdir())
     settings = ClusterSettings(account_counts=dict.fromkeys(clients, 0))
-    workload = Workload(training_time=options.training_time, stragglers=tuple(clients[::50]))
+    workload = Workload(
+        training_time=options.training_time, stragglers=tuple(clients[::50]), is_stream=True
+    )
     async with observe_cluster(options.directory, settings) as cluster:
         await cluster.start_load(workload, options.processes)
         print("the load is running", flush=True)
         await asyncio.sleep(options.duration)
         await cluster.wait_for_contributions()
+        await cluster.stop_load()
+        reconciled_versions = await verify_versions(options.directory)
         violations = await cluster.check_promises()
     for violation in violations[:20]:
         print(violation)
-    round_times = np.diff(cluster.record.list_commit_times())
+    commit_times = cluster.record.list_commit_times()
     return {
         "clients": len(clients),
         "rounds": len(cluster.record.versions) - 1,
         "requests": len(cluster.record.exchanges),
-        "median_round_seconds": round(float(np.median(round_times)), 2),
-        "longest_round_seconds": np.sort(round_times)[:-21:-1].round(1).tolist(),
+        "counted_updates": cluster.record.count_entries(),
+        "recomputed_reconciliations": len(reconciled_versions),
+        "first_commit_time": round(commit_times[0] + time.time() - time.monotonic(), 1),
+        "each_round_seconds": np.diff(commit_times).round(2).tolist(),
         "violations": len(violations),
     }
 

@@ -23,7 +23,7 @@ def original(tmp_path_factory):
     async def record_history():
         settings = create_settings({"a": 1, "b": 1}, replica_count=1)
         async with run_cluster(tmp_path_factory.mktemp("cluster"), settings) as cluster:
-            await cluster.start_load(Workload(), process_count=1)
+            await cluster.start_load(Workload(is_stream=True), process_count=1)
             await cluster.wait_for_commits(4)
             assert await cluster.check_promises() == []
         return cluster
@@ -48,10 +48,21 @@ class Editor:
         self.events.append(replace(exchange, status=status, reply=self.writer.write_content(reply)))
 
     def alter_entry(self, **fields):
-        """Change the first contributor of version 2, wherever that manifest was served."""
+        with self.edit_manifest() as manifest:
+            manifest["contributors"][0] |= fields
+
+    def add_update(self, old, new):
+        """Add a copy of an accepted update in which the bytes `new` replace `old`."""
+        exchange = self.find_exchanges("/updates")[0]
+        body = self.record.read_content(exchange.request).replace(old, new)
+        self.events.append(replace(exchange, request=self.writer.write_content(body)))
+
+    @contextlib.contextmanager
+    def edit_manifest(self):
+        """Yield the manifest of version 2, and then replace it wherever it was served."""
         digest = self.record.digests[2, "manifest"]
         manifest = self.record.read_json(digest)
-        manifest["contributors"][0] |= fields
+        yield manifest
         altered = self.writer.write_content(json.dumps(manifest).encode())
         self.events = [
             replace(event, reply=altered) if getattr(event, "reply", None) == digest else event
@@ -130,6 +141,48 @@ def send_data_in_path(editor):
     editor.events.append(replace(editor.record.exchanges[0], path="/v1/status?account=7"))
 
 
+def send_data_in_evidence(editor):
+    editor.add_update(b'"token"', b'"account":7,"token"')
+
+
+def send_data_in_totals(editor):
+    editor.add_update(b"late_share", b"account_id")
+
+
+def publish_unsent_release(editor):
+    editor.alter_entry(release="1.0")
+
+
+def keep_old_cursor(editor):
+    editor.alter_entry(cursors={})
+
+
+def count_interval_twice(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["contributors"][0]["evidence"]["stream"]["intervals"] *= 2
+
+
+def count_evidence_of_later_graph(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["contributors"][0]["evidence"]["stream"]["intervals"][-1]["snapshot"] += 1
+
+
+def invent_absent_bank(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["absent_account_counts"] = [1]
+
+
+def invent_revocation(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["revoked_clients"] = ["a"]
+
+
+def seal_with_too_few_contributors(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["absent_account_counts"] = [manifest["contributors"].pop()["account_count"]]
+        manifest["policy"]["rounds"]["min_contributors"] = 2
+
+
 @pytest.mark.parametrize(
     ("alter_history", "promise", "text"),
     [
@@ -154,6 +207,16 @@ def send_data_in_path(editor):
         (publish_other_scores, "quorum", "sent repaired_scores None"),
         (publish_other_trust, "auditable_and_private", "is 0.5"),
         (send_data_in_path, "auditable_and_private", "unexpected request"),
+        (send_data_in_evidence, "auditable_and_private", "unknown field `account`"),
+        (send_data_in_totals, "auditable_and_private", "unknown field `account_id`"),
+        (publish_unsent_release, "quorum", "sent release None"),
+        (keep_old_cursor, "exactly_once", "has the cursors {}"),
+        (count_interval_twice, "exactly_once", "again"),
+        (count_evidence_of_later_graph, "quorum", "from after its graph version"),
+        (invent_absent_bank, "quorum", "wrong absent_account_counts"),
+        (invent_revocation, "quorum", "lists a as revoked"),
+        (seal_with_too_few_contributors, "quorum", "1 contributors, expected 2"),
+        (seal_with_too_few_contributors, "auditable_and_private", "min_contributors 2, expected 1"),
     ],
 )
 def test_altered_history_violates_a_promise(original, tmp_path, alter_history, promise, text):

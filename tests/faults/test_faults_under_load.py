@@ -2,7 +2,13 @@ from random import Random
 
 import pytest
 
-from tests.faults.cluster import ClusterSettings, create_account_counts, create_policy, run_cluster
+from tests.faults.cluster import (
+    ClusterSettings,
+    create_account_counts,
+    create_policy,
+    run_cluster,
+    verify_versions,
+)
 from tests.faults.injection.catalog import FAULT_GROUPS, inject_fault
 from tests.faults.load import Workload
 from tests.faults.workload import create_parameters
@@ -16,10 +22,11 @@ async def test_promises_hold_under_faults(tmp_path, group, replica_count):
     )
     random = Random(replica_count)
     async with run_cluster(tmp_path, settings) as cluster:
-        await cluster.start_load(Workload())
+        await cluster.start_load(Workload(is_stream=True))
         for name in FAULT_GROUPS[group]:
             await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
+        await verify_versions(tmp_path)
         assert await cluster.check_promises() == []
 
 

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.faults.cluster import run_cluster
+from tests.faults.cluster import create_policy, run_cluster
 from tests.faults.manual_rounds import (
     change_account_count,
     create_banks,
@@ -25,6 +25,18 @@ async def test_one_account_below_the_quorum_waits_and_the_quorum_commits(tmp_pat
         assert (status["number"], status["phase"]) == (1, "quorum")
         await last.send_update(0)
         assert (await read_contributors(cluster, 1)).keys() == {"most", "last"}
+        assert await cluster.check_promises() == []
+
+
+async def test_round_with_the_quorum_waits_for_the_third_contributor(tmp_path):
+    counts, policy = {"large": 97, "b": 1, "c": 1, "absent": 1}, create_policy(round_deadline=0.0)
+    settings = create_settings(counts, policy=policy, replica_count=1)
+    async with run_cluster(tmp_path, settings) as cluster:
+        large, second, third, _ = create_banks(cluster)
+        for bank in (large, second):
+            await bank.send_update(0)
+        assert (await read_waiting_round(cluster))["number"] == 1
+        assert (await run_round(cluster, [third], 1)).keys() == {"large", "b", "c"}
         assert await cluster.check_promises() == []
 
 

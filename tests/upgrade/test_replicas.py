@@ -25,7 +25,8 @@ async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migratio
     tmp_path, released_tree, monkeypatch
 ):
     # The checker knows only the current rules, so each release's `verify` checks the weights.
-    monkeypatch.setitem(checker.PROMISES, "auditable_and_private", (checker.check_traffic,))
+    checks = set(checker.PROMISES["auditable_and_private"]) - {checker.check_weights}
+    monkeypatch.setitem(checker.PROMISES, "auditable_and_private", checks)
     async with run_released_cluster(tmp_path, released_tree) as cluster:
         await start_released_load(cluster, released_tree)
         first, second, last = cluster.replicas

@@ -4,9 +4,10 @@ The checker imports nothing of fedspectra. It follows docs/protocol.md and docs/
 draws no conclusion from a request that has no definite reply.
 """
 
-from tests.faults.checker.audit import check_traffic, check_weights
+from tests.faults.checker.audit import check_evidence, check_norms, check_policies, check_weights
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.record import Record, Violation
+from tests.faults.checker.traffic import check_traffic
 from tests.faults.checker.updates import check_models, check_receipts, check_uniqueness
 from tests.faults.checker.versions import (
     check_durability,
@@ -19,9 +20,9 @@ from tests.faults.checker.versions import (
 PROMISES = {
     "durable_versions": (check_durability, check_order, check_outages, check_restores),
     "identical_bytes": (check_identical_bytes,),
-    "exactly_once": (check_uniqueness, check_receipts, check_models),
+    "exactly_once": (check_uniqueness, check_receipts, check_models, check_evidence),
     "quorum": (check_quorum,),
-    "auditable_and_private": (check_weights, check_traffic),
+    "auditable_and_private": (check_weights, check_norms, check_policies, check_traffic),
 }
 
 

@@ -1,14 +1,17 @@
 """Promise 4: a round commits only with 60% of the enrolled data, and with matching scores."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from tests.faults.checker.record import Record
+from tests.faults.checker.record import Payload, Record
 from tests.faults.checker.released import convert_released_scores
 from tests.faults.history import EnrollmentChange
 
 QUORUM_PERCENT = 60
+OMITTED_FIELDS = {"repaired_scores": None, "evidence": {}, "feed": None, "release": None}
+REPLICA_SOURCES = ("reconciliation", "daily_reconciliation")
 
 
 class Enrollments:
@@ -40,8 +43,15 @@ def check_quorum(record: Record) -> Iterator[str]:
         version, enrolled = manifest["version"], manifest["enrolled_account_count"]
         entries = [e for e in manifest["contributors"] if e["update_digest"] in record.submissions]
         reported = sum(entry["account_count"] for entry in entries)
-        if 100 * reported < QUORUM_PERCENT * enrolled or not entries:
+        settings, absent_counts = (
+            manifest["policy"]["rounds"],
+            manifest.get("absent_account_counts"),
+        )
+        percent = max(QUORUM_PERCENT, settings["quorum_percent"])
+        if 100 * reported < percent * enrolled or not entries:
             yield f"version {version} committed with {reported} of {enrolled} accounts"
+        if absent_counts and len(entries) < (minimum := settings["min_contributors"]):
+            yield f"version {version} has {len(entries)} contributors, expected {minimum}"
         # The seal lies between the last contributor's first attempt and the first read.
         earliest_seal, latest_seal = -math.inf, record.first_seen_at[version]
         for entry in entries:
@@ -50,33 +60,46 @@ def check_quorum(record: Record) -> Iterator[str]:
             counts = enrollments.get_possible_counts(entry["client_id"], sent_at, latest_seal)
             if entry["account_count"] not in counts - {0}:
                 yield f"{entry['update_id']} has {entry['account_count']} accounts, not {counts}"
-            metadata = record.read_payload(entry["update_digest"]).metadata
-            yield from _check_scores(entry, metadata, manifest.get("weighting_rules", 1))
-        totals = {reported}
+            payload = record.read_payload(entry["update_digest"])
+            yield from _check_scores(entry, payload, manifest.get("weighting_rules", 1))
+        totals, possible_counts = {reported}, []
         for client in enrollments.changes.keys() - {entry["client_id"] for entry in entries}:
             counts = enrollments.get_possible_counts(client, earliest_seal, latest_seal)
+            possible_counts.append(counts)
             totals = {total + count for total in totals for count in counts}
         if enrolled not in totals:
             yield f"version {version} has {enrolled} enrolled accounts, expected one of {totals}"
+        if absent_counts is not None and not any(
+            absent_counts == sorted(filter(None, counts)) and reported + sum(counts) == enrolled
+            for counts in itertools.product(*possible_counts)
+        ):
+            yield f"version {version} has the wrong absent_account_counts {absent_counts}"
+        for client in manifest["revoked_clients"]:
+            if 0 not in enrollments.get_possible_counts(client, -math.inf, latest_seal):
+                yield f"version {version} lists {client} as revoked, which the operator never did"
 
 
-def _check_scores(entry: dict, metadata: dict, rules: int) -> Iterator[str]:
-    report = metadata["report"]
+def _check_scores(entry: dict, payload: Payload, rules: int) -> Iterator[str]:
+    metadata, report = payload.metadata, payload.metadata["report"]
     if report["graph_version"] != metadata["graph_version"]:
         yield (
             f"{entry['update_id']} was trained on graph {metadata['graph_version']}, but its "
             f"scores describe {report['graph_version']}"
         )
-    sent = {"repaired_scores": None, **report, **metadata}
+    sent = OMITTED_FIELDS | report | metadata
     del sent["report"]
-    if rules > 1 and "volume" in report["scores"]:
+    if rules > 1 and "release" not in report and "volume" in report["scores"]:
         for name in ("scores", "repaired_scores"):
             sent[name] = sent[name] and convert_released_scores(sent[name])
     # The replicas add the evidence of reconciliation.
     evidence = entry.get("evidence", {}).items()
-    entry = entry | {
-        "evidence": {key: each for key, each in evidence if "reconciliation" not in key}
-    }
+    entry = OMITTED_FIELDS | entry
+    entry["evidence"] = {key: each for key, each in evidence if key not in REPLICA_SOURCES}
+    for source, each in evidence:
+        if source in REPLICA_SOURCES and not payload.totals:
+            yield f"{entry['update_id']} has {source} evidence, but sent no control totals"
+        if any(interval["snapshot"] > report["snapshot"] for interval in each.get("intervals", ())):
+            yield f"{entry['update_id']} has {source} evidence from after its graph version"
     for name, value in sent.items():
         if entry[name] != value:
             yield f"{entry['update_id']} sent {name} {value}, but {entry[name]} is published"

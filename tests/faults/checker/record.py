@@ -5,7 +5,7 @@ import itertools
 import math
 import re
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -38,6 +38,7 @@ class Payload(NamedTuple):
 
     tensors: dict[str, np.ndarray]
     metadata: dict
+    totals: bytes
 
 
 def flatten_tensors(tensors: dict[str, np.ndarray]) -> np.ndarray:
@@ -54,6 +55,13 @@ class Record:
         (self.final_read,) = self.events[history.FinalRead]
         self.rollbacks = {
             each.version: each.source_version for each in self.events[history.Rollback]
+        }
+        self.policy_changes = {
+            each.version: each.policy for each in self.events[history.PolicyChange]
+        }
+        self.amendments = self.rollbacks.keys() | self.policy_changes.keys()
+        self.clients = self.genesis.account_counts.keys() | {
+            each.client for each in self.events[history.EnrollmentChange]
         }
         self.restores = {each.version: each for each in self.events[history.Restore]}
         self.exchanges: list[Exchange] = sorted(self.events[Exchange], key=lambda each: each.end)
@@ -81,14 +89,14 @@ class Record:
         return safetensors.numpy.load(self.read_content(digest))
 
     def read_payload(self, digest: str) -> Payload:
-        """Split a body into its safetensors file and the JSON after it."""
+        """Split a body into its safetensors file, the JSON after it, and the control totals."""
         body = self.read_content(digest)
         data_start = 8 + int.from_bytes(body[:8], "little")
         header = msgspec.json.decode(body[8:data_start])
         data_end = data_start + max(tensor["data_offsets"][1] for tensor in header.values())
+        metadata, _, totals = body[data_end:].partition(b"\0")
         return Payload(
-            safetensors.numpy.load(body[:data_end]),
-            msgspec.json.decode(body[data_end:].partition(b"\0")[0]),
+            safetensors.numpy.load(body[:data_end]), msgspec.json.decode(metadata), totals
         )
 
     @functools.cached_property
@@ -118,7 +126,7 @@ class Record:
     def get_origin(self, version: int) -> str:
         if version in self.restores:
             return "restore"
-        return "rollback" if version in self.rollbacks else "training"
+        return "rollback" if version in self.amendments else "training"
 
     def list_commit_times(self) -> list[float]:
         """Return when each version from 1 on, or a later one, was first served under load."""
@@ -133,10 +141,19 @@ class Record:
             if self.get_origin(version) == "training":
                 yield self.read_json(self.digests[version, "manifest"])
 
+    def count_entries(self) -> dict[str, int]:
+        """Return how many updates counted, and how many of them exercised each feature."""
+        counts: Counter[str] = Counter()
+        for manifest in self.iter_manifests():
+            for entry in manifest["contributors"]:
+                counts.update(["all", *entry.get("evidence", ())])
+                counts.update(name for name in ("flagged", "repaired_scores") if entry[name])
+        return counts
+
     def get_round(self, version: int) -> int:
-        """Return the round of `version`. A rollback is no round; a restore's is its version."""
+        """Return the round of `version`. An amendment is no round; a restore's is its version."""
         restore = max((each for each in self.restores if each <= version), default=0)
-        return version - sum(restore < rollback <= version for rollback in self.rollbacks)
+        return version - sum(restore < each <= version for each in self.amendments)
 
     def _parse_version_read(self, exchange: Exchange) -> VersionRead | None:
         if exchange.status != 200 or not (match := _VERSION_PATH.match(exchange.path)):

@@ -83,7 +83,7 @@ def check_models(record: Record) -> Iterator[str]:
 
     for parent_version, version in itertools.pairwise(record.versions):
         parent, model = read_model(parent_version), read_model(version)
-        # A rollback clears the momentum, and a restore keeps it.
+        # A rollback clears the momentum, and a restore or a new policy keeps it.
         if parent_version == 0 or parent_version in record.rollbacks:
             momentum, momentum_error = np.zeros_like(parent), np.zeros_like(parent)
         if record.get_origin(version) != "training":
@@ -106,3 +106,5 @@ def check_models(record: Record) -> Iterator[str]:
                 f"the model of version {version} differs from its recomputation by "
                 f"{np.abs(model - expected).max():g}"
             )
+        if not training["server_momentum"]:
+            momentum[:] = 0

@@ -27,7 +27,8 @@ def check_durability(record: Record) -> Iterator[str]:
     if record.digests.get((0, "model")) != record.genesis.model:
         yield "version 0 is not the initial model"
     for parent, version in itertools.pairwise(record.versions):
-        source = parent if version in record.restores else record.rollbacks.get(version, version)
+        keeps_model = version in record.restores or version in record.policy_changes
+        source = parent if keeps_model else record.rollbacks.get(version, version)
         manifest = record.read_json(record.digests[version, "manifest"])
         expected = {
             "version": version,

@@ -94,7 +94,11 @@ FAULT_GROUPS = {
         *((disks.fill_disks, extent) for extent in ("minority", "all")),
     ),
     "overlap": _name_faults(
-        combinations.overlap_faults, combinations.change_enrollment, combinations.roll_back_model
+        combinations.overlap_faults,
+        combinations.change_enrollment,
+        combinations.roll_back_model,
+        (combinations.crash_in_policy_change, "replicate_version"),
+        (combinations.crash_in_policy_change, "commit_version"),
     ),
     "crash_loop": _name_faults(
         crash_loops.crash_etcd_of_minority,

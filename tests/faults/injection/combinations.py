@@ -4,14 +4,15 @@ import asyncio
 import signal
 from random import Random
 
+import msgspec
+
 from fedspectra.client.operator import OperatorClient
+from fedspectra.protocol.policy import Policy
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.injection.crashes import kill_all_replicas
 from tests.faults.injection.messages import impair_transactions
-from tests.faults.injection.targets import (
-    split_replicas,
-)
+from tests.faults.injection.targets import find_aggregator, split_replicas
 from tests.faults.manual_rounds import change_account_count
 from tests.faults.observer import TIMEOUT
 
@@ -41,6 +42,48 @@ async def roll_back_model(cluster: Cluster, random: Random) -> None:
         async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
             version = await operator.roll_back(source_version)
     cluster.history.write_event(history.Rollback(source_version, version))
+
+
+async def crash_in_policy_change(step: str, cluster: Cluster, random: Random) -> None:
+    """Kill the replica that publishes a new policy after `step`, and repeat the command."""
+    kit_directory = cluster.directory / "kits" / "operator"
+    policy = _create_random_policy(cluster.settings.policy, random)
+    # At any other replica than the aggregator, only the policy change reaches `step`.
+    aggregator = await cluster.wait_until("a replica aggregates", lambda: find_aggregator(cluster))
+    replica = random.choice([each for each in cluster.replicas if each is not aggregator])
+    (url,) = [address.url for address in cluster.addresses if address.name == replica.name]
+    async with OperatorClient(kit_directory, TIMEOUT, url) as operator:
+        earlier_records = await operator.get_audit_log()
+        replica.failpoint_reached.clear()
+        replica.send_command("arm_failpoint", step=step, moment="after", action="crash")
+        await cluster.wait_for_commits(1)
+        attempt = asyncio.create_task(operator.set_policy(policy))
+        await cluster.wait_until(f"a replica reaches {step}", replica.failpoint_reached.is_set)
+        attempt.cancel()
+        await asyncio.wait([attempt])
+    await replica.kill()
+    with impair_transactions(cluster):
+        async with OperatorClient(kit_directory, TIMEOUT) as operator:
+            await operator.set_policy(policy)
+            (record,) = [r for r in await operator.get_audit_log() if r not in earlier_records]
+    version = int(record.subject.removeprefix("version "))
+    cluster.history.write_event(history.PolicyChange(version, msgspec.to_builtins(policy)))
+
+
+def _create_random_policy(policy: Policy, random: Random) -> Policy:
+    sections = msgspec.to_builtins(policy)
+    sections["training"].update(
+        server_learning_rate=random.uniform(0.5, 1), server_momentum=random.choice([0, 0.5, 0.8])
+    )
+    sections["rounds"].update(
+        quorum_percent=random.randint(60, 70), min_contributors=random.randint(1, 8)
+    )
+    sections["weighting"].update(
+        max_size_share=random.uniform(0.05, 0.3),
+        clip_multiple=random.uniform(1, 4),
+        false_incident_rate=random.uniform(0.2, 5),
+    )
+    return msgspec.convert(sections, Policy)
 
 
 async def overlap_faults(cluster: Cluster, random: Random) -> None:

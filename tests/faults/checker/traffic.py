@@ -1,0 +1,115 @@
+"""Promise 5: clients send only what docs/protocol.md and docs/reconciliation.md list."""
+
+import re
+from collections.abc import Iterator
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from tests.faults.checker.detector.specification import STATISTICS
+from tests.faults.checker.record import Payload, Record
+
+MAX_INTERVAL_COUNT = 24
+MAX_SCORE_COUNT = 128
+PERIOD_COUNTS = {"slots": 7, "half_hours": 48, "days": 14}
+REQUEST_WITHOUT_DATA = re.compile(
+    r"/(readyz|healthz|v1/(status|members|disagreements)"
+    r"|v1/versions/(\d+|latest|next)/[a-z]+(\?round=\d+)?"
+    r"|v1/updates/\d+/[0-9a-f]{64}\?bytes=\d+)"
+)
+
+Name = Annotated[str, Meta(max_length=64)]
+Scalars = Annotated[dict[Name, float | None], Meta(max_length=MAX_SCORE_COUNT)]
+
+
+class Schema(msgspec.Struct, forbid_unknown_fields=True):
+    pass
+
+
+class Interval(Schema):
+    token: Name
+    snapshot: int
+    start_time: int | None = None
+    end_time: int | None = None
+    weight: float = 1
+    scores: dict[Literal[*STATISTICS], Annotated[list[float], Meta(max_length=3)]] | None = None
+
+
+class Evidence(Schema):
+    previous_token: Name | None = None
+    intervals: Annotated[tuple[Interval, ...], Meta(max_length=MAX_INTERVAL_COUNT)] = ()
+
+
+class Feed(Schema):
+    window_start: int
+    latest_time: int | None = None
+    clock_jump: int = 0
+    max_pause: int | None = None
+    has_baseline: bool = True
+
+
+class Report(Schema):
+    graph_version: Name
+    snapshot: int
+    snapshot_id: Name
+    scores: Scalars
+    repaired_scores: Scalars | None = None
+    evidence: dict[Literal["stream", "append"], Evidence] | None = None
+    feed: Feed | None = None
+    release: Name | None = None
+
+
+class Metadata(Schema):
+    client_id: Name
+    base_version: int
+    graph_version: Name
+    report: Report
+    validation: Scalars
+
+
+class Series(Schema):
+    end: int
+    counts: bytes
+    instant_counts: bytes | None = None
+
+
+class Totals(Schema):
+    member_keys: bytes
+    complete_days: int
+    late_share: float | None = None
+    slots: Series | None = None
+    half_hours: Series | None = None
+    days: Series | None = None
+
+
+def check_traffic(record: Record) -> Iterator[str]:
+    """An accepted update has the documented schema and sizes. Other requests are empty."""
+    shapes = {name: each.shape for name, each in record.read_tensors(record.genesis.model).items()}
+    accepted = set()
+    for exchange in record.exchanges:
+        if exchange.path == "/v1/updates":
+            accepted.update([exchange.request] * (exchange.status == 200))
+        elif exchange.request or not REQUEST_WITHOUT_DATA.fullmatch(exchange.path):
+            yield f"{exchange.client} sent an unexpected request to {exchange.path}"
+    for digest in accepted:
+        try:
+            _validate_payload(record.read_payload(digest), shapes, len(record.clients))
+        except (msgspec.DecodeError, ValueError) as error:
+            yield f"the accepted update {digest} has unexpected content: {error}"
+
+
+def _validate_payload(payload: Payload, shapes: dict[str, tuple], client_count: int) -> None:
+    if {name: tensor.shape for name, tensor in payload.tensors.items()} != shapes:
+        raise ValueError(f"its tensors differ from {shapes}")
+    msgspec.convert(payload.metadata, Metadata)
+    if not payload.totals:
+        return
+    totals = msgspec.msgpack.decode(payload.totals, type=Totals)
+    if len(totals.member_keys) > 4 * client_count:
+        raise ValueError(f"member_keys lists more than {client_count} banks")
+    for name, period_count in PERIOD_COUNTS.items():
+        series = getattr(totals, name)
+        for counts in (series.counts, series.instant_counts) if series else ():
+            if counts and len(counts) != period_count * len(totals.member_keys):
+                raise ValueError(f"{name} has {len(counts)} bytes of counts")
