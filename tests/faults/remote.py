@@ -5,11 +5,15 @@ import asyncio
 import json
 import sys
 import time
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
 import uvloop
 
+from tests.faults.checker import check_history_in_parallel
+from tests.faults.checker.record import Record
 from tests.faults.cluster import (
     ClusterSettings,
     create_account_counts,
@@ -43,16 +47,22 @@ async def run_load(options: argparse.Namespace) -> dict:
         await asyncio.sleep(options.duration)
         await cluster.wait_for_contributions()
         await cluster.stop_load()
-        reconciled_versions = await verify_versions(options.directory)
-        violations = await cluster.check_promises()
+        await cluster.observer.read_all_versions(list(cluster.observer.pools))
+    history_directory = options.directory / "history"
+    with ProcessPoolExecutor(options.processes, get_context("spawn")) as executor:
+        violations, reconciled_versions = await asyncio.gather(
+            asyncio.to_thread(check_history_in_parallel, history_directory, executor),
+            verify_versions(options.directory),
+        )
+    record = Record(history_directory)
     for violation in violations[:20]:
         print(violation)
-    commit_times = cluster.record.list_commit_times()
+    commit_times = record.list_commit_times()
     return {
         "clients": len(clients),
-        "rounds": len(cluster.record.versions) - 1,
-        "requests": len(cluster.record.exchanges),
-        "counted_updates": cluster.record.count_entries(),
+        "rounds": len(record.versions) - 1,
+        "requests": len(record.exchanges),
+        "counted_updates": record.count_entries(),
         "recomputed_reconciliations": len(reconciled_versions),
         "first_commit_time": round(commit_times[0] + time.time() - time.monotonic(), 1),
         "each_round_seconds": np.diff(commit_times).round(2).tolist(),

@@ -4,6 +4,9 @@ The checker imports nothing of fedspectra. It follows docs/protocol.md and docs/
 draws no conclusion from a request that has no definite reply.
 """
 
+from concurrent.futures import Executor
+from pathlib import Path
+
 from tests.faults.checker.audit import check_evidence, check_norms, check_policies, check_weights
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.record import Record, Violation
@@ -33,3 +36,17 @@ def check_history(record: Record) -> list[Violation]:
         for check in checks
         for message in check(record)
     ]
+
+
+def check_history_in_parallel(directory: Path, executor: Executor) -> list[Violation]:
+    """Like `check_history`, with one job per check, which reads the history in `directory`."""
+    futures = [
+        (promise, executor.submit(_run_check, check, directory))
+        for promise, checks in reversed(PROMISES.items())  # The weights take longest.
+        for check in checks
+    ]
+    return [Violation(promise, text) for promise, future in futures for text in future.result()]
+
+
+def _run_check(check, directory: Path) -> list[str]:
+    return list(check(Record(directory)))

@@ -91,6 +91,10 @@ def _check_scores(entry: dict, payload: Payload, rules: int) -> Iterator[str]:
     if rules > 1 and "release" not in report and "volume" in report["scores"]:
         for name in ("scores", "repaired_scores"):
             sent[name] = sent[name] and convert_released_scores(sent[name])
+        # Its `new.` statistics become one interval.
+        appended = entry.get("evidence", {}).get("append", {}).get("intervals", ())
+        if [interval["token"] for interval in appended] == [report["snapshot_id"]]:
+            sent["evidence"] = {"append": {"intervals": appended}}
     # The replicas add the evidence of reconciliation.
     evidence = entry.get("evidence", {}).items()
     entry = OMITTED_FIELDS | entry
