@@ -78,3 +78,6 @@ One of three replicas is cut off, and another has 20 IOPS. The bound is 6.8 s: a
 A follower answers nothing while it syncs, so eight heartbeats a second made the leader step down
 every 2 s. The batch interval gained nothing in the median, and delayed the detection of a damaged
 database. At 2 MiB/s the bytes dominate: 25.6 s before, and 24.7 s after.
+
+The runs with 640be24, and the one with real clients, had a bug that let a request without any reply
+wait 2.5 s instead of 1.25 s (http-server.md). They were not repeated after its fix.

@@ -62,3 +62,18 @@ event loop, so a client now allows one twice its inactivity timeout.
 The first comparison with Flower gave only 1.4 times its speed at both sizes. aiohttp was the wrong
 suspect. The pacer queued transfers on an `asyncio.Lock`, which admits one waiter per iteration of the
 event loop, while each iteration also read many uploads.
+
+| Median round at 1,000 clients, one run each | 64 KB | 1 MB |
+|---|---|---|
+| 6a1ceb8, on a contended host | 0.70 s | 4.2 s |
+| aiohttp, and the pacer with a lock | 1.43 s (1.44 times Flower's speed) | 7.8 s (1.39) |
+| All covered transfers admitted at once; chunks of 256 KB; bodies joined in a thread | 0.95 s (2.02) | 6.6 s (1.61) |
+
+The floor is 2 at both sizes, so 1 MB missed it. A trace showed 100 updates waiting for three batches,
+each of whose transfers took many iterations of the loop. With 400 clients at 1 MB on a busy machine,
+up to ten full batches took the round from 3.06 to 2.78 s, and a 1 MB read buffer to 2.09 s, while the
+load was falling. Run one after the other, that version took 2.31 s and 6a1ceb8 2.22 s. It has not
+been run beside Flower.
+
+The longer handshake timeout at first applied to open connections too. Failover then added 3.0 s in
+the median, and 1.9 s after the fix (five losses each, on a busy machine; at most 2.03 s).
