@@ -30,6 +30,9 @@ per 400 bank-days, on 6 seeds with 2 sets of faults each.
 - **Excluding every deviating bank at once** gave 521 false incidents. A posting makes all others look
   deficient, they are excluded, and the posting bank then has no reference and passes. Finding
   excesses first, with a tolerance for the counterparties' own effects, gave 5.
+- **An excess measured from 0** inverted the verdict when 40 of 400 large banks dropped 30%: the 360
+  healthy ones had a small but significant excess, so only the faulty ones were references, and all 360
+  were flagged. An excess is now measured from twice the median effect, up to 0.15.
 - **Limiting the effect by its leave-one-out value** set most healthy effects to 0, and weak faults
   too. The dissenting counterparty is now chosen from earlier slots.
 - **A daily limit from the consortium's spread alone** flagged unexported products and stale codes in

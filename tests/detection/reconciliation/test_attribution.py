@@ -139,3 +139,11 @@ def test_full_window_is_flagged_in_its_first_round_and_released_by_a_corrected_e
     network.counts[:, 1] = true_counts[:, 1]
     assert export_windows(5) == {"b02": "phantom"}
     assert export_windows(6, accepted=("b02",)) == export_windows(7) == {}
+
+
+@pytest.mark.parametrize("factor", [0.0, 0.7, 0.85, 1.3])
+def test_shared_defect_blames_no_healthy_bank_among_many_large_ones(factor):
+    network = Network((1,) * 60, step_count=14, row_count=3000)
+    for bank in range(12):
+        network.scale_rows(bank, factor, 8)
+    assert [*Rounds(network).run_steps().incidents] == network.ids[:12]

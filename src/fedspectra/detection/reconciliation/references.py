@@ -11,6 +11,7 @@ from fedspectra.detection.reconciliation.slots import Rows
 from fedspectra.detection.reconciliation.state import (
     LEAD_SLOTS,
     SLOT_RING_LENGTH,
+    Floats,
     Integers,
     Mask,
     PairState,
@@ -18,6 +19,7 @@ from fedspectra.detection.reconciliation.state import (
 
 SPIKE_FACTOR = 1.6
 SIGNIFICANT_DEVIATION = 2.5
+MAX_COMMON_EXCESS = 0.15
 DISPERSION_DECAY = 0.97
 MAX_LEARNING_BURST_SHARE = 0.15
 TREND_DECAY = 0.85
@@ -64,11 +66,13 @@ def classify_rows(state: PairState, rows: Rows) -> None:
         references = slots.select_references(state, rows, state.has_excess)
         effects, variances = slots.estimate_rows(state, references)
         limits = SIGNIFICANT_DEVIATION * np.sqrt(variances) + slots.PAIR_ERROR
-        is_found = (effects > limits) & ~state.has_excess[index]
+        state.slot_effects[index] = effects
+        is_found = effects > limits + _compute_common_excess(state)[rows.indices]
+        is_found &= ~state.has_excess[index]
         state.has_excess[index] |= is_found
         if is_found.mean() < 0.005:
             break
-    state.slot_effects[index], state.has_deficit[index] = effects, effects < -limits
+    state.has_deficit[index] = effects < -limits
     _learn_dispersions(state, references, np.abs(effects) <= limits)
 
 
@@ -80,6 +84,17 @@ def update_trends(state: PairState, rows: Rows) -> None:
     increments = deviations.clip(-6, 6) * (1 - TREND_DECAY**2) ** 0.5
     for bank, increment in zip(rows.banks, increments, strict=True):
         state.pair_trends[bank] = TREND_DECAY * state.pair_trends[bank] + increment
+
+
+def _compute_common_excess(state: PairState) -> Floats:
+    """Return by [slot, direction] the excess that a drop at several banks gives all the others.
+
+    If that counted as an excess, only the faulty banks would remain as references.
+    """
+    is_reported = state.slots.is_reported
+    ordered = np.sort(np.where(is_reported[:, None], state.slot_effects, np.inf), axis=2)
+    medians = ordered[np.arange(SLOT_RING_LENGTH), :, (is_reported.sum(axis=1) - 1) // 2]
+    return np.asarray((2 * medians).clip(0, MAX_COMMON_EXCESS), np.float32)
 
 
 def _store_new_slots(state: PairState, bank: int, counts: Counts) -> None:
