@@ -14,6 +14,13 @@ We use the second. It depends on every enrolled size, so the manifest lists the 
 without names; `verify` needs their number for the minimum of contributors anyway. With five banks or
 fewer all sizes become equal.
 
+Its cost, on top of square-root sizes, with one bank of 100,000 accounts among seven of 2,000:
+
+| Three seeds | Large bank's weight | Its AUPRC | The small banks' |
+|---|---|---|---|
+| No cap | 0.50 | 0.783, 0.749, 0.738 | 0.594, 0.629, 0.634 |
+| 20% | 0.20 | 0.762, 0.706, 0.717 | 0.577, 0.642, 0.615 |
+
 ## Clipping
 
 Storing the clipped norm in place of the real one lets the bound double each round with two banks. The

@@ -32,14 +32,20 @@ def predict_fraud(graph: Graph, parameters: Tensors, model: ModelSpec) -> np.nda
 class Federation:
     """Every bank reports in every round, and none repairs its graph.
 
-    `rule` is a value of `--aggregation`, or a key of `ROBUST_RULES`.
+    `rule` is a value of `--aggregation`, or a key of `ROBUST_RULES`. `settings` are those of
+    `WeightingPolicy`.
     """
 
     def __init__(
-        self, model: ModelSpec, rule: str, seed: int, training: TrainingSpec | None = None
+        self,
+        model: ModelSpec,
+        rule: str,
+        seed: int,
+        training: TrainingSpec | None = None,
+        **settings: float,
     ) -> None:
         self._robust_rule = ROBUST_RULES.get(rule)
-        weighting = WeightingPolicy(aggregation="fedavg" if self._robust_rule else rule)
+        weighting = WeightingPolicy(aggregation="fedavg" if self._robust_rule else rule, **settings)
         self._policy = Policy(model=model, training=training or TrainingSpec(), weighting=weighting)
         self._generator = np.random.default_rng(seed)
         self._model = encode_tensors(create_initial_parameters(model, seed))
