@@ -36,8 +36,10 @@ from fedspectra.detection.window.record import add_window
 PRIOR = Margins(
     multiples={
         "consortium_error": 6.0,
+        "duplicate_error": 4.0,
         "history_error": 4.0,
-        "few_banks": 12.0,
+        "few_banks": 20.0,
+        "skewness": 30.0,
         "unreported_event": 8.0,
         "merger": 1.5,
         "growth": 0.3,
@@ -46,11 +48,11 @@ PRIOR = Margins(
     floors={test.name: 0.025 for test in TESTS},
 )
 """The starting point, where a number stays unless the generators say otherwise."""
-PRIOR_WEIGHT = 2e-4
-FALSE_FLAG_COST = 6
+PRIOR_WEIGHT = 5e-4
+FALSE_FLAG_COST = 8
 RETIRED_GENERATORS = ("fc4dca8", "ef79329")
 """Commits with an earlier held-out generator. Without them, the fit does not carry over."""
-SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.25, 0.15)}
+SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.25, 0.5)}
 """By rounds per snapshot and banks per consortium: the weights of recall and of false flags."""
 
 
@@ -96,7 +98,11 @@ def record_settings(consortia, margins, executor):
     for (round_count, size), (recall_weight, false_weight) in SETTINGS.items():
         groups = consortia
         if size:
-            groups = [each[start : start + size] for each in consortia for start in (0, size)]
+            groups = [
+                each[start : start + size]
+                for each in consortia
+                for start in range(0, len(each), size)
+            ]
         record = partial(record_tests, round_count=round_count, margins=margins)
         sizes, terms, weights = map(np.concatenate, zip(*executor.map(record, groups), strict=True))
         weights[weights > 0] *= recall_weight / weights[weights > 0].sum()
@@ -112,10 +118,11 @@ def fit_margins(margins, sizes, terms, weights):
         for each in (PRIOR, margins)
     )
     floor_count = len(PRIOR.floors)
+    floor_indices = [[*PRIOR.floors].index(test.name) for test in TESTS]
 
     def compute_levels(sizes, terms):
         squares = (2 * logarithms).exp()
-        thresholds = (squares[:floor_count] + terms.square() @ squares[floor_count:]).sqrt()
+        thresholds = (squares[floor_indices] + terms.square() @ squares[floor_count:]).sqrt()
         return (sizes / thresholds).amax(dim=1).clamp(min=1e-3)
 
     is_close = compute_levels(sizes, terms).log().abs() < 1.5
@@ -143,7 +150,7 @@ def create_retired_case(archive, source, bank_index):
 
 def list_consortia(temporary_directory):
     """Yield the jobs of each consortium of 100 banks."""
-    for seed in (100, 110, 120, 130):
+    for seed in (100, 110):
         for index, (generator, mode) in enumerate(FAMILIES["windows"]):
             yield list_jobs(Source(generator, mode, seed + index), 100, None, False)
     for commit in RETIRED_GENERATORS:

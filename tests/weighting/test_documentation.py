@@ -40,7 +40,9 @@ def format_hypotheses():
             else ""
             for comparison in ("consortium", "history")
         ]
-        marks = format_marks(seasonal=each.is_seasonal, difference=each.is_difference)
+        marks = format_marks(
+            seasonal=each.is_seasonal, difference=each.is_difference, skewed=each.is_skewed
+        )
         table += f"| {' | '.join([each.kind, loadings, *floors, marks])} |\n"
     return table
 

@@ -1,7 +1,8 @@
 """The faults that a window is tested for, each as a direction in the space of statistics.
 
 Statistics are scaled so that a fault's effect on them is known in advance. A loading is the change
-of a statistic per unit of size: `ln(1 + rate)`, or `-ln(1 - rate)` for a drop.
+of a statistic per unit of size: `ln(1 + rate)`, or `-ln(1 - rate)` for a drop. A statistic with
+loading 0 is a control variate: the fault does not move it, and it varies with the others.
 """
 
 from dataclasses import dataclass
@@ -25,6 +26,8 @@ class Hypothesis:
     """Whether an event at all banks, such as a payday, moves its statistics."""
     is_difference: bool = False
     """Whether it compares two windows, and so cannot tell a fault from the fix of another."""
+    is_skewed: bool = False
+    """Whether healthy banks have a long upper tail of sizes, which a few banks cannot show."""
 
     @property
     def name(self) -> str:
@@ -32,7 +35,7 @@ class Hypothesis:
 
 
 class WindowTest(NamedTuple):
-    """One hypothesis under one comparison."""
+    """One hypothesis under one comparison. Tests with equal names share a floor."""
 
     hypothesis: Hypothesis
     comparison: Comparison
@@ -57,14 +60,12 @@ HYPOTHESES = (
         "duplicate",
         "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
         {"identical_rows": 1},
-        _BOTH,
         is_seasonal=True,
     ),
     Hypothesis(
         "duplicate",
         "Rows repeat the accounts and the amount of a row shortly before them.",
-        {"near_copies": 1},
-        _BOTH,
+        {"near_copies": 1, "identical_rows": 0},
     ),
     Hypothesis(
         "duplicate",
@@ -85,18 +86,21 @@ HYPOTHESES = (
         {"partner_affinity": -1.3, **_DILUTED_AFFINITIES},
         _BOTH,
         is_seasonal=True,
+        is_skewed=True,
     ),
     Hypothesis(
         "phantom",
         "Rows join accounts that were picked at random.",
         {"account_affinity": -0.7, "partner_affinity": -0.6, **_DILUTED_AFFINITIES},
         is_seasonal=True,
+        is_skewed=True,
     ),
     Hypothesis(
         "phantom",
         "Rows join accounts that were picked at random.",
         {"account_affinity": -1},
-        ("history",),
+        _BOTH,
+        is_skewed=True,
     ),
     Hypothesis(
         "phantom", "Rows involve none of the bank's accounts.", {"foreign_rows": 0.2}, _BOTH
@@ -137,6 +141,7 @@ HYPOTHESES = (
         "drop",
         "Accounts that should be among the busiest send nothing.",
         {"silent_sender_excess": 1.2},
+        is_skewed=True,
     ),
     Hypothesis("drop", "A range or a shard of account ids has no rows.", {"silent_ids": 1}),
     Hypothesis("drop", "The busiest accounts have the same number of rows.", {"degree_cap": 0.6}),

@@ -54,13 +54,22 @@ def compute_spread(values: Floats) -> Floats:
     return replace_absent(_select_ranks(deviations, lambda count: 7 * count // 10 - 1))[:, None]
 
 
+def count_outliers(bank_counts: Counts | int) -> Counts:
+    """Return how many of `bank_counts` banks the robust summaries exclude as corrupted.
+
+    It is a fifth of them, but at least 2, and at most 2 more than a tenth.
+    """
+    return np.asarray(np.clip(bank_counts // 5, 2, 2 + bank_counts // 10))
+
+
 def compute_tail_factors(deviations: Floats) -> Floats:
     """Return, as a column, the standard deviation that each row's upper tail implies, at least 1.
 
-    Two banks and a tenth of all are set aside as corrupted. A larger group is a kind of bank.
+    The `count_outliers` largest `deviations` are excluded. A larger group is a kind of bank.
     """
-    factors = _select_ranks(deviations, lambda count: count - 3 - count // 10) / TAIL_QUANTILE
-    return np.where(count_present(deviations) >= MIN_BANK_COUNT, np.fmax(factors, 1), 1)[:, None]
+    quantiles = _select_ranks(deviations, lambda count: count - 1 - count_outliers(count))
+    factors = np.fmax(quantiles / TAIL_QUANTILE, 1)
+    return np.where(count_present(deviations) >= MIN_BANK_COUNT, factors, 1)[:, None]
 
 
 def replace_absent(values: Floats) -> Floats:

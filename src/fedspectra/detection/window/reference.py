@@ -13,6 +13,7 @@ from fedspectra.detection.window.matrices import (
     compute_median,
     compute_sampling_variances,
     compute_tail_factors,
+    count_outliers,
     count_present,
     replace_absent,
     stack_signatures,
@@ -45,7 +46,8 @@ class Reference:
 
     def __init__(self, records: Collection[WindowRecord]) -> None:
         healthy = [record for record in records if record.kind is None]
-        has_many_alarms = 2 + len(records) // 10 < len(records) - len(healthy) <= len(records) / 2
+        alarm_count = len(records) - len(healthy)
+        has_many_alarms = count_outliers(len(records)) < alarm_count <= len(records) / 2
         members = healthy if has_many_alarms else [*records]
         windows = Windows(members or [WindowRecord()])
         self._center = compute_center(windows.values)

@@ -18,6 +18,7 @@ KINDS = np.array([[test.hypothesis.kind] for test in TESTS])
 _IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
 _IS_SEASONAL = np.array([[test.hypothesis.is_seasonal] for test in TESTS])
 _IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
+_IS_SKEWED = np.array([[test.hypothesis.is_skewed] for test in TESTS])
 _IS_TIME_GAP = np.array([[test.hypothesis.name == "time_gaps"] for test in TESTS])
 _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
 
@@ -63,10 +64,13 @@ def compute_terms(reference: Reference, windows: Windows, estimate: Estimate) ->
     changes = replace_absent(reference.compute_residuals(windows)["history"])
     errors, compares_past = estimate.standard_error, _IS_HISTORY | _IS_DIFFERENCE
     unexplained_growth = np.maximum(changes[NAMES.index("relative_volume")] - estimate.size, 0)
+    reference_errors = errors / np.sqrt(np.maximum(reference.bank_counts, 8))
     return {
-        "consortium_error": errors * ~_IS_HISTORY,
+        "consortium_error": errors * (~_IS_HISTORY & (KINDS != "duplicate")),
+        "duplicate_error": errors * (~_IS_HISTORY & (KINDS == "duplicate")),
         "history_error": errors * _IS_HISTORY,
-        "few_banks": errors / np.sqrt(np.maximum(reference.bank_counts, 8)),
+        "few_banks": reference_errors,
+        "skewness": reference_errors * (~_IS_HISTORY & _IS_SKEWED),
         "merger": np.abs(changes[NAMES.index("accounts")]) * compares_past,
         "growth": unexplained_growth * (compares_past | _IS_SEASONAL),
         "own_variation": estimate.own_variation * _IS_HISTORY,

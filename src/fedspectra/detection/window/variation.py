@@ -65,8 +65,9 @@ class Variation:
         matrix[:, count] = is_present * np.array([*loadings.values()])[:, None]
         matrix[:, count + 1] = replace_absent(residuals[indices])
         matrix[:, count + 2 :] = past_deviations[indices]
+        is_testable = matrix[:, count].any(axis=0)
         products = _compute_inner_products(matrix)
-        precision = np.where(is_present.any(axis=0), products[0, 0], np.nan)
+        precision = np.where(is_testable, products[0, 0], np.nan)
         size = products[0, 1] / precision
         misfit = np.maximum(products[1, 1] - size * size * precision, 0)
         # A bank that is unusual in other directions is more likely to be unusual in this one too.

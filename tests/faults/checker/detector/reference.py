@@ -25,6 +25,10 @@ def compute_spread(values) -> float:
     return distances[7 * len(distances) // 10 - 1] if distances else 0.0
 
 
+def _count_outliers(n: int) -> int:
+    return min(max(n // 5, 2), 2 + n // 10)
+
+
 def _stack_values(signatures, suffix="") -> np.ndarray:
     return np.array([[each.get(name + suffix, np.nan) for name in NAMES] for each in signatures])
 
@@ -47,7 +51,7 @@ class Matrices:
 class Reference:
     def __init__(self, windows) -> None:
         alarmed_count = sum(window.kind is not None for window in windows)
-        if 2 + len(windows) // 10 < alarmed_count <= len(windows) / 2:
+        if _count_outliers(len(windows)) < alarmed_count <= len(windows) / 2:
             windows = [window for window in windows if window.kind is None]
         members = Matrices(windows)
         self._middle = np.array([compute_center(column) for column in members.values.T])
@@ -64,7 +68,8 @@ class Reference:
         for test in TESTS:
             size, error, _ = self._estimate_fault(members, test)
             n = len(z := sort_present(size / error))
-            self._calibrations.append((max(z[n - 3 - n // 10] / 1.2, 1) if n >= 5 else 1, n))
+            tail = max(z[n - 1 - _count_outliers(n)] / 1.2, 1) if n >= 5 else 1
+            self._calibrations.append((tail, n))
 
     def compute_levels(self, windows, factor: float) -> tuple[np.ndarray, np.ndarray]:
         """Return the levels and the sizes, with a column per test."""
@@ -80,12 +85,16 @@ class Reference:
             is_early = (
                 np.array([window.previous_kind != test.kind for window in windows]) & is_first
             )
+            is_duplicate = test.kind == "duplicate" and not is_history
+            is_skewed = "skewed" in test.marks and not is_history
+            is_marked = "seasonal" in test.marks or "difference" in test.marks
             terms = {
-                f"{test.comparison}_error": error,
+                "duplicate_error" if is_duplicate else f"{test.comparison}_error": error,
                 "few_banks": error / math.sqrt(max(n, 8)),
+                "skewness": error / math.sqrt(max(n, 8)) * is_skewed,
                 "unreported_event": error * is_early * ("seasonal" in test.marks),
                 "merger": changes[:, ACCOUNTS] * (is_history or "difference" in test.marks),
-                "growth": np.maximum(changes[:, VOLUME] - size, 0) * bool(is_history or test.marks),
+                "growth": np.maximum(changes[:, VOLUME] - size, 0) * (is_history or is_marked),
                 "own_variation": own * is_history,
             }
             squares = sum((MULTIPLES[name] * value) ** 2 for name, value in terms.items())
@@ -122,9 +131,10 @@ class Reference:
         residuals = self._compute_residuals(banks, test.comparison)
         presence = ~np.isnan(residuals[:, indices])
         results = np.full((3, len(residuals)), np.nan)
-        for is_present in np.unique(presence[presence.any(axis=1)], axis=0):
+        loadings = np.array([*test.loadings.values()])
+        for is_present in np.unique(presence[(presence * loadings).any(axis=1)], axis=0):
             rows, kept = (presence == is_present).all(axis=1), indices[is_present]
-            a, r = np.array([*test.loadings.values()])[is_present], residuals[rows][:, kept]
+            a, r = loadings[is_present], residuals[rows][:, kept]
             sampling = banks.sampling[rows][:, kept, None] * np.eye(len(kept))
             inverse = np.linalg.inv(
                 self._covariances[test.comparison][np.ix_(kept, kept)] + sampling / 4
