@@ -48,7 +48,7 @@ PRIOR = Margins(
     floors={test.name: 0.025 for test in TESTS},
 )
 """The starting point, where a number stays unless the generators say otherwise."""
-PRIOR_WEIGHT = 5e-4
+PRIOR_WEIGHT = 1.5e-3
 FALSE_FLAG_COST = 8
 RETIRED_GENERATORS = ("fc4dca8", "ef79329")
 """Commits with an earlier held-out generator. Without them, the fit does not carry over."""

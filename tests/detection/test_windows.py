@@ -169,3 +169,19 @@ def test_repaired_bank_stays_flagged_and_regains_trust_only_with_clean_scores(
     repaired = replace(first, repaired_scores=first.scores | {"repeated_ids": remaining})
     contributor = consortium.run_round([repaired, *others])[0]
     assert (contributor.flagged, contributor.trust) == (True, trust)
+
+
+@pytest.mark.parametrize(("volume", "kind"), [(-0.3, "drop"), (0, "phantom")])
+def test_lost_pairs_are_a_drop_only_if_the_volume_falls(volume, kind):
+    consortium, common = Consortium(), {"pair_retention": -0.1}
+    consortium.run_snapshots(3, common=common)
+    for _ in range(3):
+        consortium.ingest_snapshot({4: {"pair_retention": -0.3, "relative_volume": volume}}, common)
+        assert consortium.run_round()[4].diagnosis.kind == kind
+
+
+def test_delayed_copies_are_flagged_among_banks_with_many_identical_rows():
+    shares = [0.0, 0.004, 0.008, 0.012, 0.04] * 24
+    changes = dict(enumerate({"identical_rows": each, "near_copies": each} for each in shares))
+    changes[1]["near_copies"] += 0.1
+    assert Consortium(len(shares)).run_snapshots(1, changes) == [[1]]

@@ -13,7 +13,7 @@ from tests.faults.checker.audit import compare_fields
 from tests.faults.checker.detector.specification import MULTIPLES
 from tests.faults.checker.weights import WeightModel
 from tests.faults.cohorts import create_rounds
-from tests.weighting.rounds import REPLAY, Consortium, create_policy
+from tests.weighting.rounds import RANDOM_DROP, REPLAY, Consortium, create_policy
 
 
 def create_manifests(mode, bank_count, snapshot_count) -> Iterator[dict]:
@@ -78,6 +78,17 @@ def test_documentation_gives_the_weights_of_real_signatures(mode, bank_count, sn
     assert list(find_mismatches(manifests)) == []
     flags = {entry["flagged"] for manifest in manifests for entry in manifest["contributors"]}
     assert flags == {False, True}
+
+
+def test_documentation_gives_the_kind_of_lost_pairs():
+    consortium, manifests = Consortium(), []
+    lost_pairs = {"pair_retention": -0.3}
+    for changes in ({}, {}, {0: lost_pairs, 1: lost_pairs | RANDOM_DROP}):
+        consortium.ingest_snapshot(changes, {"pair_retention": -0.1})
+        contributors = consortium.run_round()
+        manifests += [encode_manifest(consortium.version, consortium.policy, [], [], contributors)]
+    assert [each.diagnosis.kind for each in contributors[:2]] == ["phantom", "drop"]
+    assert list(find_mismatches(manifests)) == []
 
 
 def create_stream_manifests(seed) -> Iterator[dict]:

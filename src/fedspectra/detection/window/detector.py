@@ -32,6 +32,8 @@ STREAM_LEVEL = 1.5
 """The level that raises an alarm once a bank appends rows. For a full window it is 1."""
 MAIN_FAULT_SHARE = 0.75
 """Wrong rows name the fault if they explain this share of the size of the strongest test."""
+MIN_VOLUME_LOSS = 0.25
+"""A drop lowers `relative_volume` by at least this share of its effect on `pair_retention`."""
 
 
 class WindowDetector:
@@ -62,6 +64,9 @@ class WindowDetector:
             bank.window = replace(
                 record, kind=kind, previous_kind=previous_kind, is_superseded=is_superseded
             )
+            # The record keeps the kind "drop", so that the same test applies to the next window.
+            if kind and "pair_retention" in finding.evidence and self._has_replaced_rows(record):
+                findings[index] = finding._replace(kind="phantom")
         return findings
 
     def score_records(self, records: Sequence[WindowRecord]) -> WindowScores:
@@ -96,6 +101,12 @@ class WindowDetector:
             return []
         scores = self.score_records(records)
         return list(map(_create_finding, records, scores.levels.T, scores.sizes.T))
+
+    def _has_replaced_rows(self, record: WindowRecord) -> bool:
+        """Return whether the volume of `record` has fallen much less than its pair retention."""
+        changes = self._reference.compute_residuals(Windows([record]))["history"][:, 0]
+        volume_change = changes[NAMES.index("relative_volume")]
+        return bool(volume_change > MIN_VOLUME_LOSS * changes[NAMES.index("pair_retention")])
 
     def _remove_shift(self, scores: Signature) -> Signature:
         shifts = zip(NAMES, self._reference.shift.ravel().tolist(), strict=True)

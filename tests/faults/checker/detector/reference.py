@@ -117,6 +117,10 @@ class Reference:
                 size[size < 2 * fixed] = 0
         return (sizes / thresholds).T, sizes.T
 
+    def has_replaced_rows(self, window) -> bool:
+        changes = self._compute_residuals(Matrices([window]), "history")[0]
+        return changes[VOLUME] > changes[NAMES.index("pair_retention")] / 4
+
     def _compute_residuals(self, banks: Matrices, comparison: str) -> np.ndarray:
         expected = banks.baselines + self.shift
         if comparison == "consortium":

@@ -124,7 +124,12 @@ def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, fac
     for bank, entry, results in zip(banks, entries, all_results, strict=True):
         snapshots = [each.first_snapshot for each in bank.accumulators.values() if each.is_alarmed]
         finding = bank.window.create_finding(*results)
-        yield bank.window.conclude_round(finding, snapshots if entry.get("feed") else [], version)
+        snapshots = snapshots if entry.get("feed") else []
+        finding = bank.window.conclude_round(finding, snapshots, version)
+        is_retention = finding.is_alarmed and finding.name == "pair_retention"
+        if is_retention and reference.has_replaced_rows(bank.window):
+            finding = finding._replace(kind="phantom")
+        yield finding
 
 
 def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, factor: float):
