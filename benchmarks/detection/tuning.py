@@ -45,7 +45,8 @@ PRIOR = Margins(
         "growth": 0.3,
         "own_variation": 1.5,
     },
-    floors={test.name: 0.025 for test in TESTS},
+    # Real account ids correlate with activity, and generated ones do not.
+    floors={test.name: 0.025 for test in TESTS} | {"silent_ids consortium": 0.04},
 )
 """The starting point, where a number stays unless the generators say otherwise."""
 PRIOR_WEIGHT = 1.5e-3

@@ -18,7 +18,7 @@ class Margins(NamedTuple):
 
 MARGINS = Margins(
     multiples={
-        "consortium_error": 5.6,
+        "consortium_error": 5.5,
         "duplicate_error": 4.1,
         "history_error": 3.7,
         "few_banks": 21.0,
@@ -47,7 +47,7 @@ MARGINS = Margins(
         "relative_volume history": 0.024,
         "silent_senders history": 0.088,
         "silent_sender_excess consortium": 0.028,
-        "silent_ids consortium": 0.025,
+        "silent_ids consortium": 0.032,
         "degree_cap consortium": 0.045,
         "flat_hubs consortium": 0.02,
         "time_gaps consortium": 0.017,
