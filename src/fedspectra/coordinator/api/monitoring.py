@@ -31,7 +31,10 @@ async def get_status(context: ApiContext, request: Request) -> Response:
         # Release 0.1 refuses a reply with fields that it does not know.
         status = replace(
             status,
-            replicas=tuple(replace(each, release=None) for each in status.replicas),
+            duplicate_clients=(),
+            replicas=tuple(
+                replace(each, release=None, slow_cause=None) for each in status.replicas
+            ),
             clients=tuple(
                 replace(
                     each,

@@ -1,6 +1,8 @@
 """The dashboard's pages. Links are relative, so a proxy may serve them under any prefix."""
 
 import asyncio
+import contextlib
+from collections.abc import Sequence
 from typing import Any
 from urllib.parse import urlencode
 
@@ -19,7 +21,9 @@ from fedspectra.coordinator.dashboard.version_range import VersionRange, select_
 from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.chain import Entry
+from fedspectra.detection.incident_reports import create_reports
 from fedspectra.protocol.base import ClientId, compute_digest
+from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.notification import IncidentReport
 from fedspectra.protocol.status import ClusterStatus
@@ -47,7 +51,7 @@ async def get_overview(context: ApiContext, request: Request) -> Response:
             version_range=version_range,
             client_id=None,
             banks=banks,
-            incidents=await _read_incidents(replica),
+            incidents=await _read_incidents(replica, banks),
             get_bank_url=_get_bank_url,
         )
 
@@ -65,7 +69,7 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
             for version in version_range.versions
         }
         bank = (await _summarize_banks(replica, status))[client_id]
-        incidents = await _read_incidents(replica)
+        incidents = await _read_incidents(replica, [bank])
         return _render_page(
             replica,
             status,
@@ -89,9 +93,13 @@ async def _read_history(replica: Replica, version_range: VersionRange) -> list[V
     ]
 
 
-async def _read_incidents(replica: Replica) -> list[IncidentReport]:
-    """Without a majority etcd may not answer, so the acknowledgements are left out."""
-    return await replica.read_incidents() if replica.is_ready else replica.incidents.list_reports()
+async def _read_incidents(replica: Replica, banks: Sequence[BankSummary]) -> list[IncidentReport]:
+    """Return the incident log or, while it is unavailable, those in the entries of `banks`."""
+    with contextlib.suppress(UnavailableError):
+        if replica.is_ready:
+            return await replica.read_incidents()
+    time = replica.chain.latest.header.committed_at
+    return [report for bank in banks if bank.entry for report in create_reports(bank.entry, time)]
 
 
 def _find_awaited_banks(replica: Replica, status: ClusterStatus) -> tuple[ClientId, ...]:
