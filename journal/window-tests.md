@@ -6,8 +6,9 @@ The first release judged windows with 55 tests on 99 reported numbers, and about
 repository could not regenerate. It accepted a lasting fault after 8 snapshots. Five banks with one defect
 became each other's nearest peers, and cleared each other. The target was the same accuracy with much less.
 
-**That target is missed.** There are now 27 tests on 46 numbers, and 34 fitted coefficients. On the
-held-out generator they catch 6 points fewer faults in the first snapshot, with more false flags.
+**That target is missed.** There are now 26 tests on 46 numbers, and 34 fitted coefficients. On the
+held-out generator they catch 5 points fewer faults in the first snapshot. After [a second fit](#second-fit),
+their false flags are higher only within the sampling error.
 
 ## What each part adds
 
@@ -35,7 +36,7 @@ snapshot, on the generators, in sample, with two rounds per snapshot. Each is on
 | No standard errors | 0.33 / 76.0 | no; they are scaled to the rounded sample size |
 | Root sum of squares of a kind's levels, not their maximum | 0.21 / 76.8 | no |
 
-The final tests, in percent of 10,386 faulty windows of the tuning generators (77.0 together), and their
+The tests of the first fit, in percent of 10,386 faulty windows of the tuning generators (77.0 together), and their
 false alarms in 21,600 healthy ones. `silent_senders` adds nothing here, and
 stays because it added a point of recall at one round per snapshot.
 
@@ -88,6 +89,47 @@ Most of the remaining gap is copies at 10% where banks differ in their columns, 
 time ranges in the first snapshot. A fitted multiple per test gained 4 points on the first held-out seeds, for
 26 more coefficients and 1.15% false flags instead of 0.35%, so it was not taken.
 
+## Second fit
+
+Among 10 banks, the false flags on seed 9100 all came from the affinities and `silent_sender_excess`, compared
+with the other banks. Healthy values are skewed: `partner_affinity` has a median of -0.08 and a 5th percentile of
+-0.64. Meanwhile, one multiple of the error for all tests was too large for copies.
+
+Options were fitted on 11 to 14 tuning consortia and compared on held-out seeds 9100 and 9101 (240 banks,
+without hysteresis). Figures are percent false flags / first-snapshot recall. One bank is up to 0.4 points of either.
+
+| Step | 120 banks | 10 banks |
+|---|---|---|
+| First fit | 0.21 / 59.3 | 3.06 / 63.2 |
+| The tail excludes 2 of 10 to 14 banks, not 3 | 0.21 / 59.3 | 2.36 / 62.2 |
+| More weight on false flags, above all in small consortia | 0.14 / 58.9 | 1.53 / 60.3 |
+| `identical_rows` as a control of `near_copies`; no history test for either | 0.21 / 60.3 | 1.53 / 60.8 |
+| The `skewness` term | 0.14 / 60.3 | 0.49 / 57.4 |
+| The `duplicate_error` term | 0.14 / 63.6 | 0.49 / 57.9 |
+| `account_affinity` alone against the other banks | 0.21 / 63.6 | 0.49 / 58.9 |
+
+Not taken: sender and receiver activity (1 point for 8 more numbers, and more false flags on public graphs),
+`double_pairs` in the joint test of copies (0.5 points), and terms for the sampling error, the common shift, the
+baseline and the median (under 1 point each).
+
+The final fit uses 22 consortia, not the first one's 36, and a stronger prior. It raised `duplicate_error` from 3
+to 4.1, and little of the gain in recall carried over to other seeds. Cells are first release / final code.
+
+| Data | False | False, 10 banks | First | Every | Right kind |
+|---|---|---|---|---|---|
+| Held-out, 9200-9203 | 0.13 / 0.19 ± 0.16 | 0.3 / 0.64 ± 0.42 | 65.1 / 59.7 | 60.4 / 58.6 | not recorded / 96 |
+| 16 public cuts, from seed 9000 | 0.11 / 0.14 | 0.24 / 0.19 | 68.7 / 71.4 | 82.2 / 86.0 | 92 / 89 |
+| 8 public cuts, from seed 9300 | 0.09 / 0.75 | 0.17 / 0.90 | 67.9 / 67.9 | 83.8 / 83.8 | 92 / 86 |
+
+- Among 10 held-out banks, first-snapshot recall fell from 61% to 55%.
+- The 16 cuts first had 0.43% false flags, mostly from `silent_ids`. Its prior floor was then raised, so only the 8
+  cuts are untouched. There, `label_separation` at one pubmed bank gives 119 of the 140 false flags.
+- `pair_retention` named phantoms that change with each export as drops. Requiring a fall in volume raised the right
+  kind from 94% to 97% on 8 other cuts. It needs a healthy history, and the test still gives most wrong kinds.
+  `relative_volume` as a control variate was worse (92%).
+- Dropped time ranges from the first export are 28 of the 276 held-out misses. The first release tested for them,
+  but a first export can start a stream, where that test is unsafe.
+
 ## Wrong guesses
 
 - **Seven generators are enough for the fit.** That fit had 0.60 / 68.4 on two earlier held-out generators,
@@ -111,7 +153,8 @@ The global model's validation figures fall for a new fraud pattern as they do fo
 labels. A regression on the bank's own labels has neither problem. Its separation is 0.55-0.8 on generated
 banks, 0.75-0.99 on amlsim_fanin and 0.3-0.7 on tolokers, against 0 ± 0.85 / sqrt(labels) after a shuffle. Of 45
 stream banks with at least 16 fraud labels, the comparison with other banks alone caught 43 shuffles and 45
-inversions, and alarmed none of 230 healthy banks. The limits were widened slightly afterwards.
+inversions, and alarmed none of 230 healthy banks. The limits were widened afterwards; [windows.md](../docs/windows.md#measurements)
+has their figures.
 
 ## Traffic in the published scores
 
