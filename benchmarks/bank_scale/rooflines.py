@@ -12,8 +12,8 @@ import numpy as np
 import polars as pl
 import torch
 
-from fedspectra.graph.compute import get_thread_count, run_in_parallel
-from fedspectra.graph.gather import gather_values
+from fedspectra.kernels.gather import gather_values
+from fedspectra.kernels.threads import get_thread_count, run_in_parallel
 
 _TABLE_BYTES = 1 << 30
 

@@ -14,8 +14,6 @@ from benchmarks.bank_scale.rooflines import time_call
 from benchmarks.repair.scale import time_repair
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.state_lock import lock_whole_graph_work
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import list_parts
@@ -23,6 +21,8 @@ from fedspectra.graph.tables.chunks import iter_chunks
 from fedspectra.graph.tables.rows import extract_account_rows, extract_transfer_rows
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 from fedspectra.graph.tables.table import Table
+from fedspectra.kernels.gather import gather_values
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning import adapt_parameters, predict_scores, train_update
 from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors

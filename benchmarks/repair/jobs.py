@@ -7,7 +7,7 @@ import polars as pl
 from benchmarks.repair.recovery import measure_recovery
 from benchmarks.repair.streams import measure_streams
 from benchmarks.repair.trials import create_source
-from fedspectra.graph.compute import set_thread_count
+from fedspectra.kernels.threads import set_thread_count
 
 SUITES = ("streams", "windows")
 _QUICK_FAULTS = ("duplicate_new_id", "uniform_phantom", "random_drop")

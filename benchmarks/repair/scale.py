@@ -25,10 +25,10 @@ from benchmarks.bank_scale.processes import (
 )
 from benchmarks.repair.cases import CASES, MODEL, Case, prepare_store
 from fedspectra.client.state_lock import lock_whole_graph_work
-from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import TableOptions
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import use_background_pool
 from fedspectra.learning import (
     adapt_parameters,
     predict_scores,

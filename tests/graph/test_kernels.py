@@ -9,12 +9,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedspectra.graph import compute
-from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
-from fedspectra.graph.gather import gather_columns, gather_values
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
+from fedspectra.kernels import threads
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.gather import gather_columns, gather_values
+from fedspectra.kernels.threads import run_concurrently, run_in_parallel
 
 # Small keys share a home slot, and the largest ones wrap around the end of the table.
 KEYS = st.integers(0, 20) | st.integers(2**64 - 20, 2**64 - 1) | st.integers(0, 2**64 - 1)
@@ -74,13 +75,13 @@ def test_kernel_without_a_cache_location_still_compiles():
 
 
 def test_background_call_leaves_the_workers_to_other_callers(monkeypatch):
-    monkeypatch.setattr(compute, "_thread_count", 2)
+    monkeypatch.setattr(threads, "_thread_count", 2)
     for name in ("_pool", "_background_pool"):
-        monkeypatch.setattr(compute, name, ThreadPoolExecutor(1))
+        monkeypatch.setattr(threads, name, ThreadPoolExecutor(1))
     barrier = threading.Barrier(4, timeout=30)
 
     def run_in_background():
-        with compute.use_background_pool():
+        with threads.use_background_pool():
             return run_concurrently(barrier.wait, barrier.wait)
 
     with ThreadPoolExecutor(1) as caller:

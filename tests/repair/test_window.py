@@ -7,8 +7,8 @@ import polars as pl
 import pytest
 
 from fedspectra.graph import version
-from fedspectra.graph.compute import get_thread_count, set_thread_count
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import get_thread_count, set_thread_count
 from fedspectra.repair import buckets
 from tests.repair.exports import (
     DAY,

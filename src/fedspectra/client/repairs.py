@@ -12,8 +12,8 @@ import polars as pl
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.state_lock import lock_whole_graph_work
-from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.tables.write_errors import translate_write_errors
+from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.files import replace_atomically
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor

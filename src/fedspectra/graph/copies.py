@@ -12,10 +12,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.row_keys import find_first_indices, hash_rows
 from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_in_parallel
 
 Indices = NDArray[np.intp]
 

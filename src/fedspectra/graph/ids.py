@@ -10,15 +10,10 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import (
-    MIX_INCREMENT,
-    MIX_STEPS,
-    compile_kernel,
-    mix_bits,
-    run_in_parallel,
-    view_read_only,
-)
 from fedspectra.graph.text_ids import encode_text_range
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
+from fedspectra.kernels.hashing import MIX_INCREMENT, MIX_STEPS, mix_bits
+from fedspectra.kernels.threads import run_in_parallel
 
 
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:

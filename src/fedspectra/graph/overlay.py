@@ -6,13 +6,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import Direction, Overlay
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.gather import gather_values
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.protocol.errors import InputError
 
 _CHUNK_ROW_COUNT = 1 << 24

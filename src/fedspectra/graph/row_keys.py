@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.hashing import mix_bits
 
 Keys = NDArray[np.uint64]
 Mask = NDArray[np.bool_]

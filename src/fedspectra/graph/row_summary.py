@@ -9,8 +9,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits, view_read_only
 from fedspectra.graph.transfers import TimeKind
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
+from fedspectra.kernels.hashing import mix_bits
 
 MIN_CALENDAR_SECONDS, MAX_CALENDAR_SECONDS = 315_532_800, 4_102_444_800
 """The years 1980 to 2099 in Unix seconds."""

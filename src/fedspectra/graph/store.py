@@ -17,7 +17,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.changes import IngestedSource, count_rows
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
@@ -38,6 +37,7 @@ from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory, try_lock_file
 

@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_inline_kernel, compile_kernel, mix_bits
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.hashing import mix_bits
 
 _MINUS = ord("-")
 _ZERO = ord("0")

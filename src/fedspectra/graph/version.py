@@ -10,7 +10,6 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.gather import gather_columns
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
@@ -30,6 +29,7 @@ from fedspectra.graph.transfers import (
     TransferPart,
     Transfers,
 )
+from fedspectra.kernels.gather import gather_columns
 
 _CHUNK_ROW_COUNT = 1 << 22
 _COMPARED_ROW_COUNT = 1 << 16

@@ -6,11 +6,11 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import Overlay
+from fedspectra.kernels.gather import gather_values
 
 
 def compile_graph_kernels() -> None:

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.label_log import LabelLog, find_account_rows, update_label_log
 
 logger = logging.getLogger(__name__)

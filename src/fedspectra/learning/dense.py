@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 from torch import Tensor
 
-from fedspectra.graph.compute import compile_kernel
-from fedspectra.graph.simd import LANE_COUNT, load, maximum, multiply_add, store
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.simd import LANE_COUNT, load, maximum, multiply_add, store
 
 LINEAR, RELU = -np.inf, 0.0
 """Lower bounds of a layer's outputs."""

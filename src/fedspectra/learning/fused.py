@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.label_evidence import get_evidence_size, write_edge_inputs

@@ -11,9 +11,10 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_concurrently, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_concurrently, run_in_parallel
 from fedspectra.learning.bank_labels import BankLabels, read_bank_labels
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.fused import FusedStages

@@ -7,8 +7,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_kernel
 
 Floats = NDArray[np.float32]
 Indices = NDArray[np.int64]

@@ -9,9 +9,9 @@ from typing import BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import allocate_records
 from fedspectra.graph.storage.mappings import map_file
+from fedspectra.kernels.gather import allocate_records
+from fedspectra.kernels.threads import run_in_parallel
 
 _WORD_SIZE = 4
 _MIN_RELEASED_BYTES = 1 << 30

@@ -7,14 +7,10 @@ integers that a reader needs together with the vector.
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import (
-    PREFETCH_BURST,
-    compile_inline_kernel,
-    compile_kernel,
-    prefetch_burst,
-)
-from fedspectra.graph.simd import LANE_COUNT, Vector
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.memory import PREFETCH_BURST, prefetch_burst
+from fedspectra.kernels.simd import LANE_COUNT, Vector
 
 _WORD_SIZE = 4
 _LINE_WORD_COUNT = 16

@@ -9,8 +9,8 @@ import torch
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.learning.batch import Batch
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.inputs.subgraphs import Subgraph

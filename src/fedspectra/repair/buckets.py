@@ -10,9 +10,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.row_keys import Keys
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_in_parallel
 
 Columns = list[NDArray[Any]]
 

@@ -6,9 +6,9 @@ from typing import Literal
 
 import numpy as np
 
-from fedspectra.graph.gather import concatenate_words, gather_values
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.gather import concatenate_words, gather_values
 from fedspectra.repair.row_filter import FilterReason, RowFilter
 from fedspectra.repair.rows import Rows
 

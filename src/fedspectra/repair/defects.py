@@ -3,10 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.row_keys import Keys, Mask, Nodes
 from fedspectra.graph.transfers import Column, Direction
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.repair.rows import Rows
 
 DEFECT_COUNT = 3

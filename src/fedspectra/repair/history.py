@@ -6,12 +6,12 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import get_thread_count, run_in_parallel
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.row_keys import Keys, Mask, hash_rows, match_keys
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.gather import gather_values
+from fedspectra.kernels.threads import get_thread_count, run_in_parallel
 from fedspectra.repair.buckets import Columns, KeyedTable, visit_buckets
 from fedspectra.repair.overlap import Interval, find_overlap
 from fedspectra.repair.rows import CHUNK_ROW_COUNT, Rows, select_rows

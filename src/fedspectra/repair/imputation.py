@@ -3,10 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.row_keys import draw_uniform
 from fedspectra.graph.transfers import Transfers
+from fedspectra.kernels.gather import gather_values
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.repair.changes import Change
 from fedspectra.repair.history import UNMATCHED, History
 from fedspectra.repair.rows import Rows, measure_time_range

@@ -6,10 +6,10 @@ from typing import Literal, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.row_keys import draw_uniform
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.gather import concatenate_words
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning import LinkScorer
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec

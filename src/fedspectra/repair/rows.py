@@ -6,11 +6,11 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.row_keys import Mask
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.gather import concatenate_words
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.signature.coverage import find_plausible_times
 
 Rows = NDArray[np.uint32]

@@ -8,8 +8,8 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.gather import concatenate_words
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors

@@ -6,9 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel, view_read_only
-from fedspectra.graph.gather import gather_values
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
+from fedspectra.kernels.gather import gather_values
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.protocol.signature import Signature
 
 EXACT_ROW_COUNT = 1 << 24

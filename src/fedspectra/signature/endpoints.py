@@ -5,9 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.signature.features import AccountRows, SignalReader, Signals
 from fedspectra.signature.grouping import group_rows
 from fedspectra.signature.partners import sample_partners

@@ -3,8 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch, view_read_only
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
+from fedspectra.kernels.memory import prefetch
 
 Signals = NDArray[np.float32]
 AccountRows = NDArray[np.int32]

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]

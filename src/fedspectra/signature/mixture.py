@@ -9,7 +9,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_concurrently
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.signature.classifier import compute_energies, fit_logistic
 from fedspectra.signature.endpoints import (
     ACTIVITY_WIDTH,

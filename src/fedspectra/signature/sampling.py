@@ -10,9 +10,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_concurrently, run_in_parallel
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_concurrently, run_in_parallel
 from fedspectra.signature.grouping import (
     Floats,
     Groups,

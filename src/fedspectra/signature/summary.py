@@ -8,7 +8,8 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_concurrently
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.protocol.signature import (
     AFFINITY_NAMES,
     CONTRAST_SUFFIX,

@@ -5,8 +5,8 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_concurrently
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.signature.affinity import score_foreign_rows
 from fedspectra.signature.mixture import score_mixtures
 from fedspectra.signature.redundancy import score_redundancy

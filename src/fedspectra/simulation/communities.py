@@ -5,7 +5,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel
 
 Indices = NDArray[np.int64]
 Weights = NDArray[np.float64]

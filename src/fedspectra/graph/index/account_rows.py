@@ -5,7 +5,8 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_in_parallel
 
 
 class AccountRows:

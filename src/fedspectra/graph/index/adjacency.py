@@ -10,8 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import is_parallel, run_in_parallel
-from fedspectra.graph.gather import concatenate_words
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_entries
 from fedspectra.graph.index.selection import (
@@ -20,6 +18,8 @@ from fedspectra.graph.index.selection import (
     select_rows,
     write_degrees,
 )
+from fedspectra.kernels.gather import concatenate_words
+from fedspectra.kernels.threads import is_parallel, run_in_parallel
 
 _CHUNK_NODE_COUNT = 1 << 13
 

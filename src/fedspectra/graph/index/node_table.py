@@ -5,17 +5,12 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import (
-    PREFETCH_BURST,
-    PREFETCH_DISTANCE,
-    compile_kernel,
-    mix_bits,
-    prefetch,
-    run_in_parallel,
-    view_read_only,
-)
-from fedspectra.graph.gather import allocate_records
-from fedspectra.graph.index.atomics import fetch_and_add, load_acquire, store_release
+from fedspectra.kernels.atomics import fetch_and_add, load_acquire, store_release
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
+from fedspectra.kernels.gather import allocate_records
+from fedspectra.kernels.hashing import mix_bits
+from fedspectra.kernels.memory import PREFETCH_BURST, PREFETCH_DISTANCE, prefetch
+from fedspectra.kernels.threads import run_in_parallel
 
 Buckets = NDArray[np.uint32]
 """[bucket, word]: five 64-bit keys, their five nodes, and the number of used slots."""

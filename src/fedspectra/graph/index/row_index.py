@@ -9,7 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch, run_in_parallel
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.memory import prefetch
+from fedspectra.kernels.threads import run_in_parallel
 
 Words = NDArray[np.uint32]
 

@@ -3,8 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, prefetch, view_words
 from fedspectra.graph.index.selection import SegmentTable, Words, find_ranges
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.memory import prefetch, view_words
 
 _PREFETCH_DISTANCE = 96
 _PREFETCH_NODE_COUNT = 16

@@ -9,15 +9,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import (
-    PREFETCH_DISTANCE,
-    compile_inline_kernel,
-    compile_kernel,
-    mix_bits,
-    prefetch,
-    view_words,
-)
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.hashing import mix_bits
+from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch, view_words
 
 Words = NDArray[np.uint32]
 NO_FANOUT = 2**32

@@ -12,13 +12,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.index.row_index import Words
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, read_checksum
 from fedspectra.graph.storage.layout import ArrayReference
 from fedspectra.graph.storage.mappings import FileMappings
 from fedspectra.graph.storage.writer import ArrayWriter
+from fedspectra.kernels.threads import get_thread_count
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.files import sync_directory
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, view_read_only
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
 
 CHECKSUM_MODULUS = 2**64
 _CHUNK_BYTES = 1 << 24

@@ -13,9 +13,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.storage.checksums import compute_checksum, read_checksum
 from fedspectra.graph.storage.mappings import map_file
+from fedspectra.kernels.threads import run_in_parallel
 
 _BLOCK_BYTES = 1 << 21
 """A multiple of the huge page size, so that the page cache holds the file in huge pages."""

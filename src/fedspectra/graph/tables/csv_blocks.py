@@ -8,8 +8,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.tables.source import Quoting
+from fedspectra.kernels.compilation import compile_kernel
 
 _QUOTE, _BACKSLASH, _LINE_FEED, _CARRIAGE_RETURN = b'"\\\n\r'
 _MAX_ROW_BYTES = 1 << 24

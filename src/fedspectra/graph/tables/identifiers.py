@@ -8,10 +8,10 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
 from fedspectra.graph.ids import export_values, view_text
 from fedspectra.graph.tables.context import FileContext
 from fedspectra.graph.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, is_text
+from fedspectra.kernels.compilation import compile_kernel
 
 _REFORMATTED_NUMBER = (
     r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"

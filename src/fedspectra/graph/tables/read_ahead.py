@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import Generic, Self, TypeVar
 
-from fedspectra.graph.compute import get_thread_count
+from fedspectra.kernels.threads import get_thread_count
 
 T = TypeVar("T")
 

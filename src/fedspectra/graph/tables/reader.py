@@ -8,7 +8,6 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
-from fedspectra.graph.compute import get_thread_count
 from fedspectra.graph.tables.chunks import iter_chunks
 from fedspectra.graph.tables.columns import Header
 from fedspectra.graph.tables.context import FileContext
@@ -25,6 +24,7 @@ from fedspectra.graph.tables.source import (
     TableOptions,
 )
 from fedspectra.graph.tables.table import Table
+from fedspectra.kernels.threads import get_thread_count
 from fedspectra.protocol.errors import InputError
 
 

@@ -6,8 +6,8 @@ the float32 bits does both in two instructions.
 
 import numpy as np
 
-from fedspectra.graph.compute import compile_inline_kernel
-from fedspectra.graph.simd import (
+from fedspectra.kernels.compilation import compile_inline_kernel
+from fedspectra.kernels.simd import (
     Vector,
     absolute,
     floor,

@@ -6,10 +6,10 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
-from fedspectra.graph.gather import allocate_records
-from fedspectra.graph.simd import LANE_COUNT
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.gather import allocate_records
+from fedspectra.kernels.simd import LANE_COUNT
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.bank_labels import Labels, read_bank_labels
 from fedspectra.learning.inputs.cutoff import estimate_degrees_until
 from fedspectra.learning.inputs.features import (

@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import run_in_parallel
 from fedspectra.graph.transfers import Direction, Neighborhoods
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.inputs.transfer_codes import COLUMNS
 
 _DEGREE_SAMPLE_SIZE = 32

@@ -6,8 +6,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_inline_kernel, compile_kernel, prefetch
-from fedspectra.graph.simd import (
+from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.memory import prefetch
+from fedspectra.kernels.simd import (
     LANE_COUNT,
     Vector,
     absolute,
@@ -17,7 +19,6 @@ from fedspectra.graph.simd import (
     store,
     where,
 )
-from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.approximations import approximate_sine, compress_tails
 from fedspectra.protocol.errors import InputError
 

@@ -8,8 +8,8 @@ in every class before it counts the rest.
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample
 from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT, summarize_edges

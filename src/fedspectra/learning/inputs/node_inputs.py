@@ -5,13 +5,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import (
-    PREFETCH_BURST,
-    compile_inline_kernel,
-    compile_kernel,
-    prefetch_burst,
-)
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.memory import PREFETCH_BURST, prefetch_burst
 from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.features import (
     MAX_SKETCH_SIZE,

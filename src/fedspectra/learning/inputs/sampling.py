@@ -6,23 +6,20 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import (
-    compile_inline_kernel,
-    compile_kernel,
-    mix_bits,
-    prefetch,
-    run_in_parallel,
-)
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.simd import (
+from fedspectra.graph.transfers import Direction, Neighborhoods
+from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.hashing import mix_bits
+from fedspectra.kernels.memory import prefetch
+from fedspectra.kernels.simd import (
     LANE_COUNT,
     count_bits,
     get_lane_indices,
     load,
     pack_mask,
 )
-from fedspectra.graph.transfers import Direction, Neighborhoods
-from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.inputs.cutoff import sample_until
 from fedspectra.learning.inputs.transfer_codes import (
     AMOUNT_BIT_COUNT,

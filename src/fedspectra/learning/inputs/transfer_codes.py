@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
-from fedspectra.graph.simd import Vector, to_float
 from fedspectra.graph.transfers import Column, Transfers
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.simd import Vector, to_float
 from fedspectra.learning.inputs.approximations import approximate_log2
 
 COLUMNS: tuple[Column, ...] = ("amount", "timestamp")

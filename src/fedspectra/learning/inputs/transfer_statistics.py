@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_inline_kernel, compile_kernel
-from fedspectra.graph.simd import LANE_COUNT, Vector, broadcast, load, store, where
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.simd import LANE_COUNT, Vector, broadcast, load, store, where
 from fedspectra.learning.inputs.approximations import approximate_log2, encode_count
 from fedspectra.learning.inputs.sampling import Edges, TransferSample, get_transfer_range
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT, decode_amounts, decode_times

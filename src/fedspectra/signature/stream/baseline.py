@@ -9,7 +9,7 @@ import numpy as np
 
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.panel import CHANNEL_GROUP, GROUP_NAMES
 from fedspectra.signature.stream.slots import Floats

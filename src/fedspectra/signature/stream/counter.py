@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
 from fedspectra.signature.stream.slots import Floats, Mask
 
 HORIZON = 3

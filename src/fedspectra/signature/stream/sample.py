@@ -5,9 +5,11 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, mix_bits, run_in_parallel, view_read_only
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
+from fedspectra.kernels.hashing import mix_bits
+from fedspectra.kernels.threads import run_in_parallel
 
 ID_BLOCK_BITS = 10
 """Transfer ids are sampled in blocks, so that the gaps between consecutive ids remain."""

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.panel import ACCOUNT_GROUP_COUNT, CHANNEL_GROUP, GROUP_NAMES, Panel

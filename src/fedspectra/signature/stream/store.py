@@ -8,8 +8,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.graph.compute import use_background_pool
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.protocol.incident import Incident

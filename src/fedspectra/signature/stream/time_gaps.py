@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments

@@ -3,9 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import compile_kernel, run_in_parallel
 from fedspectra.graph.transfers import CHANNELS
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.protocol import totals
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import SLOT_SECONDS

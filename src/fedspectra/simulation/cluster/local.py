@@ -11,7 +11,7 @@ from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.server import serve_replica
-from fedspectra.graph.compute import get_thread_count
+from fedspectra.kernels.threads import get_thread_count
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.policy import Policy
 from fedspectra.simulation.cluster.feed import Feed

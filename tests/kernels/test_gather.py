@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from fedspectra.graph import gather
-from fedspectra.graph.gather import allocate_records, concatenate_words, gather_columns
+from fedspectra.kernels import gather
+from fedspectra.kernels.gather import allocate_records, concatenate_words, gather_columns
 
 
 @pytest.mark.parametrize("chunk_size", [700, 1 << 20])

@@ -4,7 +4,7 @@ import sys
 
 _PROGRAM = """
 import threadpoolctl
-from fedspectra.graph.compute import run_concurrently
+from fedspectra.kernels.threads import run_concurrently
 (libraries,) = run_concurrently(threadpoolctl.threadpool_info)
 print(*{each["num_threads"] for each in libraries if each["user_api"] == "blas"})
 """

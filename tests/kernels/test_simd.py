@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from fedspectra.graph import simd
-from fedspectra.graph.compute import compile_kernel
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_kernel
 
 
 @compile_kernel

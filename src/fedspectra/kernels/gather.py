@@ -6,7 +6,9 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.compute import PREFETCH_DISTANCE, compile_kernel, prefetch, run_in_parallel
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
+from fedspectra.kernels.threads import run_in_parallel
 
 Scalar = TypeVar("Scalar", bound=np.generic)
 

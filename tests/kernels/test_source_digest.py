@@ -2,7 +2,7 @@ import os
 import subprocess
 import sys
 
-KERNEL_IMPORT = "from fedspectra.graph.compute import compile_kernel\n"
+KERNEL_IMPORT = "from fedspectra.kernels.compilation import compile_kernel\n"
 SOURCES = {
     "__init__": "",
     "constants": "OFFSET = 1\n",

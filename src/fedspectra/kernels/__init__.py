@@ -1,0 +1,1 @@
+"""Numba compilation, the thread pool, SIMD and atomics."""
