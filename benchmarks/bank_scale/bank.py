@@ -3,7 +3,7 @@
 import sys
 from pathlib import Path
 
-from fedspectra.protocol.allocator import share_malloc_arena
+from fedspectra.system.allocator import share_malloc_arena
 
 if __name__ == "__main__":
     # As in `fedspectra client`, this precedes the imports that start threads.

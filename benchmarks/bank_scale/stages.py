@@ -13,7 +13,6 @@ from benchmarks.bank_scale.processes import emit_event
 from benchmarks.bank_scale.rooflines import time_call
 from benchmarks.repair.scale import time_repair
 from fedspectra.client.config import ClientConfig, load_client_config
-from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import list_parts
@@ -24,9 +23,10 @@ from fedspectra.graph.tables.table import Table
 from fedspectra.kernels.gather import gather_values
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning import adapt_parameters, predict_scores, train_update
-from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.tensors import Tensors, decode_tensors
 from fedspectra.signature import compute_signature
+from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.system.locks import lock_whole_graph_work
 
 PHANTOM_SHARE = 0.1
 

@@ -24,7 +24,6 @@ from benchmarks.bank_scale.processes import (
     run_measured,
 )
 from benchmarks.repair.cases import CASES, MODEL, Case, prepare_store
-from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.tables import TableOptions
 from fedspectra.graph.version import Graph
@@ -34,13 +33,14 @@ from fedspectra.learning import (
     predict_scores,
     train_update,
 )
-from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.tensors import Tensors, decode_tensors
 from fedspectra.repair import guard, repair_window
 from fedspectra.repair.report import write_repair_report
 from fedspectra.signature import compute_signature
+from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.system.locks import lock_whole_graph_work
 
 _ROUND_INTERVAL = 15.0
 

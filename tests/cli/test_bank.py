@@ -14,9 +14,9 @@ from fedspectra.client import prediction
 from fedspectra.client.health import Health
 from fedspectra.client.inspection import inspect_source
 from fedspectra.client.model_cache import save_model_version
-from fedspectra.client.state_lock import try_lock_state
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.protocol.errors import UnavailableError
+from fedspectra.system.locks import try_lock_state
 from tests.client.bank_files import BankFiles
 from tests.polling import TIMEOUT, wait_until
 

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from fedspectra.client.derived_data import DerivedStores
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.update import Update
 from fedspectra.signature import compute_signature
+from fedspectra.system.locks import lock_whole_graph_work
 from tests.client.bank_files import BankFiles
 
 

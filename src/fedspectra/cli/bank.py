@@ -12,8 +12,8 @@ import typer
 from fedspectra.cli import table_options
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
 from fedspectra.cli.signals import exit_immediately_on_signal, unwind_on_signal
-from fedspectra.protocol.allocator import freeze_imported_objects, share_malloc_arena
 from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.system.allocator import freeze_imported_objects, share_malloc_arena
 
 if TYPE_CHECKING:
     from fedspectra.client.inspection import Inspection
@@ -99,7 +99,7 @@ def predict_accounts(
         from fedspectra.client import current_state, prediction
         from fedspectra.client.config import load_client_config
         from fedspectra.client.health import format_age
-        from fedspectra.client.state_lock import keep_state_owner
+        from fedspectra.system.locks import keep_state_owner
 
     configure_logging(LogFormat.TEXT)
     prediction.check_output_path(output)

@@ -18,14 +18,12 @@ from fedspectra.client.notifier import Notifier
 from fedspectra.client.participant import Participant
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.state_lock import try_lock_state
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.detection.explanation import get_advice, summarize_fault
 from fedspectra.detection.incident_reports import create_reports, format_report
 from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.graph.tables import BankSource
-from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import (
     ConfigurationError,
     FedspectraError,
@@ -35,6 +33,8 @@ from fedspectra.protocol.errors import (
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.system.locks import try_lock_state
 
 logger = logging.getLogger(__name__)
 

@@ -9,9 +9,9 @@ from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.prediction import fetch_model
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
-from fedspectra.client.state_lock import try_lock_state
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.system.locks import try_lock_state
 
 logger = logging.getLogger(__name__)
 

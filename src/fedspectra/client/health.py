@@ -10,8 +10,8 @@ import msgspec
 import numpy as np
 
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.policy import RoundPolicy
+from fedspectra.system.files import write_atomically
 
 _FILE_NAME = "health.json"
 _MIN_TIMEOUT = 15.0

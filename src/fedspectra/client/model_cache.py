@@ -8,9 +8,9 @@ from typing import Literal
 import msgspec
 
 from fedspectra.protocol.base import Digest, Message, compute_digest
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.tensors import decode_tensors, encode_tensors
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 

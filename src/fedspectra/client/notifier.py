@@ -12,10 +12,10 @@ from yarl import URL
 from fedspectra.client.health import Health
 from fedspectra.detection.incident_reports import create_reports, list_notifications
 from fedspectra.protocol.errors import FedspectraError
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.notification import Notification
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.system.files import write_atomically
 from fedspectra.transport import Transport
 from fedspectra.transport.webhook import deliver_notification, report_conditions
 

@@ -8,8 +8,8 @@ import xxhash
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.wire import SignedHeader
+from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 

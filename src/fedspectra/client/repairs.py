@@ -11,10 +11,8 @@ import polars as pl
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.state_lock import lock_whole_graph_work
 from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.kernels.threads import use_background_pool
-from fedspectra.protocol.files import replace_atomically
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import ROW_FAULT_KINDS
@@ -23,6 +21,8 @@ from fedspectra.repair import Repair, is_append, repair_stream, repair_window
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from fedspectra.repair.report import write_repair_report
 from fedspectra.repair.stream import locate_incidents, merge_incidents
+from fedspectra.system.files import replace_atomically
+from fedspectra.system.locks import lock_whole_graph_work
 
 logger = logging.getLogger(__name__)
 

@@ -17,7 +17,6 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import ExampleSettings
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import (
     MIN_ACCOUNT_COUNT,
@@ -31,6 +30,7 @@ from fedspectra.repair.changes import Change
 from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import VolumeOrigin, create_volume_origin
 from fedspectra.signature.report import create_snapshot_report
+from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 

@@ -16,7 +16,6 @@ from fedspectra.pki.keys import compute_key_digest, create_private_key, encode_p
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.kit import (
     KIT_FILE,
     Enrollment,
@@ -27,6 +26,7 @@ from fedspectra.protocol.kit import (
 )
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, encode_tensors
+from fedspectra.system.files import write_atomically
 
 REPLICA_COUNTS = (1, 3, 5)
 # Below Linux's ephemeral range, so no outgoing connection takes a restarting replica's port.

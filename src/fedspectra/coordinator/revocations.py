@@ -18,9 +18,9 @@ from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.protocol.base import ClientId, Digest
-from fedspectra.protocol.files import sync_directory
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import AuditRecord
+from fedspectra.system.files import sync_directory
 
 logger = logging.getLogger(__name__)
 

@@ -16,8 +16,8 @@ from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.coordinator.incidents.notifier import Notifier
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.tls import create_server_context
-from fedspectra.protocol.allocator import share_malloc_arena
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError
+from fedspectra.system.allocator import share_malloc_arena
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""

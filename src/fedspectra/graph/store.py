@@ -39,7 +39,7 @@ from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.files import sync_directory, try_lock_file
+from fedspectra.system.files import sync_directory, try_lock_file
 
 
 class GraphStore:

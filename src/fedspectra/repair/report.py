@@ -13,9 +13,9 @@ from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.files import replace_atomically
 from fedspectra.repair.changes import Change, Repair
 from fedspectra.repair.rows import CHUNK_ROW_COUNT, Rows
+from fedspectra.system.files import replace_atomically
 
 FORMAT_VERSION = 2
 DETAILED_ROW_COUNT = 1_000_000

@@ -10,9 +10,9 @@ from fedspectra.client.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, BACKUP_FILE, Backup, read_backup
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
+from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 

@@ -23,8 +23,8 @@ from fedspectra.pki.keys import (
 )
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.kit import KIT_FILE, Kit, encode_kit, read_kit, validate_name
+from fedspectra.system.files import write_atomically
 
 
 def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:

@@ -14,7 +14,7 @@ from fedspectra.coordinator.etcd.status import MemberData, MemberState
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.files import sync_directory, try_lock_file, write_atomically
+from fedspectra.system.files import sync_directory, try_lock_file, write_atomically
 
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"

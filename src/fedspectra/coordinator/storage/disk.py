@@ -20,8 +20,8 @@ from fedspectra.coordinator.load.disk_timer import DiskTimer
 from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.files import sync_directory
 from fedspectra.protocol.wire import VersionHeader, decode_message
+from fedspectra.system.files import sync_directory
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,7 @@ import msgspec
 from fedspectra.graph.ingest.changes import TableName
 from fedspectra.graph.tables import Part
 from fedspectra.protocol.errors import IncompleteFileError, InputError
-from fedspectra.protocol.files import write_atomically
+from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 

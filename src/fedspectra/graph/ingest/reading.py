@@ -23,7 +23,7 @@ from fedspectra.graph.tables.read_ahead import ReadAhead
 from fedspectra.graph.tables.reader import create_accounts_table, create_label_options
 from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
 from fedspectra.graph.tables.table import Table
-from fedspectra.protocol.allocator import retain_freed_memory
+from fedspectra.system.allocator import retain_freed_memory
 
 _LARGE_INPUT_BYTES = 1 << 23
 """A smaller input is read by persistent threads, because thread start-up would dominate."""

@@ -20,7 +20,7 @@ from fedspectra.graph.storage.mappings import FileMappings
 from fedspectra.graph.storage.writer import ArrayWriter
 from fedspectra.kernels.threads import get_thread_count
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.files import sync_directory
+from fedspectra.system.files import sync_directory
 
 Arrays = Mapping[ArrayReference, NDArray[Any]]
 

@@ -16,7 +16,7 @@ from fedspectra.graph.storage.layout import SnapshotLayout
 from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.files import replace_atomically, write_atomically
+from fedspectra.system.files import replace_atomically, write_atomically
 
 FORMAT_VERSION = 2
 """Version 1 lacks only fields that have defaults."""

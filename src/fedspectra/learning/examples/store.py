@@ -26,8 +26,8 @@ from fedspectra.learning.label_log import Keys, LabelLog
 from fedspectra.learning.window import Window
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.files import replace_atomically, sync_directory
 from fedspectra.protocol.model import ModelSpec
+from fedspectra.system.files import replace_atomically, sync_directory
 
 logger = logging.getLogger(__name__)
 

@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.files import sync_directory, write_atomically
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.monitor import MonitorState
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.summaries import Summaries
+from fedspectra.system.files import sync_directory, write_atomically
 
 _RECORD_NAME = "stream.msgpack"
 _DIGEST_LENGTH = 64

@@ -18,7 +18,7 @@ from typing import Literal, NoReturn
 import msgspec
 
 from fedspectra.protocol.errors import FedspectraError
-from fedspectra.protocol.files import write_atomically
+from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 

@@ -9,11 +9,11 @@ import polars as pl
 
 from fedspectra.client.operator import OperatorClient
 from fedspectra.pki.layout import VERIFICATION_KEY
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from fedspectra.simulation.dataset import SnapshotFiles
 from fedspectra.simulation.results.layout import RunLayout
+from fedspectra.system.files import write_atomically
 
 _DECISION_SCHEMA = {
     "version": pl.Int64,

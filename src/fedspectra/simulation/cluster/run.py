@@ -7,9 +7,7 @@ import time
 from pathlib import Path
 
 from fedspectra.client.operator import OperatorClient
-from fedspectra.client.state_lock import try_lock_state
 from fedspectra.protocol.errors import InputError, unwrap_exception_group
-from fedspectra.protocol.files import write_atomically
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
 from fedspectra.protocol.wire import VersionHeader
@@ -22,6 +20,8 @@ from fedspectra.simulation.dataset import list_banks
 from fedspectra.simulation.prepare import compile_kernels
 from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
+from fedspectra.system.files import write_atomically
+from fedspectra.system.locks import try_lock_state
 
 logger = logging.getLogger(__name__)
 

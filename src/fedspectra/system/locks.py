@@ -8,8 +8,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from fedspectra.protocol.allocator import retain_freed_memory
-from fedspectra.protocol.files import try_lock_file
+from fedspectra.system.allocator import retain_freed_memory
+from fedspectra.system.files import try_lock_file
 
 logger = logging.getLogger(__name__)
 
