@@ -17,7 +17,7 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
+from fedspectra.tables import BankSource
 
 TRANSFERS_PER_ACCOUNT = 15
 APPEND_COUNT = 10

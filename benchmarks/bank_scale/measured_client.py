@@ -18,10 +18,10 @@ from benchmarks.bank_scale.appends import list_appends, publish_append
 from benchmarks.bank_scale.processes import emit_event
 from fedspectra.client.bank import Client
 from fedspectra.client.config import load_client_config
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.learning import predict_accounts
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.tables.keys import compute_node_keys
 
 
 class MeasuredClient(Client):

@@ -15,11 +15,6 @@ from benchmarks.repair.scale import time_repair
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import list_parts
-from fedspectra.graph.tables.chunks import iter_chunks
-from fedspectra.graph.tables.rows import extract_account_rows, extract_transfer_rows
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
-from fedspectra.graph.tables.table import Table
 from fedspectra.kernels.gather import gather_values
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning import adapt_parameters, predict_scores, train_update
@@ -27,6 +22,11 @@ from fedspectra.protocol.tensors import Tensors, decode_tensors
 from fedspectra.signature import compute_signature
 from fedspectra.system.allocator import share_malloc_arena
 from fedspectra.system.locks import lock_whole_graph_work
+from fedspectra.tables import list_parts
+from fedspectra.tables.chunks import iter_chunks
+from fedspectra.tables.rows import extract_account_rows, extract_transfer_rows
+from fedspectra.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
+from fedspectra.tables.table import Table
 
 PHANTOM_SHARE = 0.1
 

@@ -8,11 +8,11 @@ import polars as pl
 
 from benchmarks.detection.generators import economy
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.graph.version import Graph
 from fedspectra.simulation import dataset
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.partition import Partition, PartitionSettings
+from fedspectra.tables import BankSource, read_tables
 
 PUBLIC_DATASETS = ("amlsim_fanin", "tolokers")
 _EXTRA_WITHHELD_SHARE = 0.3

@@ -27,12 +27,12 @@ from fedspectra.client.prediction import score_accounts
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.updates import create_update
-from fedspectra.graph.tables import BankSource
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.tables import BankSource
 
 _PARTS_PER_WINDOW = 28 * 288
 

@@ -12,12 +12,12 @@ import polars as pl
 from benchmarks.bank_scale.dataset import FEATURE_NAMES, Dataset
 from benchmarks.bank_scale.processes import CORE_COUNT
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource, list_parts
 from fedspectra.learning import create_initial_parameters, train_update
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.signature import FaultKind
 from fedspectra.protocol.tensors import encode_tensors
+from fedspectra.tables import BankSource, list_parts
 
 MODEL = ModelSpec(feature_names=FEATURE_NAMES)
 _FAULT_RATE = 0.3

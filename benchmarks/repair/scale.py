@@ -25,7 +25,6 @@ from benchmarks.bank_scale.processes import (
 )
 from benchmarks.repair.cases import CASES, MODEL, Case, prepare_store
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import TableOptions
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.learning import (
@@ -41,6 +40,7 @@ from fedspectra.repair.report import write_repair_report
 from fedspectra.signature import compute_signature
 from fedspectra.system.allocator import share_malloc_arena
 from fedspectra.system.locks import lock_whole_graph_work
+from fedspectra.tables import TableOptions
 
 _ROUND_INTERVAL = 15.0
 

@@ -17,7 +17,6 @@ from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.updates import create_report
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning import (
     adapt_parameters,
@@ -37,6 +36,7 @@ from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import generate_consortium
 from fedspectra.simulation.generation.settings import DAY_SECONDS, STREAM_DEFAULTS
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
+from fedspectra.tables import BankSource
 from fedspectra.weighting import create_initial_state, weigh_round
 
 DAY_COUNT = 7

@@ -16,9 +16,9 @@ import polars as pl
 
 from benchmarks.bank_scale.dataset import Dataset
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.store import StreamStore
+from fedspectra.tables import BankSource
 
 DAY_COUNT = 28
 PART_COUNT = 112

@@ -13,8 +13,6 @@ from fedspectra.client.bank import Client, run_client
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.prediction import fetch_model, score_accounts
 from fedspectra.graph.build import build_graph as build_canonical_graph
-from fedspectra.graph.tables import BankSource, TableOptions, convert_accounts, convert_transfers
-from fedspectra.graph.tables.pyg import extract_pyg_accounts, extract_pyg_transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture
 from fedspectra.protocol.base import compute_digest
@@ -25,6 +23,8 @@ from fedspectra.protocol.update import ModelVersion
 from fedspectra.signature import compute_signature
 from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.results.verification import verify_run
+from fedspectra.tables import BankSource, TableOptions, convert_accounts, convert_transfers
+from fedspectra.tables.pyg import extract_pyg_accounts, extract_pyg_transfers
 from fedspectra.weighting.verification import decode_manifest
 
 __all__ = [

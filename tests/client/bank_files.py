@@ -5,7 +5,6 @@ from msgspec.structs import asdict
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.repairs import Repairer
-from fedspectra.graph.tables import BankSource
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
@@ -15,6 +14,7 @@ from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.tables import BankSource
 
 DUPLICATE_DIAGNOSIS = Diagnosis(
     kind="duplicate", rate=0.3, first_snapshot=1, evidence={"repeated_ids": 40.0}

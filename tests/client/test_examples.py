@@ -10,13 +10,13 @@ from fedspectra.client.examples import open_example_store
 from fedspectra.client.prediction import score_accounts
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.updates import create_update
-from fedspectra.graph.tables import BankSource
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.tables import BankSource
 from tests.learning.examples.streams import MODEL, TIMELINE, get_time
 
 OPEN_INCIDENT = Incident(

@@ -11,10 +11,10 @@ import pytest
 
 from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
-from fedspectra.graph.tables import BankSource
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
+from fedspectra.tables import BankSource
 from fedspectra.transport import ConnectionPool
 from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 from tests.faults.cluster import Cluster, ClusterSettings

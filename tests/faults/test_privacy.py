@@ -7,10 +7,10 @@ import pytest
 import zstandard
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import decode_update_suffix
+from fedspectra.tables.keys import compute_node_keys
 from tests.faults import real_banks
 from tests.faults.cluster import run_cluster
 from tests.faults.manual_rounds import ManualBank, create_banks, create_settings, run_round

@@ -7,7 +7,7 @@ import polars as pl
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource, read_tables
+from fedspectra.tables import BankSource, read_tables
 
 
 class Bank:

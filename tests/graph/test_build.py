@@ -7,8 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.ids import encode_ids
 from fedspectra.protocol.errors import InputError
+from fedspectra.tables.keys import encode_ids
 
 NO_TRANSFERS = pl.DataFrame(schema={"src": pl.String, "dst": pl.String})
 

@@ -7,11 +7,12 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource, TableOptions
-from fedspectra.graph.transfers import CHANNELS, ROUTING_COLUMNS
+from fedspectra.graph.transfers import ROUTING_COLUMNS
 from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.tables import BankSource, TableOptions
+from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.source import CHANNELS
 
 ACCOUNTS = pl.DataFrame({"account_id": [1, 2, 3]})
 TRANSFERS = pl.DataFrame({"src": [1, 2, 3], "dst": [2, 9, 1], "amount": [1.5, None, 3.0]})
@@ -73,7 +74,7 @@ def test_latest_label_time_wins(tmp_path):
 
 
 def test_part_digest_depends_only_on_the_rows_and_their_order(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedspectra.graph.tables.csv_file._BLOCK_SIZE", 24)
+    monkeypatch.setattr("fedspectra.tables.csv_file._BLOCK_SIZE", 24)
     directory = tmp_path / "transfers"
     TRANSFERS.write_parquet(directory / "1", mkdir=True)
     TRANSFERS[:0].write_parquet(directory / "2")

@@ -11,9 +11,9 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import table_reader
 from fedspectra.graph.storage import arrays
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.protocol.errors import InputError
 from fedspectra.signature import compute_signature
+from fedspectra.tables import BankSource, read_tables
 from tests.graph.banks import describe_graph
 
 

@@ -15,9 +15,9 @@ import pytest
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.storage import arrays, writer
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource, read_tables
 from fedspectra.graph.transfers import Overlay
 from fedspectra.kernels.threads import run_concurrently
+from fedspectra.tables import BankSource, read_tables
 
 PART_COUNT = 5
 KILL_COUNT = 12

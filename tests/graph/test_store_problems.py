@@ -11,7 +11,7 @@ from fedspectra.graph.ingest import reading
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from tests.graph.banks import describe_graph
-from tests.graph.tables.files import write_files
+from tests.tables.files import write_files
 
 
 @pytest.fixture
@@ -31,7 +31,7 @@ def list_problems(bank):
 def test_invalid_part_is_set_aside_until_it_is_corrected(
     bank, monkeypatch, valid_row_count, is_first_ingest
 ):
-    monkeypatch.setattr("fedspectra.graph.tables.csv_file._BLOCK_SIZE", 256)
+    monkeypatch.setattr("fedspectra.tables.csv_file._BLOCK_SIZE", 256)
     bank.add_transfers(1000)
     if not is_first_ingest:
         bank.ingest()

@@ -6,9 +6,9 @@ import time
 import polars as pl
 import pytest
 
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.base import compute_digest
+from fedspectra.tables.keys import compute_node_keys
 from tests.graph.banks import describe_graph
 
 ERASED_ID = "erased-customer"

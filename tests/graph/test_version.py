@@ -7,9 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.errors import InputError
+from fedspectra.tables.keys import compute_node_keys
 
 DIRECTIONS = [("outgoing", "src"), ("incoming", "dst")]
 

@@ -2,9 +2,9 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource, TableOptions
 from fedspectra.protocol.errors import StorageError
 from fedspectra.repair.report import write_repair_report
+from fedspectra.tables import BankSource, TableOptions
 from tests.file_limits import limit_file_size
 from tests.repair.exports import (
     ACCOUNT_COUNT,

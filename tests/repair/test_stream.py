@@ -2,12 +2,12 @@ import numpy as np
 import polars as pl
 import pytest
 
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import Overlay
 from fedspectra.repair import extend_repair, repair_stream
 from fedspectra.repair.stream import merge_incidents
+from fedspectra.tables import BankSource
+from fedspectra.tables.keys import compute_node_keys
 from tests.repair.exports import (
     DAY,
     MODEL,

@@ -43,7 +43,7 @@ def inspect_files(
     """Check one bank's files offline, and show their signature and suspect rows."""
     from fedspectra.client.config import load_client_config
     from fedspectra.client.inspection import inspect_source
-    from fedspectra.graph.tables import BankSource
+    from fedspectra.tables import BankSource
 
     if accounts and transfers and not config:
         source = BankSource(accounts=accounts, transfers=transfers, **options)

@@ -143,9 +143,9 @@ def partition_graph(
     options: dict[str, Any],
 ) -> None:
     """Split one real graph into banks, optionally injecting faults."""
-    from fedspectra.graph.tables import BankSource, read_tables
     from fedspectra.simulation.dataset import write_dataset
     from fedspectra.simulation.partition import Partition, PartitionSettings
+    from fedspectra.tables import BankSource, read_tables
 
     settings = PartitionSettings(
         bank_count=banks,

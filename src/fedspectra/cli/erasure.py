@@ -17,9 +17,9 @@ def erase_accounts(
 
     from fedspectra.client.config import load_client_config
     from fedspectra.client.examples import open_example_store
-    from fedspectra.graph.ids import compute_node_keys
-    from fedspectra.graph.tables import TableOptions, convert_accounts
     from fedspectra.system.locks import keep_state_owner
+    from fedspectra.tables import TableOptions, convert_accounts
+    from fedspectra.tables.keys import compute_node_keys
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)

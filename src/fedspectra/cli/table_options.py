@@ -65,7 +65,7 @@ def add_table_options(command: Callable[..., None]) -> Callable[..., None]:
 
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
-        from fedspectra.graph.tables import parse_column_options
+        from fedspectra.tables import parse_column_options
 
         values = {parameter.name: arguments.pop(parameter.name) for parameter in _PARAMETERS}
         parsers: dict[str, Callable[[Any], Any]] = {"ignore": tuple, "categorical": tuple}

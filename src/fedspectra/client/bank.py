@@ -23,7 +23,6 @@ from fedspectra.client.updates import create_update
 from fedspectra.detection.explanation import get_advice, summarize_fault
 from fedspectra.detection.incident_reports import create_reports, format_report
 from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
-from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import (
     ConfigurationError,
     FedspectraError,
@@ -35,6 +34,7 @@ from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.system.allocator import share_malloc_arena
 from fedspectra.system.locks import try_lock_state
+from fedspectra.tables import BankSource
 
 logger = logging.getLogger(__name__)
 

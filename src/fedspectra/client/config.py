@@ -7,10 +7,10 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
-from fedspectra.graph.tables import BankSource, TableOptions
 from fedspectra.learning.examples import ExampleSettings
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.tables import BankSource, TableOptions
 from fedspectra.transport.webhook import parse_webhook_url
 
 

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature import compute_signature, find_suspect_rows
+from fedspectra.tables import BankSource
 
 _EXAMPLE_COUNT = 20
 

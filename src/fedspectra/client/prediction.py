@@ -9,13 +9,13 @@ import polars as pl
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.examples import exclude_incidents, open_example_store
 from fedspectra.client.participant import Participant
-from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.graph.version import Graph
 from fedspectra.learning import adapt_parameters, predict_scores
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import lock_whole_graph_work
+from fedspectra.tables.write_errors import translate_write_errors
 
 _FETCH_TIMEOUT = 20.0
 _FORMULA_PREFIX = r"^[=+\-@\t\r]"

@@ -11,7 +11,6 @@ import polars as pl
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
@@ -23,6 +22,7 @@ from fedspectra.repair.report import write_repair_report
 from fedspectra.repair.stream import locate_incidents, merge_incidents
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import lock_whole_graph_work
+from fedspectra.tables.write_errors import translate_write_errors
 
 logger = logging.getLogger(__name__)
 

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from fedspectra.client.derived_data import DerivedData, DerivedStores
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import ExampleSettings
 from fedspectra.protocol.base import Message
@@ -31,6 +30,7 @@ from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import VolumeOrigin, create_volume_origin
 from fedspectra.signature.report import create_snapshot_report
 from fedspectra.system.files import write_atomically
+from fedspectra.tables import BankSource
 
 logger = logging.getLogger(__name__)
 

@@ -12,9 +12,8 @@ from numpy.typing import NDArray
 from fedspectra.graph.transfers import TimeKind
 from fedspectra.kernels.compilation import compile_kernel, view_read_only
 from fedspectra.kernels.hashing import mix_bits
+from fedspectra.tables.numeric_times import MAX_CALENDAR_SECONDS, MIN_CALENDAR_SECONDS
 
-MIN_CALENDAR_SECONDS, MAX_CALENDAR_SECONDS = 315_532_800, 4_102_444_800
-"""The years 1980 to 2099 in Unix seconds."""
 MIN_CALENDAR_SHARE = 0.9
 """Timestamps are calendar times if this share is in those years. The rest can be placeholders."""
 _DIGESTED_ROLES = ("src", "dst", "amount", "timestamp", "transfer_id")

@@ -35,11 +35,11 @@ from fedspectra.graph.storage.records import (
 )
 from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
-from fedspectra.graph.tables import BankSource
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
 from fedspectra.system.files import sync_directory, try_lock_file
+from fedspectra.tables import BankSource
 
 
 class GraphStore:

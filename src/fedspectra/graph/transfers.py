@@ -14,7 +14,7 @@ ALL_COLUMNS: tuple[Column, ...] = ("amount", "timestamp", "transfer_key")
 """The optional columns that are read by default."""
 ROUTING_COLUMNS: tuple[Column, ...] = ("end_to_end_key", "src_bank", "dst_bank", "channel")
 """The optional columns that are read only on request."""
-CHANNELS = ("other", "instant", "batch", "wire", "card")
+
 TimeKind = Literal["instant", "date", "step"]
 
 

@@ -8,9 +8,9 @@ import polars as pl
 
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
 from fedspectra.graph.transfers import Overlay
 from fedspectra.kernels.gather import gather_values
+from fedspectra.tables import BankSource
 
 
 def compile_graph_kernels() -> None:

@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 import polars as pl
 
-from fedspectra.graph.transfers import CHANNELS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.totals import Disagreement
 from fedspectra.repair.rows import MIN_Z_SCORE, locate_period, measure_time_range, sample_rows
+from fedspectra.tables.source import CHANNELS
 
 SCHEMA = pl.Schema(
     {

@@ -8,14 +8,14 @@ import numpy as np
 import polars as pl
 import pyarrow.parquet
 
-from fedspectra.graph.tables import TableOptions, iter_transfers
-from fedspectra.graph.tables.write_errors import translate_write_errors
 from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.repair.changes import Change, Repair
 from fedspectra.repair.rows import CHUNK_ROW_COUNT, Rows
 from fedspectra.system.files import replace_atomically
+from fedspectra.tables import TableOptions, iter_transfers
+from fedspectra.tables.write_errors import translate_write_errors
 
 FORMAT_VERSION = 2
 DETAILED_ROW_COUNT = 1_000_000

@@ -5,12 +5,12 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import recover_codes
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import ERROR_SUFFIX, MIN_ACCOUNT_COUNT, Signature
 from fedspectra.signature.features import SignalReader, Signals
 from fedspectra.signature.grouping import Mask
 from fedspectra.signature.sampling import choose_accounts
+from fedspectra.tables.keys import recover_codes
 
 ACCOUNT_COUNT = 1 << 15
 ACTIVE_SHARE = 0.25

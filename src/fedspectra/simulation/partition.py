@@ -8,7 +8,6 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import encode_ids
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT
 from fedspectra.simulation.communities import SIZE_TOLERANCE, split_by_community
@@ -20,6 +19,7 @@ from fedspectra.simulation.dataset import (
 )
 from fedspectra.simulation.export import IngestJob, hide_withheld_labels
 from fedspectra.simulation.fault_schedule import FaultSettings, schedule_faults
+from fedspectra.tables.keys import encode_ids
 
 _FIRST_SNAPSHOT_SHARE = 0.6
 

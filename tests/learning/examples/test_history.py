@@ -6,12 +6,12 @@ import pytest
 from sklearn.metrics import average_precision_score
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
 from fedspectra.learning.examples import Examples, advance_examples, eviction
 from fedspectra.learning.examples.eviction import find_touched_examples
 from fedspectra.learning.label_log import find_account_rows, has_transfers
 from fedspectra.protocol.model import TrainingSpec
+from fedspectra.tables.keys import compute_node_keys
 from tests.learning.examples.streams import (
     MODEL,
     TIMELINE,

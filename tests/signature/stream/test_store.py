@@ -5,10 +5,10 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.store import GraphStore
-from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream import files, store
 from fedspectra.signature.stream.store import StreamStore
+from fedspectra.tables import BankSource
 from tests.signature.stream.feeds import HISTORY_END, create_feed
 
 

@@ -9,10 +9,10 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import export_values, mix_codes
 from fedspectra.graph.index.node_table import Lookup, NodeTable
 from fedspectra.graph.row_summary import RowSummary, summarize_rows
-from fedspectra.graph.tables.rows import Rows, extract_account_rows, extract_transfer_rows
+from fedspectra.tables.keys import export_values, mix_codes
+from fedspectra.tables.rows import Rows, extract_account_rows, extract_transfer_rows
 
 KEY_COLUMNS = {"transfer_id": "transfer_key", "end_to_end_id": "end_to_end_key"}
 """The roles that are stored under another name."""

@@ -10,12 +10,12 @@ from pathlib import Path
 
 from fedspectra.graph.ingest.builder import MAX_NODE_COUNT, MAX_TRANSFER_COUNT, check_limit
 from fedspectra.graph.ingest.changes import SourceChange, TableName, count_rows
-from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.parquet_file import is_parquet, read_row_count
-from fedspectra.graph.tables.parts import open_part
-from fedspectra.graph.tables.table import OpenPart, Table
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.protocol.errors import InputError, StorageError
+from fedspectra.tables import Part
+from fedspectra.tables.parquet_file import is_parquet, read_row_count
+from fedspectra.tables.parts import open_part
+from fedspectra.tables.table import OpenPart, Table
 
 _SAMPLE_BYTES = 1 << 16
 _GZIP_MAGIC = b"\x1f\x8b"

@@ -8,7 +8,7 @@ from typing import Literal, get_args
 
 import msgspec
 
-from fedspectra.graph.tables import BankSource, Part, list_parts
+from fedspectra.tables import BankSource, Part, list_parts
 
 TableName = Literal["accounts", "labels", "transfers"]
 TABLE_NAMES: tuple[TableName, ...] = get_args(TableName)

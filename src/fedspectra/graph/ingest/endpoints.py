@@ -9,12 +9,12 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import compute_node_keys
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.problems import EndpointError
-from fedspectra.graph.tables.conversion import CASH_PREFIX
-from fedspectra.graph.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
-from fedspectra.graph.tables.table import Table
+from fedspectra.tables.conversion import CASH_PREFIX
+from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
+from fedspectra.tables.table import Table
 
 _SAMPLE_SIZE = 128
 _SAMPLE_SIZE_IN_GROUP = 8

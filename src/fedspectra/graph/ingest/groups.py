@@ -11,11 +11,11 @@ import numpy as np
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.ingest.batches import TransferBatch, convert_transfer_batch
 from fedspectra.graph.row_summary import classify_times
-from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.chunks import Chunk
-from fedspectra.graph.tables.row_kinds import MIN_NEGATIVE_SHARE, reject_double_entries
-from fedspectra.graph.tables.table import OpenPart, Table
 from fedspectra.protocol.errors import InputError
+from fedspectra.tables import Part
+from fedspectra.tables.chunks import Chunk
+from fedspectra.tables.row_kinds import MIN_NEGATIVE_SHARE, reject_double_entries
+from fedspectra.tables.table import OpenPart, Table
 
 _MIN_PART_COUNT = 64
 _MAX_GROUP_PART_COUNT = 64

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Self
 
-from fedspectra.graph.tables import Part
+from fedspectra.tables import Part
 
 _PREFETCH_BYTES = 1 << 27
 _REQUEST_BYTES = 1 << 21

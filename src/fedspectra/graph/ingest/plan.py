@@ -15,9 +15,9 @@ from fedspectra.graph.ingest.changes import (
 )
 from fedspectra.graph.ingest.problems import InputProblem, describe_error
 from fedspectra.graph.ingest.shrinkage import Peak, find_shrinkage
-from fedspectra.graph.tables import BankSource, Part
-from fedspectra.graph.tables.source import encode_options
 from fedspectra.protocol.errors import InputError
+from fedspectra.tables import BankSource, Part
+from fedspectra.tables.source import encode_options
 
 
 class PlanChangedError(Exception):

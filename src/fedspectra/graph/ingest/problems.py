@@ -8,9 +8,9 @@ from typing import Literal
 import msgspec
 
 from fedspectra.graph.ingest.changes import TableName
-from fedspectra.graph.tables import Part
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 from fedspectra.system.files import write_atomically
+from fedspectra.tables import Part
 
 logger = logging.getLogger(__name__)
 

@@ -19,11 +19,11 @@ from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.graph.storage.arrays import FileStorage
-from fedspectra.graph.tables.read_ahead import ReadAhead
-from fedspectra.graph.tables.reader import create_accounts_table, create_label_options
-from fedspectra.graph.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
-from fedspectra.graph.tables.table import Table
 from fedspectra.system.allocator import retain_freed_memory
+from fedspectra.tables.read_ahead import ReadAhead
+from fedspectra.tables.reader import create_accounts_table, create_label_options
+from fedspectra.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
+from fedspectra.tables.table import Table
 
 _LARGE_INPUT_BYTES = 1 << 23
 """A smaller input is read by persistent threads, because thread start-up would dominate."""

@@ -21,14 +21,14 @@ from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.row_summary import RowSummary
-from fedspectra.graph.tables import Part
-from fedspectra.graph.tables.chunks import Chunk, iter_chunks
-from fedspectra.graph.tables.context import Formats
-from fedspectra.graph.tables.formats import SharedFormats, has_refuted_assumption
-from fedspectra.graph.tables.parts import check_unchanged
-from fedspectra.graph.tables.read_ahead import ReadAhead
-from fedspectra.graph.tables.table import Table
 from fedspectra.protocol.errors import InputError
+from fedspectra.tables import Part
+from fedspectra.tables.chunks import Chunk, iter_chunks
+from fedspectra.tables.context import Formats
+from fedspectra.tables.formats import SharedFormats, has_refuted_assumption
+from fedspectra.tables.parts import check_unchanged
+from fedspectra.tables.read_ahead import ReadAhead
+from fedspectra.tables.table import Table
 
 _Result = tuple[Chunk, Batch]
 

@@ -8,10 +8,10 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import compute_node_keys, mix_codes, recover_codes
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import Floats, Mask
+from fedspectra.tables.keys import compute_node_keys, mix_codes, recover_codes
 
 GROUP_NAMES = (
     "silent_accounts",

@@ -6,7 +6,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.ids import mix_codes
 from fedspectra.graph.row_keys import hash_rows
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
@@ -14,6 +13,7 @@ from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
 from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats, Mask, Slots
+from fedspectra.tables.keys import mix_codes
 
 ROLE_MASKS = np.array([0, 2**64 - 1], np.uint64)
 """An account's key as a receiver is the complement of its key as a sender."""

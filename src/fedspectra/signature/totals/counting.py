@@ -3,7 +3,6 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.transfers import CHANNELS
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.threads import run_in_parallel
@@ -12,6 +11,7 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.totals import CREDIT, DAY_SECONDS, DEBIT, ControlTotals, Members, Series
 from fedspectra.signature.totals.timeline import Timeline
+from fedspectra.tables.source import CHANNELS
 
 _INSTANT = CHANNELS.index("instant")
 

@@ -10,9 +10,9 @@ from pathlib import Path
 import polars as pl
 import pyarrow.parquet as pq
 
-from fedspectra.graph.tables import BankSource
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.tables import BankSource
 
 _BANK_ROLES = ("src_bank", "dst_bank")
 _DAY_SECONDS = 86_400

@@ -4,12 +4,12 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from fedspectra.graph.tables import BankSource, iter_account_parts
 from fedspectra.protocol.errors import InputError, locate_input_errors
 from fedspectra.protocol.kit import validate_name
 from fedspectra.protocol.model import MAX_CLASS_COUNT, ModelSpec
 from fedspectra.protocol.signature import check_reportable
 from fedspectra.simulation.dataset import SnapshotFiles
+from fedspectra.tables import BankSource, iter_account_parts
 
 
 @dataclass(frozen=True)

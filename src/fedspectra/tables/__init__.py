@@ -1,0 +1,36 @@
+"""Reads a bank's Parquet and CSV files into canonical frames.
+
+Accounts: `account_id`, `label` (Int16, null if unlabelled), Float32 features (NaN if missing) and,
+if the file has it, `labelled_at` (Float64). Transfers: `src`, `dst` and, if the file has them,
+`amount` (Float32), `timestamp` (Float64), `transfer_id`, `end_to_end_id`, `src_bank`, `dst_bank`
+(String) and `channel` (Enum). An empty number or time is NaN. An id column is an integer or a
+String column, and its type can differ between batches. No account id or endpoint is null.
+"""
+
+from fedspectra.tables.listing import list_parts
+from fedspectra.tables.parts import Part
+from fedspectra.tables.reader import (
+    convert_accounts,
+    convert_transfers,
+    iter_account_parts,
+    iter_transfers,
+    read_accounts,
+    read_labels,
+    read_tables,
+)
+from fedspectra.tables.source import BankSource, TableOptions, parse_column_options
+
+__all__ = [
+    "BankSource",
+    "Part",
+    "TableOptions",
+    "convert_accounts",
+    "convert_transfers",
+    "iter_account_parts",
+    "iter_transfers",
+    "list_parts",
+    "parse_column_options",
+    "read_accounts",
+    "read_labels",
+    "read_tables",
+]

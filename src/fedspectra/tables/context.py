@@ -1,0 +1,85 @@
+"""The state that the conversions of one file's batches share."""
+
+from collections.abc import Callable, Mapping, Set
+from dataclasses import dataclass, field
+
+import polars as pl
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.source import TableOptions
+
+ASSUMED_PREFIX = "assumed_"
+_QUOTED_VALUE_LIMIT = 60
+
+Formats = Mapping[str, str]
+"""What a file's values have determined, such as `{"date_order": "day-first"}`.
+
+The name of a format that they left open, and that was needed, starts with `ASSUMED_PREFIX`.
+"""
+
+
+@dataclass
+class FileContext:
+    """The position in a file, and the formats that its values have determined so far."""
+
+    origin: str
+    options: TableOptions
+    separator: str | None = None
+    """The field separator of a CSV file."""
+    find_table_formats: Callable[[str], Set[str]] = lambda name: frozenset()
+    """Returns the values that the table's part files determine for a format."""
+    row_offset: int = 0
+    """Number of data rows before the current batch."""
+    record_offset: int = 0
+    """The same for a CSV file's records, which include the header and rows of empty cells."""
+    formats: Formats = field(default_factory=dict)
+
+    def get_format(self, name: str) -> str | None:
+        """Return the format `name` if an option or an earlier value has fixed it."""
+        option: str | None = getattr(self.options, name, None)
+        return option or self.formats.get(name) or self.formats.get(ASSUMED_PREFIX + name)
+
+    def set_format(self, name: str, value: str) -> None:
+        self.formats = {**self.formats, name: value}  # Copies of the context share the mapping.
+
+    def assume_format(self, name: str, default: str | None = None) -> str | None:
+        """Fix and return a format that this file's values leave open.
+
+        It is that of the other part files, or `default` if they leave it open too. The result is
+        None if they disagree.
+        """
+        first, *others = self.find_table_formats(name) or (default,)
+        if first is None or others:
+            return None
+        self.set_format(ASSUMED_PREFIX + name, first)
+        return first
+
+    def rebase_onto(self, assumed: "FileContext", actual: "FileContext") -> bool:
+        """Continue `actual` with the rows that followed `assumed`, unless their formats differ."""
+        self.row_offset += actual.row_offset - assumed.row_offset
+        self.record_offset += actual.record_offset - assumed.record_offset
+        return actual.formats.items() <= self.formats.items()
+
+    def reject_values(self, values: pl.Series, is_invalid: pl.Series, problem: str) -> None:
+        """Raise an `InputError` that names the first of `values` for which `is_invalid` is true."""
+        if not is_invalid.any():
+            return
+        indices = is_invalid.arg_true()
+        value = values[indices[0]]
+        text = "" if value is None else str(value)[:_QUOTED_VALUE_LIMIT]
+        others = f" (and {len(indices) - 1} more)" if len(indices) > 1 else ""
+        raise InputError(
+            f'{self.origin}: column "{values.name}", data row {self.row_offset + indices[0] + 1}'
+            f"{others}: {text!r} {problem}"
+        )
+
+    def create_type_error(self, values: pl.Series, expected: str) -> InputError:
+        """Return the error for a column whose type cannot hold its role."""
+        return InputError(
+            f'{self.origin}: column "{values.name}" has type {values.dtype}. '
+            f"Export it as {expected}."
+        )
+
+
+Decoder = Callable[[FileContext], pl.DataFrame]
+"""Reads one batch of a file's columns. Any thread may call it, more than once."""

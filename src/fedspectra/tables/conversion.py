@@ -1,0 +1,164 @@
+"""Converts a batch of a file's columns to a canonical frame."""
+
+from collections.abc import Sequence
+
+import polars as pl
+
+from fedspectra.tables.columns import Header, normalize_name
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.features import (
+    Feature,
+    convert_features,
+    plan_features,
+    select_feature_columns,
+)
+from fedspectra.tables.identifiers import (
+    convert_account_ids,
+    convert_references,
+    reject_total_rows,
+)
+from fedspectra.tables.keys import encode_ids
+from fedspectra.tables.labels import convert_labels
+from fedspectra.tables.marker_columns import find_marker_check
+from fedspectra.tables.numbers import convert_numbers, learn_decimal_separator
+from fedspectra.tables.routing import convert_channels, qualify_ids
+from fedspectra.tables.row_kinds import reject_double_entries
+from fedspectra.tables.source import (
+    ACCOUNT_ROLES,
+    BANK_ROLES,
+    REQUIRED_ROLES,
+    TRANSFER_ID_ROLES,
+    TableOptions,
+)
+from fedspectra.tables.timestamps import convert_timestamps
+
+CASH_PREFIX = "cash:"
+_FORMAT_SAMPLE_SIZE = 1000
+_ID_ROLES = ("account_id", *TRANSFER_ID_ROLES)
+_PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")
+"""Some part files of a table may lack these."""
+_EMPTY_ID = "is an empty id. Fill in or remove the row."
+
+
+class Converter:
+    """The conversion of one file, which has the columns of `header`."""
+
+    def __init__(self, header: Header, roles: Sequence[str], options: TableOptions) -> None:
+        self._header = header
+        self.roles = header.resolve_roles(roles, options)
+        self._features: list[Feature] | None = []
+        self.number_columns = [self.roles["amount"]] if "amount" in self.roles else []
+        if roles == ACCOUNT_ROLES:
+            self._features = None
+            self.number_columns = select_feature_columns(header, self.roles.values(), options)
+        used = {*map(normalize_name, [*options.ignore, *self.roles.values(), *self.number_columns])}
+        self._marker_checks = {
+            name: check
+            for name in header.names
+            if "src" in self.roles and normalize_name(name) not in used
+            if (check := find_marker_check(name))
+        }
+        columns = [*self.roles.values(), *self.number_columns, *self._marker_checks]
+        self.columns = list(dict.fromkeys(columns))
+        """The file's columns that a batch must have."""
+        self.needs_first_batch = self._features is None and options.features is None
+        """Whether the first batch determines the features, and so must be converted first."""
+
+    def convert_batch(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
+        """Return the canonical frame, and record in `context` the formats that `batch` has."""
+        roles = (role for role in self.roles if role not in _PARTIAL_ROLES)
+        context.set_format("columns", ", ".join(roles))
+        self.reject_total_rows(batch, [len(batch) - 1], context)
+        batch = self._decode_binary_columns(batch, context)
+        # An unambiguous column determines the decimal separator for the others.
+        for column in self.number_columns:
+            if context.get_format("decimal_separator") is None:
+                learn_decimal_separator(batch[column].head(_FORMAT_SAMPLE_SIZE), context)
+        convert = self._convert_transfers if "src" in self.roles else self._convert_accounts
+        return convert(batch, context)
+
+    def reject_total_rows(
+        self, batch: pl.DataFrame, last_rows: Sequence[int], context: FileContext
+    ) -> None:
+        """Refuse "Total" as an id in the `last_rows` of the files that `batch` comes from."""
+        for role in self.roles.keys() & {*REQUIRED_ROLES, "transfer_id"}:
+            reject_total_rows(batch[self.roles[role]], last_rows, context)
+
+    def _decode_binary_columns(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
+        """Read binary columns other than ids as text, which Impala and Hive write unannotated."""
+        for name, dtype in zip(batch.columns, batch.dtypes, strict=True):
+            if dtype == pl.Binary and name not in map(self.roles.get, _ID_ROLES):
+                try:
+                    batch = batch.with_columns(batch[name].cast(pl.String))
+                except pl.exceptions.PolarsError:
+                    raise context.create_type_error(batch[name], "numbers or strings") from None
+        return batch
+
+    def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
+        if self._features is None:
+            columns, options = self.number_columns, context.options
+            self._features = plan_features(self._header, columns, batch, options)
+        raw_ids = batch[self.roles["account_id"]]
+        if "label" in self.roles:
+            labels = convert_labels(batch[self.roles["label"]], context)
+        else:
+            labels = pl.repeat(None, batch.height, dtype=pl.Int16, eager=True)
+        ids = self._convert_ids(batch, "account_id", "account_bank", context)
+        if ids.has_nulls():
+            context.reject_values(raw_ids, ids.is_null(), _EMPTY_ID)
+        values = convert_features(batch, self._features, context)
+        if "labelled_at" in self.roles:
+            times = convert_timestamps(batch[self.roles["labelled_at"]], context)
+            values.append(times.alias("labelled_at"))
+        return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values])
+
+    def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
+        src = self._convert_ids(batch, "src", "src_bank", context)
+        dst = self._convert_ids(batch, "dst", "dst_bank", context)
+        if src.has_nulls():
+            context.reject_values(
+                batch[self.roles["src"]], src.is_null() & dst.is_null(), _EMPTY_ID
+            )
+        converted = {"src": _fill_cash_ids(src, dst), "dst": _fill_cash_ids(dst, src)}
+        for role, column in self.roles.items():
+            if role not in converted:
+                converted[role] = _convert_attribute(role, batch[column], context)
+        transfers = pl.DataFrame([values.alias(role) for role, values in converted.items()])
+        reject_double_entries(transfers, context)
+        for column, check in self._marker_checks.items():
+            if not batch[column].dtype.is_nested():
+                check(batch[column].cast(pl.String, strict=False), transfers, context)
+        return transfers
+
+    def _convert_ids(
+        self, batch: pl.DataFrame, role: str, bank_role: str, context: FileContext
+    ) -> pl.Series:
+        ids = convert_account_ids(batch[self.roles[role]], context)
+        if context.options.columns.get("account_bank"):
+            return qualify_ids(ids, batch[self.roles[bank_role]])
+        return ids
+
+
+def _convert_attribute(role: str, values: pl.Series, context: FileContext) -> pl.Series:
+    """Convert a transfer's column other than an endpoint."""
+    if role == "amount":
+        return convert_numbers(values, context, pl.Float32())
+    if role == "timestamp":
+        return convert_timestamps(values, context)
+    if values.dtype.is_nested():
+        raise context.create_type_error(values, "integers or strings")
+    if role == "channel":
+        return convert_channels(values, context.options.channel_values)
+    return values.cast(pl.String) if role in BANK_ROLES else convert_references(values, context)
+
+
+def _fill_cash_ids(ids: pl.Series, other_ids: pl.Series) -> pl.Series:
+    """Replace each empty endpoint, as of cash, with an id that only the row's other endpoint has.
+
+    One shared id would make every account that uses cash a neighbour of all the others.
+    """
+    if not ids.has_nulls():
+        return ids
+    rows = ids.is_null().arg_true()
+    cash_ids = CASH_PREFIX + pl.Series(encode_ids(other_ids.gather(rows))).cast(pl.String)
+    return ids.cast(pl.String).clone().scatter(rows, cash_ids)

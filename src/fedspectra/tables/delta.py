@@ -1,0 +1,36 @@
+"""Lists the files of a Delta table's current version."""
+
+from operator import itemgetter
+from pathlib import Path
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.parts import Part, Partition, stat_part
+
+
+def list_delta_parts(directory: str, partition: Partition) -> list[Part]:
+    """Return the files, oldest first, with their partition values after those of `partition`."""
+    from deltalake import DeltaTable  # The import takes 0.1 s, and few tables need it.
+    from deltalake.exceptions import DeltaError
+
+    try:
+        table = DeltaTable(Path(directory).absolute())
+        metadata = table.metadata()
+        has_mapping = metadata.configuration.get("delta.columnMapping.mode", "none") != "none"
+        may_hide_rows = "deletionVectors" in (table.protocol().reader_features or ())
+        if has_mapping or (may_hide_rows and table.deletion_vectors().read_all().num_rows):
+            raise InputError(
+                f"{directory}: the Delta table uses column mapping or deletion vectors, so its "
+                "files are not its rows. Export it without those features."
+            )
+        actions = pa.table(table.get_add_actions(flatten=True))
+    except DeltaError as error:
+        raise InputError(f"{directory}: invalid Delta table ({error}). Export it again.") from error
+    parts = []
+    for action in sorted(actions.to_pylist(), key=itemgetter("modification_time", "path")):
+        values = ((name, action[f"partition.{name}"]) for name in metadata.partition_columns)
+        columns = tuple((name, None if value is None else str(value)) for name, value in values)
+        parts.append(stat_part(Path(directory, unquote(action["path"])), partition + columns))
+    return parts

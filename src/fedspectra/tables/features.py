@@ -1,0 +1,236 @@
+"""Converts account columns to Float32 features that mean the same at every bank.
+
+A categorical column `country` becomes `country#0` to `country#7`: the first 8 bits of the SHA-256
+digest of its normalized value. Banks therefore need no shared vocabulary, and exchange none.
+"""
+
+import hashlib
+import re
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import numpy as np
+import polars as pl
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.columns import Header, normalize_name
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.labels import BOOLEAN_VALUES
+from fedspectra.tables.marker_columns import find_marker_check
+from fedspectra.tables.numbers import (
+    COMMON_CURRENCY,
+    convert_numbers,
+    parse_plain_numbers,
+)
+from fedspectra.tables.source import LABEL_ROLES, TableOptions
+from fedspectra.tables.text import (
+    SPREADSHEET_ERROR,
+    clean_text,
+    is_missing,
+    is_text,
+    normalize_value,
+)
+from fedspectra.tables.text_times import DATE_PREFIX
+from fedspectra.tables.timestamps import convert_timestamps
+
+CATEGORY_BIT_COUNT = 8
+CATEGORY_LIMIT = 10_000
+_SECONDS_PER_DAY = 86_400
+_SAMPLE_SIZE = 10_000
+_CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
+_REGION_CODE = re.compile(r"[a-z]{2}|emea|apac|latam")
+_ROW_INDEX_NAME = re.compile(r"|Unnamed: \d+|__index_level_\d+__")
+_NUMBER_LIKE = (
+    r"^(([A-Z]{3} |[A-Z]{1,2}\p{Sc})?\W*\d[\d.,\s'\u2019]*([eE][+-]?\d+)?\W*( [A-Z]{3})?"
+    rf"|{COMMON_CURRENCY} ?-?\d[\d.,\s']*|-?\d[\d.,\s']*{COMMON_CURRENCY}|{SPREADSHEET_ERROR}"
+    r"|\D{0,5}\d[\d.,\s']*[.,]\d\d\D{0,5}|[+-]?(?i)inf(inity)?)$"
+)
+"""A number, with or without a currency, or one with two decimals and any short unit."""
+_QUANTITY = r"^\W{0,2}\d([\d.,]* \p{Ll}{1,8}|\d*\.\d+[kKMB])$"
+_MAX_QUANTITY_CATEGORIES = 20
+"""Terms such as "36 months" are categories. More distinct values than this are a measurement."""
+
+
+@dataclass(frozen=True)
+class Feature:
+    """One output column and the file column that it is computed from."""
+
+    name: str
+    column: str
+    category_bit: int | None = None
+
+
+def select_feature_columns(
+    header: Header, role_columns: Collection[str], options: TableOptions
+) -> list[str]:
+    """Return the file's columns that features are computed from."""
+    if options.features is not None:
+        return list(dict.fromkeys(feature.column for feature in _match_schema(header, options)))
+    ignored = {
+        header.require_column(name, "Correct the name given to --ignore.")
+        for name in options.ignore
+        if not find_marker_check(name) or header.find_column(name)
+    }
+    return [
+        header.require_column(name, "")
+        for name in header.names
+        if name not in role_columns
+        and name not in ignored
+        and normalize_name(name) not in LABEL_ROLES
+        and not _ROW_INDEX_NAME.fullmatch(name)
+    ]
+
+
+def plan_features(
+    header: Header, columns: list[str], first_batch: pl.DataFrame | None, options: TableOptions
+) -> list[Feature]:
+    """Return the model's features, or without a model the features that `columns` give.
+
+    Without `first_batch`, no column is taken to hold text.
+    """
+    if options.features is not None:
+        return _match_schema(header, options)
+    categorical = {
+        header.require_column(name, "Correct the name given to --categorical.")
+        for name in options.categorical
+    }
+    features = []
+    for column in columns:
+        if column in categorical or (
+            first_batch is not None and _is_categorical(first_batch[column])
+        ):
+            features += [
+                Feature(f"{column}#{bit}", column, bit) for bit in range(CATEGORY_BIT_COUNT)
+            ]
+        else:
+            features.append(Feature(column, column))
+    return features
+
+
+def convert_features(
+    batch: pl.DataFrame, features: list[Feature], context: FileContext
+) -> list[pl.Series]:
+    """Return one Float32 column for each of `features`."""
+    columns = batch.to_dict()
+    finite_columns = _convert_finite_columns(columns, features, context)
+    codes: dict[str, pl.Series] = {}
+    converted = []
+    for feature in features:
+        if feature.category_bit is None and feature.column in finite_columns:
+            values = finite_columns[feature.column]
+        elif feature.category_bit is None:
+            values = _convert_scalars(columns[feature.column], context)
+        else:
+            if feature.column not in codes:
+                codes[feature.column] = _encode_categories(columns[feature.column], context)
+            bits = codes[feature.column] // (1 << feature.category_bit) % 2
+            values = bits.cast(pl.Float32).fill_null(np.nan)
+        converted.append(values.alias(feature.name))
+    return converted
+
+
+def _convert_finite_columns(
+    columns: dict[str, pl.Series], features: list[Feature], context: FileContext
+) -> dict[str, pl.Series]:
+    """Convert the columns of plain, finite numbers in one query, and leave out the others."""
+    scalars = {f.column: columns[f.column] for f in features if f.category_bit is None}
+    batch = pl.DataFrame(
+        [c for c in scalars.values() if c.dtype.is_numeric() or c.dtype == pl.String]
+    )
+    query = batch.lazy().with_columns(parse_plain_numbers(pl.col(pl.String), context))
+    numbers = query.cast(pl.Float32).collect(engine="in-memory")
+    # Each call on a column would hand the GIL over, which the other readers compete for.
+    is_infinite = numbers.select(pl.all().is_infinite().any()).row(0) if numbers.width else ()
+    return {
+        column.name: column.fill_null(np.nan) if column.has_nulls() else column
+        for column, is_invalid in zip(numbers, is_infinite, strict=True)
+        if not is_invalid and column.null_count() == scalars[column.name].null_count()
+    }
+
+
+def _match_schema(header: Header, options: TableOptions) -> list[Feature]:
+    features = []
+    for name in options.features or ():
+        bit_name = None if header.find_column(name) else _CATEGORY_BIT_NAME.fullmatch(name)
+        column = header.require_column(
+            bit_name[1] if bit_name else name,
+            "It is a feature: add it, with empty cells if unknown.",
+        )
+        features.append(Feature(name, column, int(bit_name[2]) if bit_name else None))
+    return features
+
+
+def _sample_text(values: pl.Series) -> pl.Series:
+    sample = clean_text(values.drop_nulls().head(_SAMPLE_SIZE))
+    return (sample if sample.count() else clean_text(values)).drop_nulls()
+
+
+def _is_majority(matches: pl.Series) -> bool:
+    return len(matches) > 0 and 2 * matches.sum() >= len(matches)
+
+
+def _is_boolean(text: pl.Series) -> pl.Series:
+    return text.str.to_lowercase().is_in(list(BOOLEAN_VALUES))
+
+
+def _is_categorical(values: pl.Series) -> bool:
+    """A mostly numeric column stays numeric, so that a typing error is reported, not encoded."""
+    if not is_text(values) or (text := _sample_text(values)).is_empty():
+        return False
+    is_scalar = text.str.contains(_NUMBER_LIKE) | text.str.contains(DATE_PREFIX)
+    # A frequent word such as "unknown" does not make a category of many different numbers.
+    is_distinct_scalar = is_scalar.filter(text.is_first_distinct())
+    has_many_scalars = is_distinct_scalar.sum() > 2 and _is_majority(is_distinct_scalar)
+    has_many_scalars |= text.unique().str.contains(_QUANTITY).sum() > _MAX_QUANTITY_CATEGORIES
+    return not (_is_majority(is_scalar) or has_many_scalars or _is_boolean(text).all())
+
+
+def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
+    is_date = values.dtype in (pl.Date, pl.Datetime)
+    if is_text(values):
+        text = _sample_text(values)
+        is_date = _is_majority(text.str.contains(DATE_PREFIX))
+        if _is_majority(_is_boolean(text)):
+            digits = {word: str(value) for word, value in BOOLEAN_VALUES.items()}
+            values = clean_text(values).str.to_lowercase().replace(digits)
+    if is_date:
+        return (convert_timestamps(values, context) / _SECONDS_PER_DAY).cast(pl.Float32)
+    try:
+        return convert_numbers(values, context, pl.Float32())
+    except InputError as error:
+        if context.options.features is not None:
+            raise
+        raise InputError(
+            f"{error} If the column is not a numeric feature, name it in --ignore or --categorical."
+        ) from None
+
+
+def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
+    if values.dtype.is_nested():
+        raise context.create_type_error(values, "strings")
+    text = values.cast(pl.String)
+    if values.dtype.is_decimal():
+        text = text.str.replace(r"(\.\d+?)0+$", "${1}")
+    categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
+    if len(categories) > CATEGORY_LIMIT:
+        raise InputError(
+            f'{context.origin}: text column "{values.name}" has more than {CATEGORY_LIMIT} '
+            f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
+            "Name it in --ignore."
+        )
+    codes = pl.Series(_hash_categories(categories), dtype=pl.UInt8)
+    return text.replace_strict(categories, codes, default=None).cast(pl.UInt8)
+
+
+def _hash_categories(categories: list[str]) -> list[int | None]:
+    """Return the code of each of a column's distinct `categories`, or None if it is missing.
+
+    NA is Namibia or North America if another value is a region code, and otherwise missing.
+    """
+    values = [normalize_value(category) for category in categories]
+    present = {value for value in values if not is_missing(value)}
+    if any(map(_REGION_CODE.fullmatch, present)):
+        present.add("na")
+    return [
+        hashlib.sha256(value.encode()).digest()[0] if value in present else None for value in values
+    ]

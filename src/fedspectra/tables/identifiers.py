@@ -1,0 +1,166 @@
+"""Converts id columns without changing any id."""
+
+import re
+from collections.abc import Iterable
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.keys import export_values, view_text
+from fedspectra.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, is_text
+
+_REFORMATTED_NUMBER = (
+    r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
+)
+_EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
+"""A JVM double, a float from `numpy.savetxt`, or a JVM decimal zero: none has lost digits."""
+_TOTAL_ROW = re.compile(r"(?i)\s*((grand |sub)?totals?|sum|summe|gesamt|trailer):?\s*")
+_PLACEHOLDER_REFERENCE = (
+    r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
+)
+_COMMA, _POINT = b",."
+
+
+def convert_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return integer or String ids, and null for each missing one.
+
+    A typed text column stays text. A CSV column is integer if that changes none of its ids.
+    """
+    if values.dtype.is_integer() and values.dtype not in (pl.Int128, pl.UInt128):
+        return values
+    if values.dtype.is_float():
+        return _convert_float_ids(values.fill_nan(None), context)
+    if values.dtype.is_decimal():
+        return _infer_ids(values.cast(pl.String).str.replace(r"\.0+$", ""), context)
+    if values.dtype == pl.Binary:
+        return _clean_text_ids(_decode_binary_ids(values, context), context)
+    if is_text(values) and context.separator is None:
+        return _clean_text_ids(values.cast(pl.String), context)
+    if is_text(values) or values.dtype.is_numeric() or values.dtype == pl.Null:
+        return _infer_ids(values.cast(pl.String), context)
+    raise context.create_type_error(values, "integers or strings")
+
+
+def convert_account_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return `convert_ids` of an `account_id`, `src` or `dst` column under `id_matching`."""
+    ids = convert_ids(values, context)
+    if context.options.id_matching != "loose" or ids.dtype != pl.String:
+        return ids
+    text = ids.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
+    return text.str.replace(r"^0+(.)", "${1}")
+
+
+def convert_references(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return `convert_ids` of a transfer's reference, with a placeholder as null."""
+    ids = convert_ids(values, context)
+    if is_text(ids) and (is_placeholder := ids.str.contains(_PLACEHOLDER_REFERENCE)).any():
+        return ids.set(is_placeholder.fill_null(False), None)
+    return ids
+
+
+def reject_total_rows(values: pl.Series, last_rows: Iterable[int], context: FileContext) -> None:
+    """Refuse a spreadsheet's total in one of `last_rows`, which would be read as one more row."""
+    if context.separator is not None:
+        for row in last_rows:
+            if row >= 0 and _TOTAL_ROW.fullmatch(values[row] or ""):
+                context.reject_values(
+                    values, values == values[row], "is a total row. Remove the row."
+                )
+
+
+def _has_plain_characters(text: pa.LargeStringArray) -> bool:
+    """Return whether `text` is ASCII without any character that the clean-up of ids looks for."""
+    offsets, characters = view_text(text)
+    return not _has_special_character(characters[offsets[0] :])
+
+
+@compile_kernel
+def _has_special_character(characters: NDArray[np.uint8]) -> bool:
+    is_special = False
+    for index in range(len(characters)):
+        character = np.int8(characters[index])
+        is_special |= (character <= _COMMA) | (character == _POINT)
+    return is_special
+
+
+def _decode_binary_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return text, or the hexadecimal digits of 16-byte values that are not text: UUIDs."""
+    try:
+        return values.cast(pl.String)
+    except pl.exceptions.PolarsError:
+        if (values.bin.size() == 16).all():
+            return values.bin.encode("hex")
+        raise context.create_type_error(values, "integers or strings") from None
+
+
+def _convert_float_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    limit = 2.0**53 if values.dtype == pl.Float64 else 2.0**24
+    context.reject_values(
+        values,
+        (values.abs() >= limit) | (values != values.floor()),
+        f"is not an exact id in type {values.dtype}. Export the column as integers or strings.",
+    )
+    return values.cast(pl.Int64)
+
+
+def _infer_ids(text: pl.Series, context: FileContext) -> pl.Series:
+    if (integers := _parse_canonical_integers(text)) is None:
+        text = _clean_text_ids(text, context)
+        integers = _parse_canonical_integers(text)
+    return text if integers is None else integers
+
+
+def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
+    is_plain = _has_plain_characters(export_values(text))
+    text = (
+        text if is_plain else text.str.strip_chars_end("\0").str.strip_chars().str.normalize("NFC")
+    )
+    if not is_plain and text.str.contains("^[=#]").any():
+        problem = "is a spreadsheet error, not an id. Correct the cell."
+        context.reject_values(text, text.str.contains(SPREADSHEET_ERROR), problem)
+        text = text.str.replace(r'^="(.*)"$', "${1}")  # This formula preserves leading zeros.
+    if (is_null := text.is_in([*MISSING_MARKERS, "NOTPROVIDED"])).any():
+        text = text.set(is_null.fill_null(False), None)
+    if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
+        text = _expand_scientific_ids(text)
+        if context.separator is not None:
+            context.reject_values(
+                text,
+                text.str.contains(_REFORMATTED_NUMBER),
+                "is an id that was reformatted as a number. Export the column as text, or use "
+                "Parquet if the ids really have this form.",
+            )
+            text = text.str.replace(r"^(-?\d{1,15}),0+$", "${1}")
+        # A writer that holds integers as floats adds ".0", which would break the join.
+        text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
+        text = text.str.replace_all(r"[\xa0\u202f]", " ")
+    return text
+
+
+def _expand_scientific_ids(text: pl.Series) -> pl.Series:
+    """Rewrite 1.2345678E7, as the JVM prints a double, if it is an exact integer."""
+    if not (is_double := text.str.contains(_EXACT_SCIENTIFIC)).any():
+        return text
+    numbers = text.cast(pl.Float64, strict=False)
+    is_exact = is_double & (numbers.abs() < 2.0**53) & (numbers == numbers.floor())
+    integers = numbers.cast(pl.Int64, strict=False).cast(pl.String)
+    return integers.zip_with(is_exact.fill_null(False), text)
+
+
+def _parse_canonical_integers(text: pl.Series) -> pl.Series | None:
+    """Return `text` as Int64, or None if that would change an id such as "007" or "+7"."""
+    if text.head(64).cast(pl.Int64, strict=False).null_count() > text.head(64).null_count():
+        return None
+    integers = text.cast(pl.Int64, strict=False)
+    if integers.null_count() > text.null_count():
+        return None
+    # The cast accepts only a sign and digits, so these prefixes are all the other spellings.
+    has_prefix = pl.any_horizontal(
+        pl.first().str.starts_with(prefix) for prefix in ("0", "+", "-0")
+    )
+    is_changed = text.to_frame().select((has_prefix & (pl.first() != "0")).any()).item()
+    return None if is_changed else integers

@@ -1,0 +1,67 @@
+"""Converts a label column to class indices."""
+
+from collections.abc import Mapping
+
+import polars as pl
+
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.text import is_missing, is_text, normalize_value
+
+BOOLEAN_VALUES = {
+    **dict.fromkeys(("false", "f", "no", "n"), 0),
+    **dict.fromkeys(("true", "t", "yes", "y"), 1),
+}
+UNLABELLED = -1
+MAX_LABEL = 2**15 - 1
+_INVALID = -2
+
+
+def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return Int16 class indices, and null for each unlabelled account."""
+    if not (is_text(values) or values.dtype.is_numeric() or values.dtype in (pl.Boolean, pl.Null)):
+        raise context.create_type_error(values, "numbers")
+    named = {normalize_value(text): index for text, index in context.options.label_values.items()}
+    for text, index in list(named.items()):
+        # A key such as "f" can abbreviate "fraud", so it does not also map 0.
+        if (number := {"false": 0, "true": 1}.get(text, _parse_integer(text))) is not None:
+            named.setdefault(str(number), index)
+    if not values.dtype.is_integer() and not values.dtype.is_float():
+        values = values.cast(pl.String)
+    distinct = values.unique().drop_nulls()
+    classes = [_parse_label(normalize_value(str(value)), named) for value in distinct]
+    if _INVALID in classes:
+        context.reject_values(
+            values,
+            values.replace_strict(distinct, classes) == _INVALID,
+            "is not a label. Use 0, 1, true, false or an empty cell, or map it with "
+            "--label-value TEXT=CLASS.",
+        )
+    if not named and UNLABELLED in classes and 1 in classes and 0 not in classes:
+        context.reject_values(
+            values,
+            values.replace_strict(distinct, classes) == UNLABELLED,
+            "is ambiguous in a column without 0. Pass --label-value=-1=0 if it is the negative "
+            "class, or --label-value=-1=-1 if it means unlabelled.",
+        )
+    labels = pl.Series(
+        [None if index == UNLABELLED else index for index in classes], dtype=pl.Int16
+    )
+    return values.replace_strict(distinct, labels, default=None).cast(pl.Int16)
+
+
+def _parse_label(value: str, named: Mapping[str, int]) -> int | None:
+    """Return the class of the normalized `value`, None if it is missing, or `_INVALID`."""
+    if value not in named and is_missing(value):
+        return None
+    number = BOOLEAN_VALUES.get(value, _parse_integer(value))
+    index = named.get(value, None if number is None else named.get(str(number), number))
+    return index if index is not None and UNLABELLED <= index <= MAX_LABEL else _INVALID
+
+
+def _parse_integer(value: str) -> int | None:
+    """Return the integer that the normalized `value` denotes, as "02" and "2e0" do, or None."""
+    try:
+        number = float(value.replace("_", " "))
+    except ValueError:
+        return None
+    return int(number) if number.is_integer() else None

@@ -1,0 +1,127 @@
+"""Lists a table's part files."""
+
+import os
+import re
+import stat
+from collections.abc import Iterator
+from functools import lru_cache
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import unquote
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.commit_logs import read_removed_names, read_streamed_names
+from fedspectra.tables.delta import list_delta_parts
+from fedspectra.tables.parts import Part, Partition, stat_part
+from fedspectra.tables.source import Location
+
+_SKIPPED_NAME = re.compile(
+    r"(\.|~\$).*|#.*#|_[^=]*|lost\+found|\$recycle\.bin|system volume information|.*(~|_\$folder\$)"
+    r"|.*\.(tmp|temp|part|partial|filepart|inprogress|crdownload|_copying_|swp)"
+    r"|.*\.(in[-_]progress|download|uploading|incomplete|te?mp[._-]?[0-9a-f-]+)"
+    r"|.*\.(bak|bkp|backup|old|orig|save)([._-]?\d[\d._-]*)?(\.gz)?|.*\.bak\.(csv|parquet)",
+    re.IGNORECASE,
+)
+_AUXILIARY_FILE_NAME = re.compile(
+    r"(readme|license|manifest|(sha\d+|md5)sums)(\..*)?|success|done|thumbs\.db|desktop\.ini"
+    r"|schema\.(ini|json)|.*\.(sig|avsc)"
+    r"|.*\.(md|md5|sha\d+|crc|done|ok|ready|success|complete|trg|ctl|lock|log|manifest)",
+    re.IGNORECASE,
+)
+_UNSUPPORTED_TABLE_NAME = re.compile(r"\.hoodie|.*\.metadata\.json|delete_delta_\d+_\d+.*")
+_UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
+_URL = re.compile(r"(?:^|/)([a-z][a-z0-9]+):/(.*)")
+
+
+def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
+    """Return the files at `location`; those of a directory in natural order (2 before 10)."""
+    parts = []
+    for path in location if isinstance(location, tuple) else (location,):
+        try:
+            found = [stat_part(path)]
+            if found[0].size < 0 and stat.S_ISDIR(path.stat().st_mode):
+                found = list(_walk_directory(str(path), ()))
+        except OSError as error:
+            if url := _URL.search(str(path)):
+                raise InputError(
+                    f"{url[1]}://{url[2]}: a table must be a local path, not a URL. Mount the "
+                    "storage (with mount-s3, gcsfuse, blobfuse2 or rclone) and use that path."
+                ) from None
+            raise InputError(f"{error.filename}: {error.strerror}. Check the path.") from error
+        if not found and not may_be_empty:
+            raise InputError(f"{path}: the directory has no part files. Add a Parquet or CSV file.")
+        parts += found
+    return parts
+
+
+def _walk_directory(directory: str, partition: Partition) -> Iterator[Part]:
+    with os.scandir(directory) as entries:
+        items = sorted((_classify_name(entry.name), entry) for entry in entries)
+    if any(name.text == "_delta_log" for name, _ in items):
+        yield from list_delta_parts(directory, partition)
+        return
+    names = [name.text for name, _ in items]
+    removed_names = read_removed_names(directory, names)
+    parts = _walk_entries([item for item in items if item[0].text not in removed_names], partition)
+    log_directory = Path(directory, "_spark_metadata")
+    if log_directory.name in names and (committed_names := read_streamed_names(log_directory)):
+        parts = (part for part in parts if part.name.rpartition("/")[2] in committed_names)
+    yield from parts
+
+
+def _walk_entries(
+    items: list[tuple["_Name", os.DirEntry[str]]], partition: Partition
+) -> Iterator[Part]:
+    jobs: dict[str, list[Part]] = {}
+    for name, entry in items:
+        if name.is_table_metadata:
+            raise InputError(
+                f"{entry.path}: this is an Iceberg, Hudi or Hive ACID table, whose files include "
+                "deleted rows. Export its current rows as Parquet files or as a Delta table."
+            )
+        if name.is_skipped:
+            continue
+        if entry.is_dir():
+            yield from _walk_directory(entry.path, partition + _parse_partition(name.text))
+        elif name.is_auxiliary:
+            continue
+        elif name.job_id:
+            jobs.setdefault(name.job_id, []).append(stat_part(entry.path, partition))
+        else:
+            yield stat_part(entry.path, partition)
+    # Random names have no order. The oldest parts must come first, as only they expire cheaply.
+    for parts in sorted(jobs.values(), key=lambda parts: parts[0].modified_ns):
+        yield from parts
+
+
+def _parse_partition(directory_name: str) -> Partition:
+    column, separator, value = map(unquote, directory_name.partition("="))
+    if not column or not separator:
+        return ()
+    return ((column, None if value in ("", "__HIVE_DEFAULT_PARTITION__") else value),)
+
+
+class _Name(NamedTuple):
+    """Sorts in natural order."""
+
+    padded_text: str
+    text: str
+    is_skipped: bool
+    is_auxiliary: bool
+    is_table_metadata: bool
+    job_id: str | None
+    """The UUID that Spark and PyArrow put in the names of one write's files."""
+
+
+@lru_cache(maxsize=1 << 17)
+def _classify_name(name: str) -> _Name:
+    """Every round lists the same names again."""
+    job_id = _UUID.search(name)
+    return _Name(
+        re.sub(r"\d+", lambda digits: digits[0].zfill(24), name),
+        name,
+        bool(_SKIPPED_NAME.fullmatch(name)),
+        bool(_AUXILIARY_FILE_NAME.fullmatch(name)),
+        bool(_UNSUPPORTED_TABLE_NAME.fullmatch(name)),
+        job_id[0] if job_id else None,
+    )

@@ -1,0 +1,118 @@
+"""Checks the columns without a role that change what a transfer row means.
+
+They are a change-data operation, a debit or credit indicator, and a currency.
+"""
+
+import re
+from collections.abc import Callable
+from functools import lru_cache, partial
+
+import polars as pl
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.columns import normalize_name
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.keys import encode_ids
+from fedspectra.tables.text import is_missing, normalize_value
+
+Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
+"""Takes a marker column as text and the converted transfers, and may raise `InputError`."""
+
+_CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
+_DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
+_CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
+_CONVERTED_AMOUNT_NAME = re.compile(
+    r"usd|eur|gbp|chf|lcy|base|local|home|report|convert|equiv|normali"
+)
+_COUNTERPARTY_NAME = re.compile(r"counter_?part|cpty|contra_|gegenkonto")
+_MIN_MIRRORED_SHARE = 0.2
+
+
+@lru_cache(maxsize=1 << 12)
+def find_marker_check(column: str) -> Check | None:
+    """Return the check of a transfers column of this name, or None if it is not a marker."""
+    name = normalize_name(column).replace("_", "")
+    return next((check for pattern, check in _CHECKS.items() if re.fullmatch(pattern, name)), None)
+
+
+def _match_values(text: pl.Series, pattern: str) -> pl.Series:
+    """Return whether each of `text` is not missing and, once normalized, matches `pattern`."""
+    values = {value: normalize_value(value) for value in text.unique().drop_nulls()}
+    matches = [k for k, v in values.items() if not is_missing(v) and re.fullmatch(pattern, v)]
+    return text.is_in(matches).fill_null(False)
+
+
+def _reject_changes(
+    pattern: str, text: pl.Series, transfers: pl.DataFrame, context: FileContext
+) -> None:
+    """Refuse the values that match `pattern`, whose rows would be read as more transfers."""
+    context.reject_values(
+        text,
+        _match_values(text, pattern),
+        "marks an update or a deletion, as in a change-data export. Export the current rows, or "
+        f"pass --ignore {text.name} to read every row.",
+    )
+
+
+def _check_operations(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:
+    has_credits = (text == "C").any()  # D is then a debit. Debezium's "create" is in lower case.
+    _reject_changes(f"{_CHANGE_WORDS}|{'u' if has_credits else '[ud]'}", text, transfers, context)
+    _reject_statement_rows(text, transfers, context)
+
+
+def _reject_statement_rows(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:
+    """Refuse debits and credits if they mirror each other, or if `dst` is a counterparty."""
+    is_debit, is_credit = _match_values(text, _DEBIT), _match_values(text, _CREDIT)
+    if not (is_debit.any() and is_credit.any()):
+        return
+    attributes = pl.selectors.by_name("amount", "timestamp", require_all=False).abs()
+    rows = transfers.select(attributes, **{r: encode_ids(transfers[r]) for r in ("src", "dst")})
+    mirrors = rows.filter(is_debit).with_columns(src="dst", dst="src")
+    mirrored_count = len(mirrors.join(rows.filter(is_credit), on=rows.columns, how="semi"))
+    has_double_entries = rows.width > 2 and mirrored_count >= _MIN_MIRRORED_SHARE * len(mirrors)
+    if has_double_entries or _COUNTERPARTY_NAME.search(_get_column_name("dst", context)):
+        raise InputError(
+            f'{context.origin}: column "{text.name}" gives the direction of each row, as in a '
+            "statement. Export each transfer once, from payer (src) to payee (dst). If the file "
+            f"already is like that, pass --ignore {text.name}."
+        )
+
+
+def _reject_mixed_currencies(
+    text: pl.Series, transfers: pl.DataFrame, context: FileContext
+) -> None:
+    """Refuse several currencies, unless the amounts have a name such as `amount_usd`."""
+    is_converted = _CONVERTED_AMOUNT_NAME.search(_get_column_name("amount", context))
+    if "amount" not in transfers.columns or is_converted:
+        return
+    name = f'currency of column "{normalize_name(text.name)}"'
+    for value in text.unique(maintain_order=True).drop_nulls():
+        if not is_missing(currency := normalize_value(value)):
+            context.set_format(name, first := context.get_format(name) or currency.upper())
+            if currency.upper() != first:
+                context.reject_values(
+                    text,
+                    text == value,
+                    f"is another currency than the earlier {first}. Convert the amounts to one "
+                    f'currency. If they already are, pass --ignore "{text.name}".',
+                )
+
+
+def _get_column_name(role: str, context: FileContext) -> str:
+    return normalize_name(context.options.columns.get(role, role))
+
+
+_CHECKS: dict[str, Check] = {
+    r"(cdc|dml)?(op|operation)(type|code|flag)?|(cdc|change|dml)(type|flag|action)|rowkind"
+    r"|metadata\$action|syschangeoperation|headerchangeoper": _check_operations,
+    r"action|event(name|type)": partial(_reject_changes, _CHANGE_WORDS),
+    r"(is|fivetran|hoodieis)?deleted(flag)?": partial(_reject_changes, "true|t|1|yes|y"),
+    r"(abcdc|sdc)?deletedat": partial(_reject_changes, r"(?!0$|0001|1970|9999).+"),
+    r"\$operation": partial(_reject_changes, "[134]"),
+    r"(d/?c|c/?d|dr/?cr|cr/?dr|cdtdbt|debit/?credit|credit/?debit)(ind|indicator|flag|mark|code)?"
+    r"|direction|side|(entry|transaction|txn)?type|soll/?haben": _reject_statement_rows,
+    r"(payment|transaction|transfer|txn?|amount|iso)?(currency|ccy|curr?)(code)?|währung": (
+        _reject_mixed_currencies
+    ),
+}
+"""By the pattern of a normalized column name without its underscores."""

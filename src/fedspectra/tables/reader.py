@@ -1,0 +1,118 @@
+"""Turns files and data frames into canonical frames."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import polars as pl
+from msgspec.structs import replace
+
+from fedspectra.kernels.threads import get_thread_count
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.chunks import iter_chunks
+from fedspectra.tables.columns import Header
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.conversion import Converter
+from fedspectra.tables.formats import SharedFormats
+from fedspectra.tables.listing import list_parts
+from fedspectra.tables.parts import Part, check_unchanged
+from fedspectra.tables.read_ahead import ReadAhead
+from fedspectra.tables.source import (
+    ACCOUNT_ROLES,
+    TRANSFER_ROLES,
+    BankSource,
+    Location,
+    TableOptions,
+)
+from fedspectra.tables.table import Table
+
+
+def iter_account_parts(paths: Iterable[Path], options: TableOptions) -> Iterator[pl.DataFrame]:
+    """Yield bounded batches of accounts. Every file must have the features of the first."""
+    return _iter_frames(create_accounts_table(list_parts(tuple(paths)), options))
+
+
+def create_accounts_table(parts: Sequence[Part], options: TableOptions) -> Table:
+    """Return the table with the features of `options`, or else of the first part that has rows."""
+    table = Table(parts, ACCOUNT_ROLES, options)
+    if options.features is None and len(parts) > 1:
+        for part in parts:
+            # The error of an invalid part is reported when the table is read.
+            with suppress(InputError, StopIteration):
+                if len(frame := next(iter_chunks(part, table))().frame):
+                    features = tuple(frame.select(pl.col(pl.Float32)).columns)
+                    return Table(parts, ACCOUNT_ROLES, replace(options, features=features))
+    return table
+
+
+def iter_transfers(location: Location, options: TableOptions) -> Iterator[pl.DataFrame]:
+    """Yield the transfers at `location` in row order, in bounded batches (at least one).
+
+    Commit nothing before the iterator is exhausted: its last step checks that no file was
+    modified while it was read.
+    """
+    return _iter_frames(Table(list_parts(location), TRANSFER_ROLES, options))
+
+
+def read_accounts(path: Path, options: TableOptions) -> pl.DataFrame:
+    """Return the accounts of one file."""
+    return _concatenate_batches(iter_account_parts([path], options))
+
+
+def read_labels(path: Path, options: TableOptions) -> pl.DataFrame:
+    """Return the `account_id` and `label` columns of one file."""
+    return read_accounts(path, create_label_options(options))
+
+
+def create_label_options(options: TableOptions) -> TableOptions:
+    """Return the options under which a labels table is an accounts table without features."""
+    columns = {"label": "label"} | options.columns
+    return replace(options, columns=columns, features=())
+
+
+def read_tables(source: BankSource) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Return all accounts and all transfers of `source` in memory."""
+    accounts = _iter_frames(create_accounts_table(list_parts(source.accounts), source))
+    return (
+        _concatenate_batches(accounts),
+        _concatenate_batches(iter_transfers(source.transfers, source)),
+    )
+
+
+def convert_accounts(frame: pl.DataFrame, options: TableOptions) -> pl.DataFrame:
+    """Return the canonical form of an accounts frame, by the rules for a file."""
+    return _convert_frame(frame, ACCOUNT_ROLES, FileContext("accounts", options))
+
+
+def convert_transfers(frame: pl.DataFrame, options: TableOptions) -> pl.DataFrame:
+    """Return the canonical form of a transfers frame, by the rules for a file."""
+    return _convert_frame(frame, TRANSFER_ROLES, FileContext("transfers", options))
+
+
+def _convert_frame(frame: pl.DataFrame, roles: Sequence[str], context: FileContext) -> pl.DataFrame:
+    converter = Converter(Header(context.origin, frame.columns), roles, context.options)
+    return converter.convert_batch(frame[converter.columns], context)
+
+
+def _iter_frames(table: Table) -> Iterator[pl.DataFrame]:
+    streams, formats = [iter_chunks(part, table) for part in table.parts], SharedFormats()
+    with (
+        ThreadPoolExecutor(get_thread_count(), "reader") as pool,
+        ReadAhead(streams, pool) as chunks,
+    ):
+        for part in table.parts:
+            for chunk in chunks.iter_next_stream():
+                if len(chunk.frame):
+                    formats.add_file(part.name, chunk.formats)
+                yield chunk.frame
+            check_unchanged(part)
+
+
+def _concatenate_batches(batches: Iterable[pl.DataFrame]) -> pl.DataFrame:
+    frames = list(batches)
+    frames = [frame for frame in frames if frame.height] or frames[:1]
+    # Only id columns can differ in type, and String is the one type that holds every id.
+    names = [name for name, _ in {field for frame in frames for field in frame.schema.items()}]
+    mixed = pl.selectors.by_name({n for n in names if names.count(n) > 1}, require_all=False)
+    return pl.concat((frame.cast({mixed: pl.String}) for frame in frames), how="diagonal")

@@ -1,0 +1,44 @@
+"""Converts the columns that say how a transfer was routed: bank codes and the channel."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from fedspectra.protocol.bank_codes import normalize_bank_code
+from fedspectra.tables.source import CHANNELS
+from fedspectra.tables.text import clean_text, normalize_value
+
+_RAIL_NAMES = {
+    "instant": "instant inst sct_inst sepa_instant fps faster_payments rtp fednow pix upi imps npp",
+    "batch": "batch bulk ach sepa sct sdd bacs neft direct_debit cheque check",
+    "wire": "wire swift rtgs chaps fedwire chips target2 t2",
+    "card": "card credit_card debit_card pos atm",
+}
+_RAIL_CHANNELS = {name: channel for channel, text in _RAIL_NAMES.items() for name in text.split()}
+CHANNEL_TYPE = pl.Enum(CHANNELS)
+
+
+def convert_channels(values: pl.Series, channel_values: Mapping[str, str]) -> pl.Series:
+    """Return each of `values` as one of `CHANNELS`: "other" if it is empty or unknown."""
+    known = _RAIL_CHANNELS | {normalize_value(text): name for text, name in channel_values.items()}
+    text = values.cast(pl.String).fill_null("")
+    names = text.unique()
+    channels = [known.get(normalize_value(name), "other") for name in names]
+    return text.replace_strict(names, channels, return_dtype=CHANNEL_TYPE).cast(CHANNEL_TYPE)
+
+
+def encode_bank_codes(values: pl.Series) -> tuple[NDArray[np.uint32], list[str]]:
+    """Return an index for each of `values`, and the normalized codes ("" if empty) it indexes."""
+    text = values.cast(pl.String).fill_null("")
+    distinct = text.unique().sort()
+    indices = text.cast(pl.Enum(distinct)).to_physical().to_numpy()
+    return indices, [normalize_bank_code(code or "") for code in clean_text(distinct)]
+
+
+def qualify_ids(ids: pl.Series, banks: pl.Series) -> pl.Series:
+    """Return "BANK/ID" for `ids` that are unique only within their bank. A null stays null."""
+    indices, codes = encode_bank_codes(banks)
+    prefixes = pl.Series([f"{code}/" for code in codes], dtype=pl.String).gather(indices)
+    return (prefixes + ids.cast(pl.String)).alias(ids.name)

@@ -1,0 +1,137 @@
+"""Where a bank's tables are, and how to interpret them."""
+
+import codecs
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, get_args
+
+import msgspec
+
+from fedspectra.protocol.errors import ConfigurationError
+
+CHANNELS = ("other", "instant", "batch", "wire", "card")
+
+LABEL_ROLES = ("account_id", "label", "labelled_at")
+ACCOUNT_ROLES = (*LABEL_ROLES, "account_bank")
+BANK_ROLES = ("src_bank", "dst_bank")
+"""Read only if they are mapped, because a bank that has them sends control totals."""
+TRANSFER_ROLES = (
+    "src",
+    "dst",
+    "amount",
+    "timestamp",
+    "transfer_id",
+    "end_to_end_id",
+    *BANK_ROLES,
+    "channel",
+)
+TRANSFER_ID_ROLES = ("src", "dst", "transfer_id", "end_to_end_id")
+REQUIRED_ROLES = ("account_id", "src", "dst")
+
+Location = Path | tuple[Path, ...]
+"""A file, a directory of part files, or several of either."""
+DecimalSeparator = Literal[".", ","]
+DateOrder = Literal["day-first", "month-first", "year-first"]
+TimeUnit = Literal["s", "ms", "us", "ns", "serial-date", "step"]
+Quoting = Literal["doubled", "backslash", "none"]
+IdMatching = Literal["exact", "loose"]
+_CHOICES = {
+    "decimal_separator": DecimalSeparator,
+    "date_order": DateOrder,
+    "time_unit": TimeUnit,
+    "quoting": Quoting,
+    "id_matching": IdMatching,
+}
+
+
+class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Column names and text formats. Column names match without regard to case."""
+
+    columns: dict[str, str] = msgspec.field(default_factory=dict)
+    """Role to column name. The default is the role's own name; "" disables an optional role."""
+    features: tuple[str, ...] | None = None
+    """The model's feature names, in order. None selects every remaining account column."""
+    ignore: tuple[str, ...] = ()
+    """Account columns that are not features."""
+    categorical: tuple[str, ...] = ()
+    """Account columns to encode as categories although their values look like numbers."""
+    label_values: dict[str, int] = msgspec.field(default_factory=dict)
+    """Label text to class index, or to -1 for unlabelled."""
+    channel_values: dict[str, str] = msgspec.field(default_factory=dict)
+    """Text of the `channel` column to one of `CHANNELS`, in addition to the well-known names."""
+    encoding: str = "utf-8"
+    decimal_separator: DecimalSeparator | None = None
+    """Required only if the values do not determine it, like the next four."""
+    date_order: DateOrder | None = None
+    time_unit: TimeUnit | None = None
+    """The unit of numeric times."""
+    quoting: Quoting | None = None
+    """How a CSV file escapes a quote inside quotes, or "none" if quotes are ordinary text."""
+    id_matching: IdMatching | None = None
+    """Whether ids that differ only in case, punctuation or leading zeros are equal ("loose")."""
+    negative_amounts: bool = False
+    """Read negative amounts as they are, also if the rows look like a statement's."""
+    account_updates: bool = False
+    """A later row of an account replaces the earlier one, instead of being an error."""
+    settle_seconds: float = 2.0
+    """A CSV file has no end marker, so it is read only after it is unmodified for this long."""
+
+    def __post_init__(self) -> None:
+        for role, name in self.columns.items():
+            if role not in ACCOUNT_ROLES + TRANSFER_ROLES:
+                roles = ", ".join(ACCOUNT_ROLES + TRANSFER_ROLES)
+                raise ConfigurationError(f'Unknown column role "{role}". The roles are {roles}.')
+            if role in REQUIRED_ROLES and not name:
+                raise ConfigurationError(f'Column role "{role}" is required. Give it a name.')
+        if len({bool(self.columns.get(role)) for role in BANK_ROLES}) > 1:
+            raise ConfigurationError("Only one of src_bank and dst_bank is mapped. Map both.")
+        for text, channel in self.channel_values.items():
+            if channel not in CHANNELS:
+                raise ConfigurationError(
+                    f'channel_values maps "{text}" to "{channel}". Use {", ".join(CHANNELS)}.'
+                )
+        if self.columns.get("account_bank") and not self.columns.get("src_bank"):
+            raise ConfigurationError("account_bank is mapped. Map src_bank and dst_bank too.")
+        for name, choices in _CHOICES.items():
+            if (value := getattr(self, name)) not in (None, *get_args(choices)):
+                listed = " or ".join(f'"{choice}"' for choice in get_args(choices))
+                raise ConfigurationError(
+                    f'Invalid {name.replace("_", " ")} "{value}". Use {listed}.'
+                )
+        try:
+            codecs.lookup(self.encoding)
+        except LookupError:
+            raise ConfigurationError(
+                f'Unknown encoding "{self.encoding}". Use a name such as utf-8, utf-16 or cp1252.'
+            ) from None
+
+
+class BankSource(TableOptions, frozen=True, kw_only=True):
+    """One bank's two tables."""
+
+    accounts: Location
+    transfers: Location
+    labels: Location | None = None
+    """Labels that arrive later, as `account_id` and `label`. The last row of an account wins."""
+    is_final: bool = False
+    """The files will not be corrected: an invalid part is an error, and a table may shrink."""
+
+
+def encode_options(options: TableOptions) -> str:
+    """Return the JSON of `options`, without the fields of a subclass."""
+    values = {name: getattr(options, name) for name in TableOptions.__struct_fields__}
+    return msgspec.json.encode(values, order="deterministic").decode()
+
+
+def parse_column_options(options: Iterable[str]) -> dict[str, str]:
+    """Return `TableOptions.columns` for the command line's `ROLE=NAME` values."""
+    columns: dict[str, str] = {}
+    for option in options:
+        role, separator, name = option.partition("=")
+        if not separator:
+            raise ConfigurationError(f'--column "{option}" is not ROLE=NAME, such as src=Sender.')
+        if columns.setdefault(role, name) != name:
+            raise ConfigurationError(
+                f'--column maps {role} to both "{columns[role]}" and "{name}". Remove one.'
+            )
+    return columns
