@@ -21,7 +21,6 @@ import numpy as np
 import uvloop
 
 from benchmarks.replicas import create_replica_command, set_restored_header, write_blobs
-from fedspectra.client.operator import OperatorClient
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.config import read_genesis
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
@@ -30,6 +29,7 @@ from fedspectra.coordinator.pipeline.publication import (
     create_publication,
 )
 from fedspectra.coordinator.rounds.records import Head, Seal
+from fedspectra.operator import OperatorClient
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy

@@ -21,8 +21,8 @@ from benchmarks.coordinator.workload import (
     get_account_count,
     get_update_scale,
 )
-from fedspectra.client.operator import OperatorClient
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.operator import OperatorClient
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy

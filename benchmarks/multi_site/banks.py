@@ -10,8 +10,8 @@ import uvloop
 
 from benchmarks.multi_site.history import WallClockHistory
 from benchmarks.multi_site.synthetic import STRAGGLER_SLOWDOWN, STRAGGLER_STRIDE
-from fedspectra.client.operator import OperatorClient
 from fedspectra.kernels.threads import set_thread_count
+from fedspectra.operator import OperatorClient
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.simulation.cluster.worker import BankPlan, SimulatedClient

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedspectra.client.operator import OperatorClient
+from fedspectra.operator import OperatorClient
 from fedspectra.protocol.wire import VersionHeader, decode_reply
 
 

@@ -15,14 +15,14 @@ from fedspectra.client.prediction import fetch_model, score_accounts
 from fedspectra.graph.build import build_graph as build_canonical_graph
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture
+from fedspectra.operator.run_layout import RunLayout
+from fedspectra.operator.run_verification import verify_run
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.signature import compute_signature
-from fedspectra.simulation.results.layout import RunLayout
-from fedspectra.simulation.results.verification import verify_run
 from fedspectra.tables import BankSource, TableOptions, convert_accounts, convert_transfers
 from fedspectra.tables.pyg import extract_pyg_accounts, extract_pyg_transfers
 from fedspectra.weighting.verification import decode_manifest

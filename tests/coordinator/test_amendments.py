@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from fedspectra.cli.main import app
-from fedspectra.client.operator import OperatorClient
+from fedspectra.operator import OperatorClient
 from tests.coordinator.cluster import run_cluster
 
 BANKS = {"a": 70, "b": 30}

@@ -3,9 +3,9 @@ import socket
 
 import pytest
 
-from fedspectra.client.operator.certificates import renew_certificate
 from fedspectra.coordinator import listening
 from fedspectra.coordinator.consortium import allocate_local_addresses
+from fedspectra.operator.certificates import renew_certificate
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import ReplicaAddress
 from tests.coordinator.cluster import run_cluster

@@ -5,13 +5,13 @@ import shutil
 import msgspec
 import pytest
 
-from fedspectra.client.operator import OperatorClient
-from fedspectra.client.operator.reconciliation import check_scores, verify_reconciliation
-from fedspectra.client.operator.verification import verify_replica
 from fedspectra.client.participant import Participant
 from fedspectra.detection.reconciliation import records
 from fedspectra.detection.reconciliation.reconciler import Reconciler
 from fedspectra.detection.reconciliation.statistics import SLOT_SOURCE
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.reconciliation import check_scores, verify_reconciliation
+from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.wire import RejectedError

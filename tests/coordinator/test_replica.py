@@ -5,9 +5,9 @@ import shutil
 import numpy as np
 import pytest
 
-from fedspectra.client.operator import OperatorClient
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.storage import disk
+from fedspectra.operator import OperatorClient
 from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.model import ModelSpec

@@ -5,8 +5,6 @@ from base64 import b64encode
 
 import pytest
 
-from fedspectra.client.operator import OperatorClient
-from fedspectra.client.operator.backup import write_backup
 from fedspectra.coordinator.etcd import admission
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
@@ -14,6 +12,8 @@ from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.wal_segment import ENTRY_RECORD, Segment
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.revocations import read_revoked_keys
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.backup import write_backup
 from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
 from fedspectra.protocol.wire import RejectedError
 from tests.coordinator.cluster import run_cluster

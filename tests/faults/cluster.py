@@ -11,10 +11,10 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fedspectra.client.operator.reconciliation import verify_reconciliation
-from fedspectra.client.operator.verification import verify_replica
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.operator.reconciliation import verify_reconciliation
+from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy

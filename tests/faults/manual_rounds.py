@@ -6,8 +6,8 @@ import time
 
 import numpy as np
 
-from fedspectra.client.operator import OperatorClient
-from fedspectra.client.operator.certificates import enroll_bank, write_request
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.certificates import enroll_bank, write_request
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import encode_update
 from tests.faults.cluster import Cluster, ClusterSettings, create_policy

@@ -6,8 +6,8 @@ from datetime import timedelta
 
 import pytest
 
-from fedspectra.client.operator.certificates import renew_certificate
 from fedspectra.coordinator.consortium import allocate_local_addresses
+from fedspectra.operator.certificates import renew_certificate
 from fedspectra.pki import authority
 from fedspectra.pki.identity import get_peer_identity
 from fedspectra.pki.keys import CertificateError

@@ -15,7 +15,7 @@ def open_dashboard(
     """Serve the replicas' dashboard to a browser on this machine."""
     import asyncio
 
-    from fedspectra.client.operator.dashboard_proxy import serve_dashboard
+    from fedspectra.operator.dashboard_proxy import serve_dashboard
 
     async def serve_forever() -> None:
         async with serve_dashboard(kit, port) as url:

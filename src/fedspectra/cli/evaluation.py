@@ -69,7 +69,7 @@ def verify_versions(
 ) -> None:
     """Check the signature, hash chain, model digests, quorum and weights of every version."""
     if kit is None and "://" not in target:
-        from fedspectra.simulation.results.verification import verify_run
+        from fedspectra.operator.run_verification import verify_run
 
         verifier = verify_run(Path(target), from_version)
     elif kit is None:
@@ -77,8 +77,8 @@ def verify_versions(
     else:
         import asyncio
 
-        from fedspectra.client.operator.reconciliation import verify_reconciliation
-        from fedspectra.client.operator.verification import verify_replica
+        from fedspectra.operator.reconciliation import verify_reconciliation
+        from fedspectra.operator.verification import verify_replica
         from fedspectra.protocol.kit import read_kit
 
         verifier = asyncio.run(verify_replica(target, kit, from_version))

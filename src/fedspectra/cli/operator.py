@@ -12,7 +12,7 @@ import typer
 from fedspectra.protocol.errors import UnavailableError
 
 if TYPE_CHECKING:
-    from fedspectra.client.operator import OperatorClient
+    from fedspectra.operator import OperatorClient
 
 Result = TypeVar("Result")
 
@@ -29,7 +29,7 @@ def call_operator(
     kit_directory: Path, timeout: float, call: Callable[["OperatorClient"], Awaitable[Result]]
 ) -> Result:
     """Return the result of `call` on a new operator client."""
-    from fedspectra.client.operator import OperatorClient
+    from fedspectra.operator import OperatorClient
 
     async def run_call() -> Result:
         async with OperatorClient(kit_directory, timeout) as operator:
@@ -45,7 +45,7 @@ def request_certificate(
     ] = False,
 ) -> None:
     """Create a bank's private key and the certificate request to send to the operator."""
-    from fedspectra.client.operator.certificates import write_request
+    from fedspectra.operator.certificates import write_request
     from fedspectra.pki import layout
 
     key_digest = write_request(kit_directory, new_key=new_key)
@@ -70,7 +70,7 @@ def enroll_bank(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Sign a bank's certificate request and record its account count. Repeat to change it."""
-    from fedspectra.client.operator import certificates
+    from fedspectra.operator import certificates
 
     key_digest = call_operator(
         kit_directory,
@@ -109,7 +109,7 @@ def renew_certificates(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Extend certificates in place. A running process loads the new file by itself."""
-    from fedspectra.client.operator.certificates import renew_certificate
+    from fedspectra.operator.certificates import renew_certificate
 
     # All are renewed before the first request, which an expired certificate would make fail.
     for path in certificates:
@@ -135,7 +135,7 @@ def create_observer(
     output: Annotated[Path, typer.Option(help="New directory for the kit.")],
 ) -> None:
     """Create a read-only kit for the dashboard, the metrics, `status`, `incidents` and `verify`."""
-    from fedspectra.client.operator.certificates import create_observer_kit
+    from fedspectra.operator.certificates import create_observer_kit
 
     create_observer_kit(kit_directory, name, output)
     print(f"{output}: the read-only kit of {name}.")
@@ -167,7 +167,7 @@ def back_up_cluster(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Copy every version, the enrollments and the audit log from the running cluster."""
-    from fedspectra.client.operator.backup import write_backup
+    from fedspectra.operator.backup import write_backup
 
     backup = call_operator(kit_directory, timeout, lambda client: write_backup(client, directory))
     print(f"{directory} holds everything up to version {backup.version}.")

@@ -1,7 +1,7 @@
 import aiohttp
 import pytest
 
-from fedspectra.client.operator.dashboard_proxy import serve_dashboard
+from fedspectra.operator.dashboard_proxy import serve_dashboard
 from fedspectra.protocol.wire import RejectedError
 from tests.coordinator.cluster import run_cluster
 from tests.polling import wait_until

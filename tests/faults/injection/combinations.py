@@ -6,7 +6,7 @@ from random import Random
 
 import msgspec
 
-from fedspectra.client.operator import OperatorClient
+from fedspectra.operator import OperatorClient
 from fedspectra.protocol.policy import Policy
 from tests.faults import history
 from tests.faults.cluster import Cluster

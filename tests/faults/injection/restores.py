@@ -6,8 +6,8 @@ import re
 import time
 from random import Random
 
-from fedspectra.client.operator import OperatorClient
-from fedspectra.client.operator.backup import write_backup
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.backup import write_backup
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.injection.targets import OUTAGE_DURATION, kill_all

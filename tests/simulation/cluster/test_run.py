@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 from fedspectra import api
+from fedspectra.operator.run_verification import verify_run
 from fedspectra.simulation.dataset import write_dataset
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
-from fedspectra.simulation.results.verification import verify_run
 from tests.guides import read_code_blocks
 from tests.polling import is_running
 

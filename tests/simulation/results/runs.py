@@ -9,6 +9,7 @@ import polars as pl
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from fedspectra.graph.build import build_graph
+from fedspectra.operator.run_layout import RunLayout
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import WEIGHTING_RULES, Contribution, Manifest
@@ -19,7 +20,6 @@ from fedspectra.protocol.wire import SignedHeader, VersionHeader, format_update_
 from fedspectra.signature import compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
-from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.weighting import create_initial_state, weigh_round
 
 POLICY = Policy(model=ModelSpec(feature_names=("balance",)))

@@ -7,10 +7,10 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.operator.run_layout import RunLayout
+from fedspectra.operator.run_verification import verify_run
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.manifest import Manifest
-from fedspectra.simulation.results.layout import RunLayout
-from fedspectra.simulation.results.verification import verify_run
 from tests.simulation.results.runs import write_manifest
 
 HEAD = 4

@@ -13,12 +13,12 @@ from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.server import serve_replica
 from fedspectra.kernels.threads import get_thread_count
 from fedspectra.learning import create_initial_parameters
+from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.policy import Policy
 from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.simulation.cluster.processes import ProcessSpec
 from fedspectra.simulation.cluster.worker import BankPlan, run_banks
 from fedspectra.simulation.dataset import SnapshotFiles, count_banks
-from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
 from fedspectra.transport.proxy import exclude_loopback_from_proxy
 

@@ -7,12 +7,12 @@ from pathlib import Path
 import msgspec
 import polars as pl
 
-from fedspectra.client.operator import OperatorClient
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.run_layout import RunLayout
 from fedspectra.pki.layout import VERIFICATION_KEY
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from fedspectra.simulation.dataset import SnapshotFiles
-from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.system.files import write_atomically
 
 _DECISION_SCHEMA = {

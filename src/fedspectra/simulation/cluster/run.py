@@ -6,7 +6,8 @@ import shutil
 import time
 from pathlib import Path
 
-from fedspectra.client.operator import OperatorClient
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.errors import InputError, unwrap_exception_group
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.policy import Policy, RoundPolicy, WeightingPolicy
@@ -18,7 +19,6 @@ from fedspectra.simulation.cluster.recorder import RunRecorder
 from fedspectra.simulation.cluster.schema import infer_schema
 from fedspectra.simulation.dataset import list_banks
 from fedspectra.simulation.prepare import compile_kernels
-from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.simulation.settings import SimulationSettings
 from fedspectra.system.files import write_atomically
 from fedspectra.system.locks import try_lock_state

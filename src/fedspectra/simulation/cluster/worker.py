@@ -16,10 +16,10 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.prediction import score_accounts, write_scores
 from fedspectra.client.repairs import Repairer
 from fedspectra.kernels.threads import set_thread_count
+from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.simulation.cluster.feed import Feed
-from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.tables import BankSource
 
 _POLL_INTERVAL = 0.2

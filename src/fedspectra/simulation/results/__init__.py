@@ -1,1 +1,1 @@
-"""A simulation's output directory: its layout, verification, evaluation and report."""
+"""A simulation's evaluation and report."""

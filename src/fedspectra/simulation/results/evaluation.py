@@ -7,12 +7,12 @@ import numpy as np
 import polars as pl
 
 from fedspectra.learning.validation import compute_average_precision
+from fedspectra.operator.run_layout import RunLayout, read_run_table
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import list_banks, read_labels, read_snapshot_truth
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 from fedspectra.simulation.results.feature_baseline import predict_from_features
 from fedspectra.simulation.results.incidents import IncidentSummary, summarize_incidents
-from fedspectra.simulation.results.layout import RunLayout, read_run_table
 
 
 class BankOutcome(msgspec.Struct, frozen=True):

@@ -17,6 +17,7 @@ from fedspectra.coordinator.dashboard.views import (
     render_template,
 )
 from fedspectra.coordinator.incidents.log import find_changed_reports
+from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.manifest import Contributor, Manifest, summarize_validation
@@ -27,7 +28,6 @@ from fedspectra.simulation.results.evaluation_text import (
     format_figures,
     format_outcome,
 )
-from fedspectra.simulation.results.layout import RunLayout
 from fedspectra.weighting.verification import decode_manifest
 
 _SAMPLE_COUNT = 100

@@ -6,7 +6,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
-from fedspectra.client.operator.client import OperatorClient
+from fedspectra.operator.client import OperatorClient
 from fedspectra.pki import layout
 from fedspectra.pki.authority import (
     Authority,

@@ -3,8 +3,8 @@ import asyncio
 import msgspec
 import pytest
 
-from fedspectra.client.operator import OperatorClient
-from fedspectra.client.operator.certificates import enroll_bank, renew_certificate, write_request
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.certificates import enroll_bank, renew_certificate, write_request
 from fedspectra.pki.authority import read_certificate
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.errors import InputError

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.client.operator.client import OperatorClient
+from fedspectra.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import InputError

@@ -3,7 +3,7 @@
 import asyncio
 from pathlib import Path
 
-from fedspectra.client.operator.client import OperatorClient
+from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.errors import InputError, UnavailableError, VerificationError
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 from fedspectra.weighting.verification import ChainVerifier, decode_manifest

@@ -1,7 +1,7 @@
 import pytest
 
-from fedspectra.client.operator import OperatorClient
-from fedspectra.client.operator.verification import verify_replica
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.verification import verify_replica
 from fedspectra.pki.layout import VERIFICATION_KEY
 from fedspectra.pki.signing import create_signing_keys
 from fedspectra.protocol.errors import InputError, VerificationError
@@ -45,7 +45,7 @@ async def test_header_signed_with_another_key_is_reported(tmp_path):
 
 
 async def test_damaged_model_is_reported_with_its_version(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedspectra.client.operator.verification._REQUEST_TIMEOUT", 5)
+    monkeypatch.setattr("fedspectra.operator.verification._REQUEST_TIMEOUT", 5)
     async with run_cluster(tmp_path, BANKS, round_deadline=0) as cluster:
         manifest = await cluster.run_round(0, "large")
         await cluster.run_round(1, "large")

@@ -4,10 +4,10 @@ import math
 import tempfile
 from pathlib import Path
 
-from fedspectra.client.operator.client import OperatorClient
 from fedspectra.detection.reconciliation import records
 from fedspectra.detection.reconciliation.reconciler import Reconciler
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
+from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import Score
 from fedspectra.protocol.manifest import Contribution, Manifest

@@ -4,12 +4,12 @@ from pathlib import Path
 
 import polars as pl
 
+from fedspectra.operator.run_layout import RunLayout, read_run_table
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError, ProtocolError, VerificationError
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.wire import SignedHeader, VersionHeader, decode_message
-from fedspectra.simulation.results.layout import RunLayout, read_run_table
 from fedspectra.weighting.verification import ChainVerifier, decode_manifest
 
 _DECISION_COLUMNS = ("bank_id", "suspicion", "flagged", "diagnosis", "trust", "weight")
