@@ -38,7 +38,7 @@ def sample_resources(cluster: Cluster) -> dict[str, float]:
     sample: dict[str, float] = Counter()
     for replica in cluster.replicas:
         processes = {"replica": replica.list_processes()[0]}
-        for kind in ("etcd", "weighing"):
+        for kind in ("etcd", "weighting"):
             [processes[kind]] = replica.list_children(kind)
         for name, process in processes.items():
             sample[f"{name}_memory_mib"] += process.memory_info().rss / 2**20

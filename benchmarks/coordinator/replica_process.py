@@ -32,7 +32,7 @@ class RecordingReplica(Replica):
 
     async def _record_events(self) -> None:
         while len(children := psutil.Process().children()) < 2 or not self.is_caught_up:
-            await asyncio.sleep(0.05)  # Until both etcd and the weighing process run.
+            await asyncio.sleep(0.05)  # Until both etcd and the weighting process run.
         update_count = 0
         while True:
             await self.metadata.changed.wait()

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
-from fedspectra.coordinator.weighing.reconciliation import ReconciliationCache
+from fedspectra.coordinator.weighting.reconciliation import ReconciliationCache
 from fedspectra.graph.transfers import TransferPart, Transfers
 from fedspectra.protocol import totals
 from fedspectra.protocol.kit import Enrollment
@@ -22,7 +22,7 @@ FIRST_SLOT = 20_000 * 288 + 108
 
 
 def measure_coordinator(bank_count: int, round_count: int) -> dict:
-    """Run the weighing process's steps on healthy banks whose sizes differ by a factor of 40."""
+    """Run the weighting process's steps on healthy banks whose sizes differ by a factor of 40."""
     rng = np.random.default_rng(0)
     enrollments = {f"bank-{index:04}": Enrollment(1, "") for index in range(bank_count)}
     keys = totals.compute_member_keys(totals.list_members(enrollments))

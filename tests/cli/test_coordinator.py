@@ -32,7 +32,7 @@ def replica(tmp_path, address):
 
 
 async def wait_for_children(replica):
-    """Return etcd and the weighing process."""
+    """Return etcd and the weighting process."""
     parent = psutil.Process(replica.pid)
     await wait_until(lambda: len(parent.children()) == 2)
     return parent.children()

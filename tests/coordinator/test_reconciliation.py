@@ -118,7 +118,7 @@ async def test_bank_reads_its_own_disagreements_but_no_totals_or_pair_state(tmp_
         with pytest.raises(VerificationError, match=r"version 13: extra_rows .* of b00"):
             check_scores(reconciler, record, manifests[12])
 
-        monkeypatch.setattr("fedspectra.coordinator.storage.repair.RETAINED_VERSION_COUNT", 3)
+        monkeypatch.setattr("fedspectra.coordinator.storage.recovery.RETAINED_VERSION_COUNT", 3)
         await wait_until(
             lambda: (
                 {records.get_file_version(path.name) for path in disk.totals_directory.iterdir()}

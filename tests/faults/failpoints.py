@@ -24,7 +24,7 @@ ACCEPT_STEPS = {
 }
 COMMIT_STEPS = {
     "seal_round": _COORDINATOR + "storage.metadata:MetadataStore.seal_round",
-    "weigh_round": _COORDINATOR + "weighing.process:WeighingProcess.weigh_updates",
+    "weigh_round": _COORDINATOR + "weighting.process:WeightingProcess.weigh_updates",
     "merge_update": _COORDINATOR + "pipeline.aggregation:merge_update",
     "write_blob": _COORDINATOR + "storage.disk:DiskStore.write_blob",
     "replicate_version": _COORDINATOR + "storage.replication:ReplicatedStore.store_blobs",

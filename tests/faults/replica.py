@@ -35,7 +35,7 @@ class Replica(ControlledProcess):
         arguments = [*map(str, paths), json.dumps([proxy_ports, seeded_bug])]
         super().__init__("tests.faults.replica_process", arguments, directory / f"{name}.log")
 
-    def list_children(self, kind: Literal["etcd", "weighing"]) -> list[psutil.Process]:
+    def list_children(self, kind: Literal["etcd", "weighting"]) -> list[psutil.Process]:
         """Return the running child of that kind, if there is one."""
         children = []
         for child in self.list_processes()[1:]:

@@ -59,7 +59,7 @@ SEEDED_BUGS = {
         ("coordinator.pipeline.aggregation:split_into_blocks", merge_half_of_the_updates),
         ("coordinator.rounds.sealing:has_quorum", round_quorum_share),
         ("coordinator.pipeline.validation:check_graph_version", skip_graph_version_check),
-        ("coordinator.weighing.process:WeighingProcess.encode_weights", publish_skewed_weights),
+        ("coordinator.weighting.process:WeightingProcess.encode_weights", publish_skewed_weights),
     ]
 }
 """Name to the arguments of `replace_function`."""

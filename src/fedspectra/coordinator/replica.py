@@ -24,7 +24,7 @@ from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.peers import PeerFiles
-from fedspectra.coordinator.storage.repair import Repairer
+from fedspectra.coordinator.storage.recovery import Recovery
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
@@ -62,7 +62,7 @@ class Replica:
         self.acceptor = Acceptor(self.metadata, self.store, self.chain, self.load.is_disk_bound)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
-        self._repairer = Repairer(self.store, self.metadata, self.chain, self.health)
+        self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
     @property
@@ -99,12 +99,12 @@ class Replica:
                 await _retry_until_done("checking revocations", revocations.repeat_lost_revocations)
                 tasks.create_task(revocations.run())
                 tasks.create_task(self._follow_head())
-                await _retry_until_done("catching up", self._repairer.catch_up)
+                await _retry_until_done("catching up", self._recovery.catch_up)
                 self.is_caught_up = True
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
-                tasks.create_task(self._repairer.run())
+                tasks.create_task(self._recovery.run())
                 tasks.create_task(self.incidents.run())
                 raise VerificationError(await self._halt_reasons.get())
         finally:

@@ -30,7 +30,7 @@ from fedspectra.pki.role import Role
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=397)
-CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+CLOCK_SKEW_TOLERANCE = timedelta(days=1)
 
 
 @dataclass(frozen=True)
@@ -166,7 +166,7 @@ def _create_builder(
         .issuer_name(issuer)
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(now - CLOCK_SKEW_TOLERANCE)
         .not_valid_after(now + lifetime)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )

@@ -40,9 +40,11 @@ def fit_logistic(covariates: Signals, is_positive: Mask) -> Signals:
     weights = np.zeros(covariates.shape[1], np.float32)
     penalty = RIDGE * np.eye(len(weights), dtype=np.float32)
     for _ in range(NEWTON_STEP_COUNT):
-        chances = (1 + np.tanh(covariates @ weights / 2)) / 2
-        hessian = covariates.T * (chances * (1 - chances)) @ covariates + penalty
-        weights += np.linalg.solve(hessian, (is_positive - chances) @ covariates - RIDGE * weights)
+        probabilities = (1 + np.tanh(covariates @ weights / 2)) / 2
+        hessian = covariates.T * (probabilities * (1 - probabilities)) @ covariates + penalty
+        weights += np.linalg.solve(
+            hessian, (is_positive - probabilities) @ covariates - RIDGE * weights
+        )
     return weights
 
 

@@ -55,10 +55,12 @@ def _measure_classes(classes: NDArray[np.int64], is_active: Mask) -> float:
     if np.count_nonzero(is_active) < MIN_ACCOUNT_COUNT:
         return 0.0
     sizes = np.bincount(classes)
-    chances = (1 - is_active.mean()) ** sizes
-    excess = sizes @ ((np.bincount(classes, is_active) == 0) - chances)
-    excess -= CHANCE_DEVIATIONS * math.sqrt(np.square(sizes) @ (chances * (1 - chances)))
-    excess -= sizes.max() * min(chances.sum() / NEGLIGIBLE_CHANCE, 1)
+    probabilities = (1 - is_active.mean()) ** sizes
+    excess = sizes @ ((np.bincount(classes, is_active) == 0) - probabilities)
+    excess -= CHANCE_DEVIATIONS * math.sqrt(
+        np.square(sizes) @ (probabilities * (1 - probabilities))
+    )
+    excess -= sizes.max() * min(probabilities.sum() / NEGLIGIBLE_CHANCE, 1)
     return max(float(excess) / len(classes), 0.0)
 
 

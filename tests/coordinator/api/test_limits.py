@@ -11,8 +11,8 @@ def test_burst_allows_fewer_large_requests_and_lookups(
     monkeypatch, path, byte_count, expected_count
 ):
     monkeypatch.setattr(limits, "REQUEST_RATE", 0.0)
-    allowance, count = limits.RequestAllowance(), 0
-    while allowance.start_request(path):
-        allowance.finish_request(byte_count)
+    limiter, count = limits.RateLimiter(), 0
+    while limiter.start_request(path):
+        limiter.finish_request(byte_count)
         count += 1
     assert count == expected_count

@@ -2,8 +2,8 @@ import msgspec
 import pytest
 
 from fedspectra.coordinator.pipeline import driver
-from fedspectra.coordinator.weighing.messages import StartRound
-from fedspectra.coordinator.weighing.process import WeighingProcess
+from fedspectra.coordinator.weighting.messages import StartRound
+from fedspectra.coordinator.weighting.process import WeightingProcess
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
@@ -25,7 +25,7 @@ def get_weights(manifest):
     return {each.client_id: each.weight for each in manifest.contributors}
 
 
-async def test_round_commits_after_its_weighing_process_is_killed(tmp_path):
+async def test_round_commits_after_its_weighting_process_is_killed(tmp_path):
     async with run_cluster(tmp_path, {"a": 50, "b": 50}) as cluster:
         (await preload_update(cluster, "a")).process._process.kill()
         assert get_weights(await cluster.run_round(1, "b")) == {"a": 0.5, "b": 0.5}
@@ -55,14 +55,14 @@ async def test_segment_damaged_after_scoring_is_repaired_before_the_sum(tmp_path
         assert path.read_bytes() == content
 
 
-async def test_failure_of_the_weighing_process_names_its_cause(tmp_path):
+async def test_failure_of_the_weighting_process_names_its_cause(tmp_path):
     start = StartRound(
         parent_state=b"damaged",
         parent_version=0,
         policy=Policy(model=ModelSpec(feature_names=("x",))),
         revoked_clients=(),
     )
-    async with WeighingProcess(tmp_path, tmp_path) as process:
+    async with WeightingProcess(tmp_path, tmp_path) as process:
         with pytest.raises(UnavailableError, match="the detector state is damaged"):
             await process.start_round(start)
         await process.start_round(

@@ -2,7 +2,7 @@ import shutil
 
 import pytest
 
-from fedspectra.coordinator.storage import repair, replication
+from fedspectra.coordinator.storage import recovery, replication
 from tests.coordinator.cluster import run_cluster
 from tests.polling import wait_until
 
@@ -13,8 +13,8 @@ VERSION_COUNT = 7
 async def cluster(tmp_path, monkeypatch):
     """Replicas that all have more versions than fit in one batch, and do not scrub them."""
     monkeypatch.setattr(replication, "_MAX_HEADER_COUNT", 3)
-    monkeypatch.setattr(repair, "_CHECK_BATCH_SIZE", 3)
-    monkeypatch.setattr(repair, "_SCRUB_VERSION_COUNT", 0)
+    monkeypatch.setattr(recovery, "_CHECK_BATCH_SIZE", 3)
+    monkeypatch.setattr(recovery, "_SCRUB_VERSION_COUNT", 0)
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
         for version in range(VERSION_COUNT):
             await cluster.run_round(version, "a")
@@ -51,7 +51,7 @@ async def test_empty_replica_is_ready_only_with_every_version(cluster):
     assert has_every_blob(cluster, 2)
 
 
-async def test_restart_repairs_damaged_headers_and_models(cluster):
+async def test_restart_recovers_damaged_headers_and_models(cluster):
     await cluster.stop_replicas(2)
     damage_blob(cluster, 2, cluster.replicas[0].chain.find_header_digest(3))
     damage_blob(cluster, 2, (await cluster.replicas[0].read_header(1)).model_digest)

@@ -11,19 +11,19 @@ from tests.polling import wait_until
 LOSS_MESSAGE = "no replica has an intact copy"
 
 
-async def test_segment_that_expires_during_its_repair_is_not_reported_as_lost(tmp_path, caplog):
+async def test_segment_that_expires_during_its_recover_is_not_reported_as_lost(tmp_path, caplog):
     async with run_cluster(tmp_path, {"a": 1, "b": 1}, payload_retention=0) as cluster:
         await cluster.submit("a", 0)
         replica = cluster.replicas[0]
-        repair_segment = replica.store.repair_segment
+        recover_segment = replica.store.recover_segment
 
-        async def repair_after_the_commit(batch):
+        async def recover_after_the_commit(batch):
             await cluster.run_round(0, "b")
             await wait_until(lambda: not any(replica.store.disk.segment_directory.iterdir()))
-            await repair_segment(batch)
+            await recover_segment(batch)
 
-        replica.store.repair_segment = repair_after_the_commit
-        await replica._repairer.catch_up()
+        replica.store.recover_segment = recover_after_the_commit
+        await replica._recovery.catch_up()
         assert replica.state.version == 1
     assert LOSS_MESSAGE not in caplog.text
 
@@ -32,7 +32,7 @@ async def test_lost_segment_of_the_open_round_is_reported(tmp_path, caplog):
     async with run_cluster(tmp_path, {"a": 1, "b": 1}) as cluster:
         await cluster.submit("a", 0)
         cluster.replicas[0].store.disk.delete_segments(1)
-        await cluster.replicas[0]._repairer.catch_up()
+        await cluster.replicas[0]._recovery.catch_up()
     assert LOSS_MESSAGE in caplog.text
 
 

@@ -76,7 +76,7 @@ FAULT_GROUPS = {
         crashes.kill_all_replicas,
         crashes.restart_required_replicas,
         crashes.kill_etcd_member,
-        crashes.kill_weighing_processes,
+        crashes.kill_weighting_processes,
         *(
             (disks.start_outdated_majority, damage)
             for damage in ("rollback", "wipe+wipe", "rollback+wipe")

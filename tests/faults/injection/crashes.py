@@ -88,10 +88,10 @@ async def kill_etcd_member(cluster: Cluster, random: Random) -> None:
     await cluster.wait_for_commits()
 
 
-async def kill_weighing_processes(cluster: Cluster, random: Random) -> None:
+async def kill_weighting_processes(cluster: Cluster, random: Random) -> None:
     """Kill that of every replica, so that no commit is possible without a new one."""
     for replica in cluster.replicas:
-        for process in replica.list_children("weighing"):
+        for process in replica.list_children("weighting"):
             process.kill()
     await cluster.wait_for_commits(3)
 

@@ -16,7 +16,7 @@ from fedspectra.coordinator.api import (
     versions,
 )
 from fedspectra.coordinator.api.context import ApiContext, Handler, Route
-from fedspectra.coordinator.api.limits import RequestAllowance
+from fedspectra.coordinator.api.limits import RateLimiter
 from fedspectra.coordinator.api.progress import ProgressReporter
 from fedspectra.coordinator.api.steering import BankSteering
 from fedspectra.coordinator.dashboard import routes as dashboard
@@ -58,7 +58,7 @@ class Application:
         self._replica = replica
         self._revoked_observers: set[str] | None = None
         self._context = ApiContext(replica)
-        self._allowances: defaultdict[str, RequestAllowance] = defaultdict(RequestAllowance)
+        self._limiters: defaultdict[str, RateLimiter] = defaultdict(RateLimiter)
 
     async def handle_request(self, request: Request) -> Response:
         try:
@@ -78,8 +78,8 @@ class Application:
         return response
 
     async def _handle_limited(self, request: Request) -> Response:
-        allowance = self._allowances[request.identity.key_digest]
-        if not allowance.start_request(request.path):
+        limiter = self._limiters[request.identity.key_digest]
+        if not limiter.start_request(request.path):
             # The delay keeps a client that ignores the reply from spinning on its connection.
             await asyncio.sleep(_RATE_LIMIT_DELAY)
             raise RejectedError(
@@ -93,7 +93,7 @@ class Application:
             sent_bytes = response.content_length
             return response
         finally:
-            allowance.finish_request(request.content_length - request.unread_bytes + sent_bytes)
+            limiter.finish_request(request.content_length - request.unread_bytes + sent_bytes)
 
     async def _call_handler(self, request: Request) -> Response:
         replica, handler = self._replica, _find_handler(request)

@@ -15,7 +15,7 @@ _ROUND_PATHS = ("/v1/updates", "/v1/versions/next/")
 
 
 @dataclass(slots=True)
-class RequestAllowance:
+class RateLimiter:
     """A token bucket and a count of the requests in progress."""
 
     _tokens: float = REQUEST_BURST

@@ -22,14 +22,14 @@ from fedspectra.coordinator.storage.chain import LatestVersion
 from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.storage.totals import TotalsFiles
-from fedspectra.coordinator.weighing.messages import PendingUpdate, StartRound
-from fedspectra.coordinator.weighing.process import WeighingProcess
+from fedspectra.coordinator.weighting.messages import PendingUpdate, StartRound
+from fedspectra.coordinator.weighting.process import WeightingProcess
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, unwrap_exception_group
 
 logger = logging.getLogger(__name__)
 
-_REPAIR_CONCURRENCY = 12
+_RECOVERY_CONCURRENCY = 12
 
 
 class DamagedSegmentError(StorageError):
@@ -48,7 +48,7 @@ class Aggregator:
 
     def __init__(self, store: ReplicatedStore, get_current_round: Callable[[], int]) -> None:
         self._get_current_round = get_current_round
-        self.process = WeighingProcess(store.disk.segment_directory, store.disk.totals_directory)
+        self.process = WeightingProcess(store.disk.segment_directory, store.disk.totals_directory)
         self._store = store
         self._started_round: _RoundKey | None = None
         self._added_count = 0
@@ -67,7 +67,7 @@ class Aggregator:
         optimizer_state = await self._store.read_blob(digest) if digest else None
         async with self._lock:
             await self._add_updates(state, parent, seal.revoked_clients)
-            # The next attempt starts over, and so finds and repairs any damage that this one meets.
+            # The next attempt starts over, and so finds and replaces any file that is damaged now.
             self._started_round = None
             coefficients = await self.process.weigh_updates(seal)
             with unwrap_exception_group():
@@ -115,7 +115,7 @@ class Aggregator:
             for batch, stored in itertools.islice(state.updates.values(), self._added_count, None)
         ]
         if updates and (damaged_segments := await self.process.add_updates(updates)):
-            await self._repair_segments(state, damaged_segments)
+            await self._recover_segments(state, damaged_segments)
             if damaged_segments := await self.process.add_updates(updates):
                 raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
         self._added_count += len(updates)
@@ -132,13 +132,13 @@ class Aggregator:
             else:
                 await self.process.load_pair_state(record_names)
 
-    async def _repair_segments(self, state: RoundState, segments: set[str]) -> None:
+    async def _recover_segments(self, state: RoundState, segments: set[str]) -> None:
         batches = [batch for batch in state.batches if batch.segment in segments]
-        for start in range(0, len(batches), _REPAIR_CONCURRENCY):
+        for start in range(0, len(batches), _RECOVERY_CONCURRENCY):
             if self._get_current_round() != state.round:
                 raise UnavailableError(f"another replica has committed round {state.round}")
-            group = batches[start : start + _REPAIR_CONCURRENCY]
-            await asyncio.gather(*map(self._store.repair_segment, group))
+            group = batches[start : start + _RECOVERY_CONCURRENCY]
+            await asyncio.gather(*map(self._store.recover_segment, group))
 
     def _compute_model(
         self,

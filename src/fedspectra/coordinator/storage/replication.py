@@ -1,4 +1,4 @@
-"""Blobs and segments across the replicas: majority writes, and reads that repair."""
+"""Blobs and segments across the replicas: majority writes, and reads that recover."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,7 @@ from fedspectra.protocol.wire import VersionHeader, decode_message
 
 _MAX_HEADER_COUNT = 1000
 _TYPICAL_BLOB_BYTES = 2 << 20
-_CONCURRENT_SEGMENT_REPAIRS = 6
+_CONCURRENT_SEGMENT_RECOVERIES = 6
 
 
 class ReplicatedStore:
@@ -27,13 +27,13 @@ class ReplicatedStore:
     def __init__(self, disk: DiskStore, peers: PeerFiles) -> None:
         self.disk = disk
         self.peers = peers
-        self._repair_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._segment_repairs = asyncio.Semaphore(_CONCURRENT_SEGMENT_REPAIRS)
+        self._recovery_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._segment_recoveries = asyncio.Semaphore(_CONCURRENT_SEGMENT_RECOVERIES)
 
     async def store_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Make a segment durable on this replica and on just enough peers for a majority.
 
-        The first peer is the aggregator, which needs every segment. Background repair adds the
+        The first peer is the aggregator, which needs every segment. Background recover adds the
         other copies only if the round lasts, which saves a third of the traffic in quick rounds.
         """
         await asyncio.gather(
@@ -67,7 +67,7 @@ class ReplicatedStore:
         )
 
     async def read_totals_file(self, name: str) -> bytes:
-        """Return a private file. If the local copy is missing or damaged, repair it first."""
+        """Return a private file. If the local copy is missing or damaged, recover it first."""
         return await self._read_file(
             f"/peer/totals/{name}",
             partial(read_totals_file, self.disk.totals_directory, name),
@@ -89,14 +89,14 @@ class ReplicatedStore:
         )
         return content.split(b"\n")
 
-    async def repair_segment(self, batch: Batch) -> None:
+    async def recover_segment(self, batch: Batch) -> None:
         """Ensure that this replica has an intact copy of the segment of `batch`."""
 
         def read_copy() -> bytes | None:
             content = self.disk.read_segment(batch.segment)
             return content if content and is_intact_segment(batch, content) else None
 
-        async with self._segment_repairs:
+        async with self._segment_recoveries:
             await self._read_file(
                 f"/peer/segments/{batch.segment}",
                 read_copy,
@@ -129,7 +129,7 @@ class ReplicatedStore:
         with contextlib.suppress(StorageError):
             if (content := await asyncio.to_thread(read_copy)) is not None:
                 return content
-        async with self._repair_locks.setdefault(path, asyncio.Lock()):
+        async with self._recovery_locks.setdefault(path, asyncio.Lock()):
             await self.peers.wait_for_file(path)
             read_error = None
             try:

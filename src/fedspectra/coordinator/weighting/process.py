@@ -1,4 +1,4 @@
-"""The replica's end of the weighing process."""
+"""The replica's end of the weighting process."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,7 @@ from typing import Self, TypeVar
 import msgspec
 
 from fedspectra.coordinator.rounds.records import Seal
-from fedspectra.coordinator.weighing import messages
+from fedspectra.coordinator.weighting import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import Enrollment
@@ -30,7 +30,7 @@ _MALLOC_SETTINGS = {
 ones take a quarter of the weighting's time."""
 
 
-class WeighingProcess:
+class WeightingProcess:
     """A child process that serves one request at a time, and is replaced after any failure."""
 
     def __init__(self, segment_directory: Path, totals_directory: Path) -> None:
@@ -87,7 +87,7 @@ class WeighingProcess:
                 content = await process.stdout.readexactly(*messages.LENGTH_PREFIX.unpack(prefix))
         except (EOFError, OSError) as error:
             cause = await self._stop_process() or repr(error)
-            raise UnavailableError(f"the weighing process failed: {cause}") from error
+            raise UnavailableError(f"the weighting process failed: {cause}") from error
         except asyncio.CancelledError:
             await self._stop_process()  # The next request would get this one's reply.
             raise

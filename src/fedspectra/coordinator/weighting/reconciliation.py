@@ -1,4 +1,4 @@
-"""The weighing process's copy of the pair state."""
+"""The weighting process's copy of the pair state."""
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path

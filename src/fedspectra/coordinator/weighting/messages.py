@@ -1,4 +1,4 @@
-"""What a replica and its weighing process send each other: MessagePack, after its length."""
+"""What a replica and its weighting process send each other: MessagePack, after its length."""
 
 import struct
 

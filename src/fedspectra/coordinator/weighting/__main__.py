@@ -1,4 +1,4 @@
-"""The weighing process: `python -m fedspectra.coordinator.weighing SEGMENTS TOTALS`.
+"""The weighting process: `python -m fedspectra.coordinator.weighting SEGMENTS TOTALS`.
 
 SEGMENTS and TOTALS are the directories that it reads.
 It answers each request on stdin with one reply on stdout, and exits when stdin ends. It writes no
@@ -15,8 +15,8 @@ import msgspec
 from fedspectra.coordinator.pipeline.publication import encode_contributors
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.storage.disk import SegmentReader
-from fedspectra.coordinator.weighing import messages
-from fedspectra.coordinator.weighing.reconciliation import ReconciliationCache
+from fedspectra.coordinator.weighting import messages
+from fedspectra.coordinator.weighting.reconciliation import ReconciliationCache
 from fedspectra.detection.appends import convert_report
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment

@@ -1,4 +1,4 @@
-"""Catching up after a start, background repair, and the deletion of expired files."""
+"""Catching up after a start, background recovery, and the deletion of expired files."""
 
 import asyncio
 import logging
@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 Item = TypeVar("Item")
 
-_REPAIR_INTERVAL = 0.5
+_RECOVERY_INTERVAL = 0.5
 _CONCURRENCY = 16
 _CHECK_BATCH_SIZE = 256
 _STARTUP_VERIFICATION_BYTES = 1 << 30
@@ -34,7 +34,7 @@ _SEGMENT_COPY_DELAY = 10.0
 _SEGMENT_CHECK_INTERVAL = 60.0
 
 
-class Repairer:
+class Recovery:
     """Brings every version, and the segments of a lasting round, to this replica's disk."""
 
     def __init__(
@@ -48,7 +48,7 @@ class Repairer:
         self._metadata = metadata
         self._chain = chain
         self._health = health
-        self._repaired_version_count = 0
+        self._recovered_version_count = 0
         self._verified_bytes = 0
         self._scrub_index = 0
         self._round = 0
@@ -59,27 +59,27 @@ class Repairer:
     async def catch_up(self) -> None:
         """Fetch everything that the state refers to. Raise if a peer that may have it is down."""
         state = self._metadata.view.state
-        await _repair_all(self._repair_segment, state.batches)
+        await _recover_all(self._recover_segment, state.batches)
         # A round that committed meanwhile may have lost its segments; its version replaces them.
         await self._metadata.write_barrier()
         await self._chain.wait_for_version(self._metadata.view.state.version)
-        await self._repair_new_versions()
+        await self._recover_new_versions()
 
     async def run(self) -> None:
-        """Repair and delete in the background, until cancelled."""
+        """Recover and delete in the background, until cancelled."""
         while True:
-            await asyncio.sleep(_REPAIR_INTERVAL)
-            # Deletion comes first because it frees the space that a repair may need.
+            await asyncio.sleep(_RECOVERY_INTERVAL)
+            # Deletion comes first because it frees the space that a recovery may need.
             for step in (
                 self._delete_expired_files,
-                self._repair_round_segments,
-                self._repair_new_versions,
+                self._recover_round_segments,
+                self._recover_new_versions,
                 self._scrub_versions,
             ):
                 try:
                     await step()
                 except (StorageError, UnavailableError) as error:
-                    logger.warning("background repair will be repeated: %s", error)
+                    logger.warning("background recovery will be repeated: %s", error)
 
     async def _delete_expired_files(self) -> None:
         latest = self._chain.latest
@@ -88,7 +88,7 @@ class Repairer:
         last_version = latest.header.version - RETAINED_VERSION_COUNT
         await asyncio.to_thread(self._store.disk.delete_totals_files, last_version)
 
-    async def _repair_round_segments(self) -> None:
+    async def _recover_round_segments(self) -> None:
         state, now = self._metadata.view.state, time.monotonic()
         if state.round != self._round:
             self._round, self._changed_at, self._segment_verified_at = state.round, now, {}
@@ -103,12 +103,12 @@ class Repairer:
                 for batch in state.batches
                 if self._segment_verified_at.get(batch.segment, oldest) <= oldest
             ]
-            await _repair_all(self._repair_segment, batches)
+            await _recover_all(self._recover_segment, batches)
 
-    async def _repair_segment(self, batch: Batch) -> None:
+    async def _recover_segment(self, batch: Batch) -> None:
         try:
             if batch in self._metadata.view.state.batches:
-                await self._store.repair_segment(batch)
+                await self._store.recover_segment(batch)
                 self._segment_verified_at[batch.segment] = time.monotonic()
         except BlobNotFoundError:
             # This view may be of a round that has committed, and whose segments have expired.
@@ -116,16 +116,16 @@ class Repairer:
             if batch in self._metadata.view.state.batches:
                 raise
 
-    async def _repair_new_versions(self) -> None:
-        versions = self._chain.versions[self._repaired_version_count :][::-1]
+    async def _recover_new_versions(self) -> None:
+        versions = self._chain.versions[self._recovered_version_count :][::-1]
         self._verified_bytes = 0
         incomplete_versions = []
         # One thread call per batch: per file, the switch to the thread costs more than the check.
         for start in range(0, len(versions), _CHECK_BATCH_SIZE):
             batch = versions[start : start + _CHECK_BATCH_SIZE]
             incomplete_versions += await asyncio.to_thread(self._find_incomplete_versions, batch)
-        await _repair_all(self._repair_version, incomplete_versions)
-        self._repaired_version_count += len(versions)
+        await _recover_all(self._recover_version, incomplete_versions)
+        self._recovered_version_count += len(versions)
 
     def _find_incomplete_versions(self, versions: Iterable[int]) -> list[int]:
         return [version for version in versions if not self._has_version(version)]
@@ -149,24 +149,24 @@ class Repairer:
         for _ in range(min(_SCRUB_VERSION_COUNT, len(self._chain.versions))):
             if self._verified_bytes < _SCRUB_BYTES:
                 self._scrub_index = (self._scrub_index + 1) % len(self._chain.versions)
-                await self._repair_version(self._chain.versions[self._scrub_index])
+                await self._recover_version(self._chain.versions[self._scrub_index])
 
-    async def _repair_version(self, version: int) -> None:
+    async def _recover_version(self, version: int) -> None:
         header = await self._chain.read_header(version)
         for digest in filter(None, (self._chain.find_header_digest(version), *header.blob_digests)):
             content = await self._store.read_blob(digest, must_store=True)
             self._verified_bytes += len(content)
 
 
-async def _repair_all(repair: Callable[[Item], Awaitable[None]], items: Iterable[Item]) -> None:
-    """Repair every item that can be repaired now, then raise the first failure."""
+async def _recover_all(recover: Callable[[Item], Awaitable[None]], items: Iterable[Item]) -> None:
+    """Recover every item that can be recovered now, then raise the first failure."""
     iterator = iter(items)
     failures: list[Exception] = []
 
-    async def repair_items() -> None:
+    async def recover_items() -> None:
         for item in iterator:
             try:
-                await repair(item)
+                await recover(item)
             except BlobNotFoundError as error:
                 # Waiting cannot bring it back, and the later versions do not depend on it.
                 logger.error("%s", error)
@@ -174,6 +174,6 @@ async def _repair_all(repair: Callable[[Item], Awaitable[None]], items: Iterable
                 failures.append(error)
                 return
 
-    await asyncio.gather(*(repair_items() for _ in range(_CONCURRENCY)))
+    await asyncio.gather(*(recover_items() for _ in range(_CONCURRENCY)))
     if failures:
         raise failures[0]
