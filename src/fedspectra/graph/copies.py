@@ -12,13 +12,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Int64Array
 from fedspectra.graph.row_keys import find_first_indices, hash_rows
 from fedspectra.graph.transfers import ALL_COLUMNS, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.threads import run_in_parallel
-
-Indices = NDArray[np.intp]
 
 _CHUNK_SENDER_COUNT = 1 << 11
 
@@ -54,7 +53,7 @@ def find_copies(graph: Graph, start: int, stop: int) -> Copies:
     """
     copies = Copies(np.empty(stop - start), np.empty(stop - start, np.bool_))
 
-    def compare_pairs(transfers: Transfers, positions: Indices, indices: Indices) -> None:
+    def compare_pairs(transfers: Transfers, positions: Int64Array, indices: Int64Array) -> None:
         for result, values in zip(copies, compare_rows(transfers), strict=True):
             result[indices] = values[positions]
 
@@ -66,7 +65,7 @@ def visit_pairs(
     graph: Graph,
     rows: NDArray[np.uint32],
     stop: int,
-    visit: Callable[[Transfers, Indices, Indices], None],
+    visit: Callable[[Transfers, Int64Array, Int64Array], None],
 ) -> None:
     """Call `visit(transfers, positions, indices)` in parallel for groups of the distinct `rows`.
 

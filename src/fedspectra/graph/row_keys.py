@@ -6,14 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, UInt32Array, UInt64Array
 from fedspectra.graph.transfers import ALL_COLUMNS, Column, Transfers
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.hashing import mix_bits
-
-Keys = NDArray[np.uint64]
-Mask = NDArray[np.bool_]
-Nodes = NDArray[np.uint32]
-Indices = NDArray[np.uint32]
 
 _ABSENT_COLUMNS: tuple[NDArray[Any], ...] = (
     np.empty(0, np.uint32),
@@ -22,7 +18,7 @@ _ABSENT_COLUMNS: tuple[NDArray[Any], ...] = (
 )
 
 
-def hash_rows(transfers: Transfers, columns: Sequence[Column]) -> Keys:
+def hash_rows(transfers: Transfers, columns: Sequence[Column]) -> UInt64Array:
     """Return a key of each row's directed pair and of those `columns` that `transfers` has."""
     bits = [
         absent
@@ -35,8 +31,12 @@ def hash_rows(transfers: Transfers, columns: Sequence[Column]) -> Keys:
 
 @compile_kernel
 def _hash_columns(
-    payers: Nodes, payees: Nodes, amounts: NDArray[np.uint32], timestamps: Keys, ids: Keys
-) -> Keys:
+    payers: UInt32Array,
+    payees: UInt32Array,
+    amounts: NDArray[np.uint32],
+    timestamps: UInt64Array,
+    ids: UInt64Array,
+) -> UInt64Array:
     keys = np.empty(len(payers), np.uint64)
     has_amounts, has_timestamps, has_ids = len(amounts) > 0, len(timestamps) > 0, len(ids) > 0
     for index in range(len(keys)):
@@ -66,7 +66,7 @@ def draw_uniform(rows: NDArray[np.uint32]) -> NDArray[np.float64]:
 
 
 @compile_kernel
-def find_first_indices(keys: Keys) -> Indices:
+def find_first_indices(keys: UInt64Array) -> UInt32Array:
     """Return, for each of `keys`, the index of its first occurrence.
 
     Probing a hash table mispredicts a branch for every other key. Here the first key of a slot
@@ -94,7 +94,7 @@ def find_first_indices(keys: Keys) -> Indices:
 
 
 @compile_kernel
-def find_repeated_values(keys: Keys, values: Keys) -> Mask:
+def find_repeated_values(keys: UInt64Array, values: UInt64Array) -> BoolArray:
     """Return whether each key occurs at an earlier index, first with the same nonzero value."""
     first_indices, is_repeated = find_first_indices(keys), np.empty(len(keys), np.bool_)
     for index in range(len(keys)):
@@ -104,7 +104,7 @@ def find_repeated_values(keys: Keys, values: Keys) -> Mask:
 
 
 @compile_kernel
-def find_unique_keys(keys: Keys) -> Mask:
+def find_unique_keys(keys: UInt64Array) -> BoolArray:
     """Return whether each key occurs exactly once."""
     first_indices, is_unique = find_first_indices(keys), np.empty(len(keys), np.bool_)
     for index in range(len(keys)):
@@ -112,7 +112,7 @@ def find_unique_keys(keys: Keys) -> Mask:
     return is_unique
 
 
-def match_keys(keys: Keys, candidates: Keys) -> NDArray[np.int32]:
+def match_keys(keys: UInt64Array, candidates: UInt64Array) -> NDArray[np.int32]:
     """Return the index of an equal candidate for each key, or -1.
 
     Each candidate is used once, and equal keys take equal candidates in order.
@@ -121,7 +121,7 @@ def match_keys(keys: Keys, candidates: Keys) -> NDArray[np.int32]:
 
 
 @compile_kernel
-def match_later_keys(keys: Keys, candidate_count: int) -> NDArray[np.int32]:
+def match_later_keys(keys: UInt64Array, candidate_count: int) -> NDArray[np.int32]:
     """Return `match_keys(keys[candidate_count:], keys[:candidate_count])`."""
     groups = find_first_indices(keys)
     # Linked lists of the unused candidates, by index plus 1. Entry 0 ends each list.

@@ -1,19 +1,17 @@
 """A linear layer that kernels can call, so that its inputs and outputs stay in the cache."""
 
 import numpy as np
-from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.arrays import Float32Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.simd import LANE_COUNT, load, maximum, multiply_add, store
 
 LINEAR, RELU = -np.inf, 0.0
 """Lower bounds of a layer's outputs."""
 
-Floats = NDArray[np.float32]
 
-
-def pack_layer(weight: Tensor, bias: Tensor | None) -> Floats:
+def pack_layer(weight: Tensor, bias: Tensor | None) -> Float32Array:
     """Return [output block, input + 1, lane] from an `nn.Linear`'s tensors. The bias is last."""
     output_size, input_size = weight.shape
     layer = np.zeros((output_size + -output_size % LANE_COUNT, input_size + 1), np.float32)
@@ -24,14 +22,18 @@ def pack_layer(weight: Tensor, bias: Tensor | None) -> Floats:
 
 
 @compile_kernel
-def allocate_outputs(layer: Floats, row_count: int) -> Floats:
+def allocate_outputs(layer: Float32Array, row_count: int) -> Float32Array:
     """Return storage for `apply_layer`, whose rows are padded to whole vectors."""
     return np.empty((row_count, len(layer) * LANE_COUNT), np.float32)
 
 
 @compile_kernel
 def apply_layer(
-    layer: Floats, inputs: Floats, row_count: int, lower_bound: float, outputs: Floats
+    layer: Float32Array,
+    inputs: Float32Array,
+    row_count: int,
+    lower_bound: float,
+    outputs: Float32Array,
 ) -> None:
     """Write `max(layer(inputs), lower_bound)` for the first `row_count` rows."""
     input_size = layer.shape[1] - 1

@@ -8,19 +8,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.label_evidence import get_evidence_size, write_edge_inputs
 from fedspectra.learning.inputs.node_inputs import BLOCK_SIZE, NodeTables, write_node_inputs
-from fedspectra.learning.inputs.sampling import (
-    FANOUT,
-    Nodes,
-    TransferSample,
-    merge_partners,
-    slice_sample,
-)
+from fedspectra.learning.inputs.sampling import FANOUT, TransferSample, merge_partners, slice_sample
 from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT
 from fedspectra.learning.network import EDGE_INPUT_GAIN, DefaultNetwork
 from fedspectra.learning.pooling import write_pooled_messages
@@ -30,16 +25,13 @@ _TARGET_BLOCK_SIZE = 48
 _ZERO: Any = np.int64(0)
 """A literal argument would make Numba compile the callee again."""
 
-Floats = NDArray[np.float32]
-Words = NDArray[np.uint32]
-
 
 class _Layers(NamedTuple):
-    encoder: Floats
-    projection: Floats
-    edge_encoder: Floats
-    update: Floats
-    classifier: Floats
+    encoder: Float32Array
+    projection: Float32Array
+    edge_encoder: Float32Array
+    update: Float32Array
+    classifier: Float32Array
     hidden_size: int
     message_size: int
 
@@ -58,7 +50,9 @@ class FusedStages:
             network.projection.out_features,
         )
 
-    def encode_nodes(self, builder: InputBuilder, nodes: Nodes) -> tuple[Words, Words]:
+    def encode_nodes(
+        self, builder: InputBuilder, nodes: UInt32Array
+    ) -> tuple[UInt32Array, UInt32Array]:
         """Return the records of the messages of `nodes`, and of their hidden states."""
         layers, tag_count = self._layers, get_evidence_size(builder.shape.class_count)
         sources = allocate_state_records(len(nodes), layers.message_size, tag_count)
@@ -68,8 +62,13 @@ class FusedStages:
         return sources, targets
 
     def classify_accounts(
-        self, builder: InputBuilder, nodes: Nodes, sources: Words, targets: Words, indices: Words
-    ) -> Floats:
+        self,
+        builder: InputBuilder,
+        nodes: UInt32Array,
+        sources: UInt32Array,
+        targets: UInt32Array,
+        indices: UInt32Array,
+    ) -> Float32Array:
         """Return the logits of `nodes`, whose own records are `targets[indices]`."""
         logits = allocate_outputs(self._layers.classifier, len(nodes))
         sample, rows = builder.sample_transfers(nodes), builder.tables.account_rows
@@ -81,11 +80,11 @@ class FusedStages:
 def _encode_nodes(
     layers: _Layers,
     tables: NodeTables,
-    nodes: Nodes,
+    nodes: UInt32Array,
     sample: TransferSample,
     tag_count: int,
-    sources: Words,
-    targets: Words,
+    sources: UInt32Array,
+    targets: UInt32Array,
 ) -> None:
     inputs = np.empty((BLOCK_SIZE, layers.encoder.shape[1] - 1), np.float32)
     label_sets, no_tags = np.empty((BLOCK_SIZE, tag_count), np.uint32), np.empty((0, 0), np.uint32)
@@ -105,12 +104,12 @@ def _encode_nodes(
 def _classify_accounts(
     layers: _Layers,
     account_rows: NDArray[np.int32],
-    nodes: Nodes,
+    nodes: UInt32Array,
     sample: TransferSample,
-    sources: Words,
-    targets: Words,
-    target_indices: Words,
-    logits: Floats,
+    sources: UInt32Array,
+    targets: UInt32Array,
+    target_indices: UInt32Array,
+    logits: Float32Array,
 ) -> None:
     hidden_size, size = layers.hidden_size, layers.message_size
     capacity, edge_input_size = 2 * FANOUT * _TARGET_BLOCK_SIZE, layers.edge_encoder.shape[1] - 1

@@ -11,6 +11,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
@@ -19,13 +20,13 @@ from fedspectra.learning.bank_labels import BankLabels, read_bank_labels
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.fused import FusedStages
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.sampling import FANOUT, Nodes
+from fedspectra.learning.inputs.sampling import FANOUT
 from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraph
 from fedspectra.learning.intercept import estimate_intercept
 from fedspectra.learning.labels import AccountRows, count_other_labels
 from fedspectra.learning.model import FederatedModel, instantiate_model
 from fedspectra.learning.network import DefaultNetwork, NetworkShape
-from fedspectra.learning.record_file import RecordFile, Words
+from fedspectra.learning.record_file import RecordFile
 from fedspectra.learning.stages import NetworkStages
 from fedspectra.protocol.errors import StorageError, TrainingError
 from fedspectra.protocol.model import ModelSpec
@@ -35,8 +36,6 @@ _CHUNK_VALUE_COUNT = 12_000_000
 """Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
 _SHARED_BATCH_COUNT = 16
 """Mini-batches that read the store together, which is one pass over it at worst."""
-
-Floats = NDArray[np.float32]
 
 
 def predict_accounts(
@@ -56,7 +55,9 @@ def predict_accounts(
     class_counts = labels.target_counts + labels.pending_counts
 
     @torch.inference_mode()
-    def classify_accounts(start: int, stop: int, subgraph: Subgraph, group: AccountRows) -> Floats:
+    def classify_accounts(
+        start: int, stop: int, subgraph: Subgraph, group: AccountRows
+    ) -> Float32Array:
         counts = count_other_labels(class_counts, labels.targets[group[start:stop]])
         logits = module(subgraph.select_accounts(np.arange(start, stop)), counts)
         return torch.softmax(logits, dim=1).numpy()
@@ -111,7 +112,7 @@ def predict_scores(
 
 def _compute_all_logits(
     module: FederatedModel, builder: InputBuilder, labels: BankLabels, directory: Path | None
-) -> Floats:
+) -> Float32Array:
     """Compute each hop once for all nodes. Only one table of a cache line per node is in memory."""
     graph, network, class_count = builder.graph, module.network, builder.shape.class_count
     general = NetworkStages(network)
@@ -123,10 +124,12 @@ def _compute_all_logits(
             file = stack.enter_context(TemporaryFile(dir=directory))
             return RecordFile(file, record_count, is_cached=is_cached)
 
-        def compute_states(stage: Callable[[Nodes], tuple[Words, Words]]) -> list[RecordFile]:
+        def compute_states(
+            stage: Callable[[UInt32Array], tuple[UInt32Array, UInt32Array]],
+        ) -> list[RecordFile]:
             files = [create_file(graph.node_count), create_file(graph.node_count)]
 
-            def write_states(nodes: Nodes) -> None:
+            def write_states(nodes: UInt32Array) -> None:
                 for file, records in zip(files, stage(nodes), strict=True):
                     file.write_records(int(nodes[0]), records)
 
@@ -153,7 +156,7 @@ def _compute_all_logits(
         )
         offsets = module.compute_offsets(torch.from_numpy(counts)).detach().numpy()
 
-        def write_logits(nodes: Nodes) -> None:
+        def write_logits(nodes: UInt32Array) -> None:
             rows = graph.account_rows[nodes]
             _scatter_logits(classify_accounts(nodes), rows, labels.targets, offsets, logits)
 
@@ -162,8 +165,10 @@ def _compute_all_logits(
 
 
 def _bind_states(
-    stage: Callable[[Nodes, Words, Words, Words], Any], sources: RecordFile, targets: RecordFile
-) -> Callable[[Nodes], Any]:
+    stage: Callable[[UInt32Array, UInt32Array, UInt32Array, UInt32Array], Any],
+    sources: RecordFile,
+    targets: RecordFile,
+) -> Callable[[UInt32Array], Any]:
     """Return `stage` as a function of ascending nodes. All of `sources` is loaded now."""
     table = sources.load_records()
     return lambda nodes: stage(
@@ -172,7 +177,7 @@ def _bind_states(
 
 
 def _visit_nodes(
-    step: str, visit: Callable[[Nodes], None], builder: InputBuilder, *, is_account_only: bool
+    step: str, visit: Callable[[UInt32Array], None], builder: InputBuilder, *, is_account_only: bool
 ) -> None:
     """Call `visit` in parallel for ascending, non-empty chunks of nodes."""
     graph = builder.graph
@@ -192,11 +197,11 @@ def _visit_nodes(
 
 @compile_kernel
 def _scatter_logits(
-    values: Floats,
+    values: Float32Array,
     rows: NDArray[np.int32],
     labels: NDArray[np.int16],
-    offsets: Floats,
-    logits: Floats,
+    offsets: Float32Array,
+    logits: Float32Array,
 ) -> None:
     """Write `values` to `logits[rows]`, plus the row of `offsets` for each label from -1."""
     for index, row in enumerate(rows):
@@ -205,7 +210,7 @@ def _scatter_logits(
 
 
 @compile_kernel
-def _convert_logits(start: int, stop: int, intercept: Floats, scores: Floats) -> None:
+def _convert_logits(start: int, stop: int, intercept: Float32Array, scores: Float32Array) -> None:
     """Replace logits by probabilities. PyTorch's softmax takes 50 ns per row of two."""
     for row in range(start, stop):
         largest, total = np.float32(-np.inf), np.float32(0)

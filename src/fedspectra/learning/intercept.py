@@ -8,6 +8,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import BankLabels
 from fedspectra.learning.labels import AccountRows, group_labelled_accounts
@@ -18,10 +19,8 @@ _MAX_STANDARD_ERROR_COUNT = 2.0
 _MAX_SAMPLE_SIZE = 1 << 18
 _NEWTON_STEP_COUNT = 12
 
-Floats = NDArray[np.float32]
 
-
-def estimate_intercept(graph: Graph, logits: Floats, labels: BankLabels) -> Floats:
+def estimate_intercept(graph: Graph, logits: Float32Array, labels: BankLabels) -> Float32Array:
     """Return the shift of each column of [account, class] `logits` that calibrates them.
 
     The model has memorized its training labels, so they would make the unlabelled accounts' scores
@@ -44,8 +43,8 @@ def estimate_intercept(graph: Graph, logits: Floats, labels: BankLabels) -> Floa
 
 
 def fit_intercept(
-    logits: Floats, rows: AccountRows, class_counts: NDArray[np.float64]
-) -> tuple[Floats, Floats]:
+    logits: Float32Array, rows: AccountRows, class_counts: NDArray[np.float64]
+) -> tuple[Float32Array, Float32Array]:
     """Return the most probable shift of each class and its standard error.
 
     The evidence is that the accounts `rows` of [account, class] `logits` have `class_counts`.

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import DIRECTIONS, FANOUT
 from fedspectra.learning.window import Window, estimate_window
@@ -33,7 +34,6 @@ before that. A static label has none and its account is active, so it describes 
 A label is listed while it is in the bank's tables.
 """
 
-Keys = NDArray[np.uint64]
 Times = NDArray[np.float64]
 
 
@@ -47,7 +47,7 @@ class LabelLog:
     label_delay: float = 1.0
     """The longest usual time from a fraud to its label, in the data's unit."""
 
-    def find_entries(self, keys: Keys) -> NDArray[Any]:
+    def find_entries(self, keys: UInt64Array) -> NDArray[Any]:
         """Return the entry of each of `keys`. A missing one has label 0 and time NaN."""
         found = np.zeros(len(keys), ENTRY_DTYPE)
         found["key"], found["time"] = keys, np.nan
@@ -103,7 +103,7 @@ def update_label_log(
     return LabelLog(entries, window, window.convert_days(label_delay_days))
 
 
-def find_account_rows(graph: Graph, keys: Keys) -> NDArray[np.int64]:
+def find_account_rows(graph: Graph, keys: UInt64Array) -> NDArray[np.int64]:
     """Return the account row of each node key, or -1 if `graph` has no such account."""
     rows = graph.find_nodes(keys).astype(np.int64)
     rows[rows >= 0] = graph.account_rows[rows[rows >= 0]]
@@ -119,7 +119,7 @@ def has_transfers(graph: Graph, rows: NDArray[np.int64]) -> NDArray[np.bool_]:
 
 def _read_fraud_labels(
     graph: Graph, class_count: int
-) -> tuple[Keys, NDArray[np.int16], NDArray[np.float64]]:
+) -> tuple[UInt64Array, NDArray[np.int16], NDArray[np.float64]]:
     """Return the ascending keys, the labels and the `labelled_at` or NaN of the fraud labels."""
     rows = np.flatnonzero(graph.labels > 0)
     keys, labels = graph.node_keys[graph.account_nodes[rows]], graph.labels[rows]

@@ -5,10 +5,10 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.sampling import Nodes
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, instantiate_model
 from fedspectra.learning.optimizer import Adam
 from fedspectra.protocol.model import ModelSpec
@@ -68,7 +68,7 @@ class LinkScorer:
         self._hidden = pack_layer(head.hidden.weight, head.hidden.bias)
         self._output = pack_layer(head.output.weight, head.output.bias)
 
-    def embed_nodes(self, nodes: Nodes) -> NDArray[np.float32]:
+    def embed_nodes(self, nodes: UInt32Array) -> NDArray[np.float32]:
         """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee.
 
         `payer . payee` is the log-odds that a transfer between two accounts is real.

@@ -7,11 +7,9 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.arrays import Float32Array, Int64Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_kernel
-
-Floats = NDArray[np.float32]
-Indices = NDArray[np.int64]
 
 
 def pool_messages(
@@ -51,12 +49,12 @@ def _convert_tensors(tensors: tuple[Tensor, ...]) -> list[NDArray[Any]]:
 
 @compile_kernel
 def write_pooled_messages(
-    sources: Floats,
-    source_indices: Indices,
-    edge_terms: Floats,
-    offsets: Indices,
+    sources: Float32Array,
+    source_indices: Int64Array,
+    edge_terms: Float32Array,
+    offsets: Int64Array,
     size: int,
-    pooled: Floats,
+    pooled: Float32Array,
 ) -> None:
     """Write each target's two sums and two maxima to the last `4 * size` columns of `pooled`."""
     for segment in range(len(offsets) - 1):
@@ -73,13 +71,13 @@ def write_pooled_messages(
 
 @compile_kernel
 def _distribute_gradients(
-    sources: Floats,
-    source_indices: Indices,
-    edge_terms: Floats,
-    offsets: Indices,
-    pooled: Floats,
-    pooled_gradient: Floats,
-) -> tuple[Floats, Floats]:
+    sources: Float32Array,
+    source_indices: Int64Array,
+    edge_terms: Float32Array,
+    offsets: Int64Array,
+    pooled: Float32Array,
+    pooled_gradient: Float32Array,
+) -> tuple[Float32Array, Float32Array]:
     source_gradient = np.zeros(sources.shape, np.float32)
     edge_gradient, size = np.empty(edge_terms.shape, np.float32), edge_terms.shape[1]
     for segment in range(len(offsets) - 1):

@@ -7,8 +7,8 @@ import threading
 from typing import BinaryIO
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.storage.mappings import map_file
 from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.threads import run_in_parallel
@@ -17,8 +17,6 @@ _WORD_SIZE = 4
 _MIN_RELEASED_BYTES = 1 << 30
 _RELEASE_INTERVAL_BYTES = 1 << 27
 """A release visits every cached page of its range."""
-
-Words = NDArray[np.uint32]
 
 
 class RecordFile:
@@ -36,7 +34,7 @@ class RecordFile:
         )
         self._file, self._lock, self._word_count = file, threading.Lock(), 0
 
-    def write_records(self, start: int, records: Words) -> None:
+    def write_records(self, start: int, records: UInt32Array) -> None:
         """Store contiguous `records` from index `start`."""
         self._word_count = records.shape[1]
         offset = self._get_offset(start)
@@ -47,13 +45,13 @@ class RecordFile:
         if offset % _RELEASE_INTERVAL_BYTES < records.nbytes:
             self._release_pages(0, start)
 
-    def read_records(self, start: int, stop: int) -> Words:
+    def read_records(self, start: int, stop: int) -> UInt32Array:
         """Return the records from index `start` to `stop`."""
         records = np.empty((stop - start, self._word_count), np.uint32)
         self._read_into(start, stop, records)
         return records
 
-    def load_records(self) -> Words:
+    def load_records(self) -> UInt32Array:
         """Return all records in anonymous memory. They must be whole cache lines."""
         records = allocate_records(self._record_count, self._word_count)
         run_in_parallel(
@@ -61,7 +59,7 @@ class RecordFile:
         )
         return records
 
-    def map_records(self) -> Words:
+    def map_records(self) -> UInt32Array:
         """Return all records as a view of the page cache."""
         mapping = map_file(
             self._descriptor, 0, self._get_offset(self._record_count), mmap.MAP_PRIVATE
@@ -71,7 +69,7 @@ class RecordFile:
     def _get_offset(self, index: int) -> int:
         return index * self._word_count * _WORD_SIZE
 
-    def _read_into(self, start: int, stop: int, records: Words) -> None:
+    def _read_into(self, start: int, stop: int, records: UInt32Array) -> None:
         if os.preadv(self._descriptor, [records.data], self._get_offset(start)) < records.nbytes:
             raise OSError(f"a temporary file of inference lacks records {start} to {stop}")
         self._release_pages(start, stop)

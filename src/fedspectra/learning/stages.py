@@ -9,14 +9,13 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.label_evidence import LabelSets, get_evidence_size
-from fedspectra.learning.inputs.sampling import Nodes, merge_partners
+from fedspectra.learning.inputs.sampling import merge_partners
 from fedspectra.learning.network import Network
 from fedspectra.learning.states import allocate_state_records, decode_states, encode_states
 from fedspectra.protocol.errors import ConfigurationError
-
-Words = NDArray[np.uint32]
 
 
 class NetworkStages:
@@ -27,7 +26,9 @@ class NetworkStages:
         self._widths: dict[int, int] = {}
         """The column count of the states that each hop reads."""
 
-    def encode_nodes(self, builder: InputBuilder, nodes: Nodes) -> tuple[Words, Words]:
+    def encode_nodes(
+        self, builder: InputBuilder, nodes: UInt32Array
+    ) -> tuple[UInt32Array, UInt32Array]:
         """Return the records that the first hop reads."""
         inputs, label_sets = builder.build_node_inputs(nodes)
         return self._encode_records(0, self._network.encode(torch.from_numpy(inputs)), label_sets)
@@ -36,18 +37,23 @@ class NetworkStages:
         self,
         hop: int,
         builder: InputBuilder,
-        nodes: Nodes,
-        sources: Words,
-        targets: Words,
-        indices: Words,
-    ) -> tuple[Words, Words]:
+        nodes: UInt32Array,
+        sources: UInt32Array,
+        targets: UInt32Array,
+        indices: UInt32Array,
+    ) -> tuple[UInt32Array, UInt32Array]:
         """Return the records that the hop after `hop` reads."""
         states = self._call_network(hop, builder, nodes, sources, targets, indices)
         label_sets = sources[nodes, : get_evidence_size(builder.shape.class_count)]
         return self._encode_records(hop + 1, states, label_sets)
 
     def classify_accounts(
-        self, builder: InputBuilder, nodes: Nodes, sources: Words, targets: Words, indices: Words
+        self,
+        builder: InputBuilder,
+        nodes: UInt32Array,
+        sources: UInt32Array,
+        targets: UInt32Array,
+        indices: UInt32Array,
     ) -> NDArray[np.float32]:
         """Return the logits of `nodes`, after the last hop."""
         hop = self._network.hop_count - 1
@@ -64,10 +70,10 @@ class NetworkStages:
         self,
         hop: int,
         builder: InputBuilder,
-        nodes: Nodes,
-        sources: Words,
-        targets: Words,
-        indices: Words,
+        nodes: UInt32Array,
+        sources: UInt32Array,
+        targets: UInt32Array,
+        indices: UInt32Array,
     ) -> Tensor:
         sample, width = builder.sample_transfers(nodes), self._widths[hop]
         edges, tag_count = merge_partners(sample), get_evidence_size(builder.shape.class_count)
@@ -82,7 +88,7 @@ class NetworkStages:
 
     def _encode_records(
         self, hop: int, states: Tensor, label_sets: LabelSets
-    ) -> tuple[Words, Words]:
+    ) -> tuple[UInt32Array, UInt32Array]:
         values = states.contiguous().numpy()
         self._widths[hop] = width = values.shape[1]
         return (
@@ -94,13 +100,15 @@ class NetworkStages:
         return min(self._network.source_size or width, width)
 
 
-def _encode_columns(states: NDArray[np.float32], width: int, tags: Words) -> Words:
+def _encode_columns(states: NDArray[np.float32], width: int, tags: UInt32Array) -> UInt32Array:
     records = allocate_state_records(len(states), width, tags.shape[1])
     encode_states(states, width, np.ascontiguousarray(tags), records)
     return records
 
 
-def _decode_records(records: Words, indices: Words, width: int, tag_count: int) -> Tensor:
+def _decode_records(
+    records: UInt32Array, indices: UInt32Array, width: int, tag_count: int
+) -> Tensor:
     states = np.empty((len(indices), width), np.float32)
     decode_states(records, indices, width, tag_count, states)
     return torch.from_numpy(states)

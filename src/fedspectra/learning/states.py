@@ -5,8 +5,8 @@ integers that a reader needs together with the vector.
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import PREFETCH_BURST, prefetch_burst
@@ -15,11 +15,8 @@ from fedspectra.kernels.simd import LANE_COUNT, Vector
 _WORD_SIZE = 4
 _LINE_WORD_COUNT = 16
 
-Floats = NDArray[np.float32]
-Words = NDArray[np.uint32]
 
-
-def allocate_state_records(count: int, width: int, tag_count: int) -> Words:
+def allocate_state_records(count: int, width: int, tag_count: int) -> UInt32Array:
     """Return storage for `encode_states`. Tagged records fill whole cache lines."""
     word_count = tag_count + 1 + -(-width // _WORD_SIZE)
     if tag_count:
@@ -40,7 +37,9 @@ def quantize_values(values: Vector, scale: np.float32) -> Vector:
 
 
 @compile_kernel
-def encode_states(states: Floats, width: int, tags: Words, records: Words) -> None:
+def encode_states(
+    states: Float32Array, width: int, tags: UInt32Array, records: UInt32Array
+) -> None:
     """Write a record of the leading `width` values of each row, within 0.4% of their largest."""
     tag_count = tags.shape[1]
     scales, codes = records.view(np.float32), records.view(np.int8)
@@ -61,7 +60,7 @@ def encode_states(states: Floats, width: int, tags: Words, records: Words) -> No
 
 @compile_kernel
 def decode_states(
-    records: Words, indices: Words, width: int, tag_count: int, states: Floats
+    records: UInt32Array, indices: UInt32Array, width: int, tag_count: int, states: Float32Array
 ) -> None:
     """Write the vectors of `records[indices]` to the leading `width` columns of `states`."""
     scales, codes = records.view(np.float32), records.view(np.int8)

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.graph.progress import ProgressLog
-from fedspectra.graph.row_keys import Keys
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.threads import run_in_parallel
 
@@ -26,7 +26,7 @@ class KeyedTable(NamedTuple):
     """`read_chunk(start, stop)` returns the keys and the columns of a range of the rows."""
 
     row_count: int
-    read_chunk: Callable[[int, int], tuple[Keys, Columns]]
+    read_chunk: Callable[[int, int], tuple[UInt64Array, Columns]]
 
 
 def visit_buckets(step: str, tables: Sequence[KeyedTable], visit: Callable[..., None]) -> None:
@@ -69,7 +69,7 @@ def visit_buckets(step: str, tables: Sequence[KeyedTable], visit: Callable[..., 
 
 @compile_kernel
 def _sort_by_bucket(
-    keys: Keys, bucket_count: int, first: int, size: int
+    keys: UInt64Array, bucket_count: int, first: int, size: int
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return offsets and, sorted stably, the indices of the keys in `size` buckets from `first`."""
     indices, buckets = np.empty(len(keys), np.uint32), np.empty(len(keys), np.uint32)

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.row_keys import Keys, Mask, Nodes
+from fedspectra.arrays import BoolArray, UInt32Array, UInt64Array
 from fedspectra.graph.transfers import Column, Direction
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
@@ -33,7 +33,9 @@ def find_defects(snapshot: Graph, rows: Rows) -> NDArray[np.uint8]:
     return np.asarray(is_foreign + 2 * is_out_of_order + 4 * is_misrouted, np.uint8)
 
 
-def _find_minority_codes(snapshot: Graph, nodes: Nodes, codes: NDArray[np.uint16]) -> Mask:
+def _find_minority_codes(
+    snapshot: Graph, nodes: UInt32Array, codes: NDArray[np.uint16]
+) -> BoolArray:
     """Return whether most sampled rows of each of `nodes` give it a code other than `codes`."""
     votes = np.zeros(len(nodes))
     for direction, column in _BANK_COLUMNS.items():
@@ -45,7 +47,7 @@ def _find_minority_codes(snapshot: Graph, nodes: Nodes, codes: NDArray[np.uint16
 
 
 @compile_kernel
-def _find_misordered_ids(ids: Keys, rows: Rows) -> Mask:
+def _find_misordered_ids(ids: UInt64Array, rows: Rows) -> BoolArray:
     """Return whether the id of each of `rows` is above most later ids, or below most earlier ones.
 
     Ids without any order give this result for real rows just as often, so it is then no evidence.

@@ -6,8 +6,9 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, UInt64Array
 from fedspectra.graph.index.selection import NO_FANOUT
-from fedspectra.graph.row_keys import Keys, Mask, hash_rows, match_keys
+from fedspectra.graph.row_keys import hash_rows, match_keys
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import gather_values
@@ -72,7 +73,7 @@ class History:
 
         def read_keys(
             graph: Graph, interval: Interval, start: int, stop: int
-        ) -> tuple[Keys, Columns]:
+        ) -> tuple[UInt64Array, Columns]:
             transfers = self.read_chunk(graph, start, stop)
             keys = self._hash_rows(graph, transfers)
             # Keeps a row of the overlap from matching one of another period, as a timestamp would.
@@ -129,7 +130,7 @@ class History:
         nodes = nodes[graph.out_degree[nodes] <= _SAMPLE_ROW_COUNT]
         return graph.read_transfers(np.sort(graph.sample_rows(nodes, "outgoing", NO_FANOUT, 0)[1]))
 
-    def _hash_rows(self, graph: Graph, transfers: Transfers) -> Keys:
+    def _hash_rows(self, graph: Graph, transfers: Transfers) -> UInt64Array:
         """Return the identity of `transfers` of either export."""
         if graph is not self.snapshot:
             nodes = self.snapshot_nodes.view(np.uint32)
@@ -138,7 +139,7 @@ class History:
         return hash_rows(transfers, self._columns)
 
 
-def find_removed_accounts(graph: Graph, other: Graph) -> Mask:
+def find_removed_accounts(graph: Graph, other: Graph) -> BoolArray:
     """Return whether each node of `graph` is an account there, but not in `other`."""
     nodes = other.find_nodes(gather_values(graph.node_keys, graph.account_nodes))
     is_kept = nodes >= 0

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.row_keys import Keys, Mask, find_unique_keys, match_keys
+from fedspectra.arrays import BoolArray, UInt64Array
+from fedspectra.graph.row_keys import find_unique_keys, match_keys
 from fedspectra.graph.transfers import Transfers
 from fedspectra.repair.rows import measure_time_range
 from fedspectra.signature.coverage import find_plausible_times
@@ -33,7 +34,7 @@ class Interval:
     stop: float = 0.0
     is_temporal: bool = False
 
-    def contains(self, transfers: Transfers) -> Mask:
+    def contains(self, transfers: Transfers) -> BoolArray:
         positions = transfers.timestamp if self.is_temporal else transfers.row
         assert positions is not None
         return (positions > self.start) & (positions < self.stop)
@@ -48,7 +49,7 @@ class Overlap:
 
 
 def find_overlap(
-    current: Transfers, current_keys: Keys, trusted: Transfers, trusted_keys: Keys
+    current: Transfers, current_keys: UInt64Array, trusted: Transfers, trusted_keys: UInt64Array
 ) -> Overlap:
     """Return the overlap of two samples of the same senders, given each row's identity."""
     time_ranges = measure_time_range(current), measure_time_range(trusted)
@@ -73,7 +74,7 @@ def find_overlap(
     return Overlap(interval, interval)
 
 
-def _find_first_matched_time(times: NDArray[np.float64], is_matched: Mask) -> float | None:
+def _find_first_matched_time(times: NDArray[np.float64], is_matched: BoolArray) -> float | None:
     """Return the time from which rows are matched. Placeholder dates do not move it."""
     order = np.argsort(times)
     order = order[find_plausible_times(times)[order]]
@@ -115,7 +116,7 @@ def _find_row_overlap(
     return Overlap()
 
 
-def _has_step(is_inside: Mask, is_matched: Mask) -> bool:
+def _has_step(is_inside: BoolArray, is_matched: BoolArray) -> bool:
     """Return whether there are rows outside the interval, and clearly fewer of them match."""
     if is_inside.mean() > 1 - _MIN_EXCLUDED_SHARE:
         return False

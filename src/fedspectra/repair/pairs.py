@@ -6,8 +6,9 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.graph.copies import compare_rows, visit_pairs
-from fedspectra.graph.row_keys import Keys, find_unique_keys, hash_rows
+from fedspectra.graph.row_keys import find_unique_keys, hash_rows
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.repair.buckets import Columns, KeyedTable, visit_buckets
@@ -56,7 +57,7 @@ class PairClassifier(NamedTuple):
         classes = np.empty(snapshot.row_count, np.uint8)
         names = ("row", "src", "dst", *snapshot.columns)
 
-        def read_chunk(start: int, stop: int) -> tuple[Keys, Columns]:
+        def read_chunk(start: int, stop: int) -> tuple[UInt64Array, Columns]:
             transfers = snapshot.slice_transfers(start, stop)
             return hash_rows(transfers, ()), [getattr(transfers, name) for name in names]
 

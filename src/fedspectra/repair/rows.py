@@ -6,7 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from fedspectra.graph.row_keys import Mask
+from fedspectra.arrays import BoolArray
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import concatenate_words
@@ -24,7 +24,7 @@ _TAIL_SHARE = 0.001
 _MEDIAN_RADIUS = 4
 
 
-def select_rows(row_count: int, create_mask: Callable[[slice], Mask]) -> Rows:
+def select_rows(row_count: int, create_mask: Callable[[slice], BoolArray]) -> Rows:
     """Return the rows for which `create_mask`, given a range of rows, is true."""
 
     def scan_chunk(start: int, stop: int) -> Rows:

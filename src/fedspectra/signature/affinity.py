@@ -6,11 +6,11 @@ A phantom row follows that null model, so a share p of phantoms multiplies each 
 
 import numpy as np
 
-from fedspectra.signature.grouping import Floats
+from fedspectra.arrays import Float64Array
 from fedspectra.signature.sampling import Sample, WeightedSample
 
 
-def score_structure(sample: WeightedSample) -> dict[str, Floats]:
+def score_structure(sample: WeightedSample) -> dict[str, Float64Array]:
     """Return a score per row for each statistic. NaN excludes a row."""
     graph, src, dst = sample.graph, sample.transfers.src, sample.transfers.dst
     multiplicity = sample.multiplicity
@@ -29,6 +29,6 @@ def score_structure(sample: WeightedSample) -> dict[str, Floats]:
     }
 
 
-def score_foreign_rows(sample: Sample) -> Floats:
+def score_foreign_rows(sample: Sample) -> Float64Array:
     """Score the rows without an own endpoint, which a wrong join makes of two cross-bank rows."""
     return np.asarray(~sample.has_own_src & ~sample.has_own_dst, np.float64)

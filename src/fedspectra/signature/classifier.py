@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray
 from fedspectra.signature.features import Signals
-from fedspectra.signature.grouping import Mask
 
 VARIANCE_FLOOR = np.float32(0.01)
 NOISE_MULTIPLE = 1.5
@@ -14,7 +14,7 @@ RIDGE = np.float32(10)
 NEWTON_STEP_COUNT = 2
 
 
-def compute_energies(senders: Signals, receivers: Signals, is_training: Mask) -> Signals:
+def compute_energies(senders: Signals, receivers: Signals, is_training: BoolArray) -> Signals:
     """Return each pair's Dirichlet energy, less the null's, in the canonical embedding.
 
     That embedding makes the two ends of the training pairs as similar as linear maps can. Each
@@ -35,7 +35,7 @@ def compute_energies(senders: Signals, receivers: Signals, is_training: Mask) ->
     return np.asarray(np.clip((energies - null_energies) / 2, -MAX_ENERGY, MAX_ENERGY))
 
 
-def fit_logistic(covariates: Signals, is_positive: Mask) -> Signals:
+def fit_logistic(covariates: Signals, is_positive: BoolArray) -> Signals:
     """Return the weights of a ridge logistic regression."""
     weights = np.zeros(covariates.shape[1], np.float32)
     penalty = RIDGE * np.eye(len(weights), dtype=np.float32)
@@ -48,7 +48,7 @@ def fit_logistic(covariates: Signals, is_positive: Mask) -> Signals:
     return weights
 
 
-def _whiten_columns(values: Signals, is_training: Mask) -> Signals:
+def _whiten_columns(values: Signals, is_training: BoolArray) -> Signals:
     centered = values - values[is_training].mean(axis=0)
     training = centered[is_training]
     variances, axes = np.linalg.eigh(training.T @ training / len(training))

@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.graph.transfers import Transfers
 from fedspectra.protocol.signature import Signature
-from fedspectra.signature.grouping import Floats, Mask
 
 MIN_ID_DENSITY = 0.45
 """Sparser ids are not one bank's counter, and their gaps say nothing."""
@@ -19,7 +19,7 @@ FENCE_MULTIPLE = 5
 """A timestamp this many interquartile ranges outside the quartiles is a placeholder."""
 
 
-def find_plausible_times(timestamps: Floats) -> Mask:
+def find_plausible_times(timestamps: Float64Array) -> BoolArray:
     """Return which timestamps are present and are no placeholder, such as 0 or 9999-12-31."""
     distinct = np.unique(timestamps[np.isfinite(timestamps)])
     if len(distinct) == 0:
@@ -53,7 +53,7 @@ def _measure_id_gaps(transfers: Transfers, row_count: int) -> Signature:
     return {"id_gaps": max(-math.log(density), 0.0)} if density >= MIN_ID_DENSITY else {}
 
 
-def _measure_weekly_holes(times: Floats, resolution: float) -> float:
+def _measure_weekly_holes(times: Float64Array, resolution: float) -> float:
     """Return the share of rows missing from empty hours, judged by those hours of other weeks."""
     # The size of a time since 1970 shows whether it counts seconds, milliseconds or less.
     hour = HOUR * 1000 ** max(int(math.log10(max(times[0], 1)) - 8) // 3, 0)

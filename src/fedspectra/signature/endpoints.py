@@ -5,14 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.signature.features import AccountRows, SignalReader, Signals
 from fedspectra.signature.grouping import group_rows
 from fedspectra.signature.partners import sample_partners
-
-Words = NDArray[np.uint32]
 
 FANOUT = 8
 COMPONENT_COUNT = 12
@@ -21,7 +20,9 @@ NO_ROW = np.iinfo(np.uint32).max
 ACTIVITY_WIDTH = 7
 
 
-def describe_endpoints(graph: Graph, nodes: Words, rows: Words, direction: Direction) -> Signals:
+def describe_endpoints(
+    graph: Graph, nodes: UInt32Array, rows: UInt32Array, direction: Direction
+) -> Signals:
     """Describe `nodes` by their transfers in `direction`, each without its element of `rows`.
 
     The first `ACTIVITY_WIDTH` columns describe a node's degrees and kinds of partner. The others
@@ -76,10 +77,10 @@ def scale_amounts(amounts: NDArray[Any]) -> Signals:
 @compile_kernel
 def _summarize_partners(
     groups: NDArray[np.intp],
-    excluded_rows: Words,
+    excluded_rows: UInt32Array,
     offsets: NDArray[np.int64],
-    rows: Words,
-    partners: Words,
+    rows: UInt32Array,
+    partners: UInt32Array,
     account_rows: AccountRows,
     amounts: Signals,
 ) -> tuple[AccountRows, Signals]:

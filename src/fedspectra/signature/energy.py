@@ -6,14 +6,14 @@ twice the sum over edges of x[src] * x[dst]. A row's score is its term of that s
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.signature.features import SignalReader, Signals
-from fedspectra.signature.grouping import Floats, Mask
 from fedspectra.signature.sampling import WeightedSample
 
 PAIR_COUNT = 1 << 14
 
 
-def score_energy(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
+def score_energy(sample: WeightedSample, first_row: int) -> dict[str, Float64Array]:
     """Return a score per row, NaN outside `PAIR_COUNT` pairs. Rows from `first_row` go first."""
     graph, pairs, transfers = sample.graph, sample.pairs, sample.transfers
     chosen = sample.order_pairs(first_row)
@@ -31,7 +31,9 @@ def score_energy(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     return {"feature_affinity": by_pair[pairs.index]}
 
 
-def _correlate_signals(left: Signals, right: Signals, weights: Signals, is_odd: Mask) -> Signals:
+def _correlate_signals(
+    left: Signals, right: Signals, weights: Signals, is_odd: BoolArray
+) -> Signals:
     """Return each pair's centered product of `left` and `right`.
 
     Each feature is weighted by its mean product on the other half of the pairs. So noise drops

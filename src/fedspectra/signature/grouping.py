@@ -6,12 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Int64Array, UInt64Array
 from fedspectra.kernels.compilation import compile_kernel
-
-Floats = NDArray[np.float64]
-Indices = NDArray[np.intp]
-Mask = NDArray[np.bool_]
-Keys = NDArray[np.uint64]
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -20,18 +16,18 @@ _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 class Groups:
     """A partition of rows. Groups are numbered in the order of their keys."""
 
-    index: Indices
+    index: Int64Array
     """Each row's group."""
-    first_rows: Indices
+    first_rows: Int64Array
     """Each group's first row."""
-    sizes: Indices
+    sizes: Int64Array
 
-    def get_row_sizes(self) -> Indices:
+    def get_row_sizes(self) -> Int64Array:
         """Return the size of each row's group."""
         return self.sizes[self.index]
 
 
-def hash_columns(*columns: NDArray[Any]) -> Keys:
+def hash_columns(*columns: NDArray[Any]) -> UInt64Array:
     """Return a 64-bit hash of each row's bits. The order of `columns` matters."""
     keys = np.zeros(len(columns[0]), np.uint64)
     for column in columns:
@@ -41,7 +37,7 @@ def hash_columns(*columns: NDArray[Any]) -> Keys:
 
 
 @compile_kernel
-def _mix_keys(keys: Keys) -> None:
+def _mix_keys(keys: UInt64Array) -> None:
     for index in range(len(keys)):
         key = keys[index] * _MULTIPLIER
         key = (key ^ key >> np.uint64(29)) * _MULTIPLIER
@@ -56,7 +52,9 @@ def group_rows(keys: NDArray[Any]) -> Groups:
 
 
 @compile_kernel
-def _number_groups(keys: Keys, order: Indices) -> tuple[Indices, Indices, Indices]:
+def _number_groups(
+    keys: UInt64Array, order: Int64Array
+) -> tuple[Int64Array, Int64Array, Int64Array]:
     index, first_rows = np.empty(len(keys), np.intp), np.full(len(keys), len(keys), np.intp)
     sizes = np.zeros(len(keys), np.intp)
     count = 0
@@ -68,7 +66,7 @@ def _number_groups(keys: Keys, order: Indices) -> tuple[Indices, Indices, Indice
     return index, first_rows[:count], sizes[:count]
 
 
-def find_members(keys: NDArray[Any], candidates: NDArray[Any]) -> Mask:
+def find_members(keys: NDArray[Any], candidates: NDArray[Any]) -> BoolArray:
     """Return whether each of `keys` is among the ascending `candidates`."""
     if len(candidates) == 0:
         return np.zeros(len(keys), np.bool_)

@@ -8,11 +8,11 @@ import math
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
-from fedspectra.signature.grouping import Floats, Indices, Mask
 from fedspectra.signature.partners import sample_partners
 from fedspectra.signature.sampling import choose_nodes
 
@@ -50,7 +50,7 @@ def measure_labels(graph: Graph) -> Signature:
     }
 
 
-def _sample_rows(graph: Graph, is_member: Mask) -> Indices:
+def _sample_rows(graph: Graph, is_member: BoolArray) -> Int64Array:
     """Return the account rows of the `CLASS_SAMPLE_SIZE` members with the lowest keys."""
     share = 2 * CLASS_SAMPLE_SIZE / int(np.count_nonzero(is_member))
     if share < MAX_PROBED_SHARE:
@@ -61,7 +61,7 @@ def _sample_rows(graph: Graph, is_member: Mask) -> Indices:
     return rows[np.argsort(graph.node_keys[graph.account_nodes[rows]])[:CLASS_SAMPLE_SIZE]]
 
 
-def _describe_accounts(graph: Graph, rows: Indices, is_rare: Mask) -> Floats:
+def _describe_accounts(graph: Graph, rows: Int64Array, is_rare: BoolArray) -> Float64Array:
     """Return one row of standardized covariates for each of the account `rows`.
 
     `is_rare` marks the accounts of the smaller class, whose share among the partners is one.
@@ -79,7 +79,7 @@ def _describe_accounts(graph: Graph, rows: Indices, is_rare: Mask) -> Floats:
     return np.asarray((covariates - covariates.mean(axis=0)) / (covariates.std(axis=0) + 1e-6))
 
 
-def _measure_separation(covariates: Floats, is_rare: Mask) -> float:
+def _measure_separation(covariates: Float64Array, is_rare: BoolArray) -> float:
     """Return 2 AUROC - 1 of a cross-validated ridge regression: 0 by chance, 1 at best."""
     folds = np.arange(len(is_rare)) % FOLD_COUNT
     penalty = len(is_rare) * np.eye(covariates.shape[1])

@@ -9,6 +9,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.signature.classifier import compute_energies, fit_logistic
 from fedspectra.signature.endpoints import (
@@ -18,7 +19,7 @@ from fedspectra.signature.endpoints import (
     scale_amounts,
 )
 from fedspectra.signature.features import Signals
-from fedspectra.signature.grouping import Floats, Indices, Mask, find_members
+from fedspectra.signature.grouping import find_members
 from fedspectra.signature.partners import hash_transfers
 from fedspectra.signature.sampling import WeightedSample, choose_accounts, hash_pairs
 
@@ -32,7 +33,7 @@ TAIL_POWER = 6
 MIN_NOVEL_SHARE = 0.1
 
 
-def score_mixtures(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
+def score_mixtures(sample: WeightedSample, first_row: int) -> dict[str, Float64Array]:
     """Return a score per row, NaN outside a sample of pairs. Rows from `first_row` go first."""
     graph, pairs, transfers = sample.graph, sample.pairs, sample.transfers
     accounts = choose_accounts(graph, 2 * NULL_COUNT)
@@ -50,7 +51,9 @@ def score_mixtures(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
     return dict(zip(NAMES, by_pair.take(pairs.index, axis=1), strict=True))
 
 
-def _count_phantoms(sample: WeightedSample, real: Indices, accounts: NDArray[np.uint32]) -> Floats:
+def _count_phantoms(
+    sample: WeightedSample, real: Int64Array, accounts: NDArray[np.uint32]
+) -> Float64Array:
     """Return, per null model, how many phantoms each of the rows `real` counts as."""
     graph, transfers = sample.graph, sample.transfers
     is_odd = sample.split_rows(real)
@@ -78,7 +81,9 @@ def _count_phantoms(sample: WeightedSample, real: Indices, accounts: NDArray[np.
     return np.asarray((TAIL_POWER + 1) * (1 - ranks) ** TAIL_POWER / novel_shares)
 
 
-def _draw_null_rows(sample: WeightedSample, rng: np.random.Generator) -> tuple[Indices, Indices]:
+def _draw_null_rows(
+    sample: WeightedSample, rng: np.random.Generator
+) -> tuple[Int64Array, Int64Array]:
     """Return the rows that give each degree-preserving null row its sender and its receiver."""
     order = np.argsort(hash_transfers(sample.graph, sample.transfers), kind="stable")
     rows = np.empty_like(sample.pairs.first_rows)
@@ -92,7 +97,7 @@ def _draw_null_rows(sample: WeightedSample, rng: np.random.Generator) -> tuple[I
 
 
 def _describe_rows(
-    sample: WeightedSample, sending: Indices, receiving: Indices, accounts: NDArray[np.uint32]
+    sample: WeightedSample, sending: Int64Array, receiving: Int64Array, accounts: NDArray[np.uint32]
 ) -> tuple[Signals, Signals]:
     """Describe the senders of `sending` and the receivers of `receiving`, and then `accounts`."""
     graph, transfers = sample.graph, sample.transfers
@@ -117,7 +122,9 @@ def _describe_rows(
     return senders, receivers
 
 
-def _rank_rows(senders: Signals, receivers: Signals, sources: Indices, is_tested: Mask) -> Floats:
+def _rank_rows(
+    senders: Signals, receivers: Signals, sources: Int64Array, is_tested: BoolArray
+) -> Float64Array:
     """Return the share of each null model's tested rows that each tested real row outranks.
 
     `sources` is 0 for a real row, and otherwise the number of its null model.

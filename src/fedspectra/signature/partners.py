@@ -3,15 +3,16 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.transfers import Direction, Neighborhoods, Transfers
 from fedspectra.graph.version import Graph
-from fedspectra.signature.grouping import Keys, hash_columns
+from fedspectra.signature.grouping import hash_columns
 
 MAX_CANDIDATE_COUNT = 1 << 19
 
 
-def hash_transfers(graph: Graph, transfers: Transfers) -> Keys:
+def hash_transfers(graph: Graph, transfers: Transfers) -> UInt64Array:
     """Return a hash of each transfer's endpoints, amount and timestamp."""
     keys = [graph.node_keys.take(nodes) for nodes in (transfers.src, transfers.dst)]
     values = [column for column in (transfers.amount, transfers.timestamp) if column is not None]

@@ -5,13 +5,11 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array
 from fedspectra.graph.copies import compare_rows
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature.coverage import find_plausible_times
-from fedspectra.signature.grouping import (
-    Floats,
-    group_rows,
-)
+from fedspectra.signature.grouping import group_rows
 from fedspectra.signature.sampling import Sample
 
 COPY_WINDOWS = {"identical_rows": 0.0, "near_copies": 1 / 500, "far_copies": 1 / 20}
@@ -20,10 +18,10 @@ MAX_CHANCE = 0.25
 """Rows whose equal rows are so frequent that one follows within the window are not scored."""
 
 
-def score_redundancy(sample: Sample) -> dict[str, Floats]:
+def score_redundancy(sample: Sample) -> dict[str, Float64Array]:
     """Return a score per row for each statistic that the columns allow. NaN excludes a row."""
     transfers = sample.transfers
-    scores: dict[str, Floats] = {}
+    scores: dict[str, Float64Array] = {}
     copies = compare_rows(transfers)
     if transfers.transfer_key is not None:
         scores["repeated_ids"] = np.where(transfers.transfer_key == 0, np.nan, copies.is_repeated)
@@ -51,8 +49,8 @@ def measure_double_pairs(group_sizes: NDArray[np.intp]) -> Signature:
 
 
 def _score_delays(
-    delays: Floats, other_counts: NDArray[np.intp], timestamps: Floats
-) -> dict[str, Floats]:
+    delays: Float64Array, other_counts: NDArray[np.intp], timestamps: Float64Array
+) -> dict[str, Float64Array]:
     """Score the rows that follow an equal row sooner than the bank's own repeats do.
 
     Legitimate repeats are about as likely in one window of delay as in the next, so the second

@@ -10,19 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array, UInt64Array
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_concurrently, run_in_parallel
-from fedspectra.signature.grouping import (
-    Floats,
-    Groups,
-    Indices,
-    Keys,
-    Mask,
-    find_members,
-    group_rows,
-    hash_columns,
-)
+from fedspectra.signature.grouping import Groups, find_members, group_rows, hash_columns
 
 SAMPLE_ROW_COUNT = 1 << 17
 WEIGHT_CAP_MULTIPLE = 4
@@ -39,16 +31,16 @@ class Sample:
         self.transfers = transfers
 
     @cached_property
-    def has_own_src(self) -> Mask:
+    def has_own_src(self) -> BoolArray:
         """Whether each row's sender is one of the bank's accounts."""
         return self.graph.account_rows.take(self.transfers.src) >= 0
 
     @cached_property
-    def has_own_dst(self) -> Mask:
+    def has_own_dst(self) -> BoolArray:
         return self.graph.account_rows.take(self.transfers.dst) >= 0
 
     @cached_property
-    def pair_keys(self) -> Keys:
+    def pair_keys(self) -> UInt64Array:
         return hash_pairs(self.graph, self.transfers.src, self.transfers.dst)
 
     @cached_property
@@ -71,24 +63,24 @@ class Sample:
 class WeightedSample(Sample):
     """A sample without hubs, with a weight per row that keeps a payroll from dominating."""
 
-    def __init__(self, graph: Graph, senders: NDArray[Any], sender_weights: Floats) -> None:
+    def __init__(self, graph: Graph, senders: NDArray[Any], sender_weights: Float64Array) -> None:
         order = np.argsort(graph.node_keys[senders])
         outgoing = graph.gather_transfers(senders[order], "outgoing")
         super().__init__(graph, outgoing.transfers)
         self.offsets, self.sender_weights = outgoing.offsets, sender_weights[order]
         self.weights = np.repeat(self.sender_weights, np.diff(self.offsets))
         # Every statistic starts with the pairs, so they are grouped in the meantime.
-        self.reverse_keys: Keys = run_concurrently(
+        self.reverse_keys: UInt64Array = run_concurrently(
             lambda: _hash_reversed_pairs(graph, senders), lambda: self.pairs.index
         )[0]
 
     @cached_property
-    def is_reciprocated(self) -> Mask:
+    def is_reciprocated(self) -> BoolArray:
         """Whether the reverse of each row's pair exists."""
         distinct_keys = self.pair_keys[self.pairs.first_rows]
         return find_members(distinct_keys, self.reverse_keys)[self.pairs.index]
 
-    def split_rows(self, rows: Indices) -> Mask:
+    def split_rows(self, rows: Int64Array) -> BoolArray:
         """Return which of two independent halves each of `rows` is in, with its reverse pair."""
         keys, transfers = self.graph.node_keys, self.transfers
         return np.asarray((keys[transfers.src[rows]] ^ keys[transfers.dst[rows]]) % 2 == 1)
@@ -99,12 +91,12 @@ class WeightedSample(Sample):
         is_old[self.pairs.index[self.transfers.row >= first_row]] = False
         return np.argsort(is_old, kind="stable")
 
-    def sum_by_sender(self, values: Floats) -> Floats:
+    def sum_by_sender(self, values: Float64Array) -> Float64Array:
         """Return, for each row, the sum of `values` over its sender's rows."""
         return np.repeat(np.add.reduceat(values, self.offsets[:-1]), np.diff(self.offsets))
 
 
-def hash_pairs(graph: Graph, src: NDArray[Any], dst: NDArray[Any]) -> Keys:
+def hash_pairs(graph: Graph, src: NDArray[Any], dst: NDArray[Any]) -> UInt64Array:
     """Return a key per directed pair of nodes that is the same in every snapshot."""
     return hash_columns(graph.node_keys.take(src), graph.node_keys.take(dst))
 
@@ -148,7 +140,7 @@ def draw_sender_sample(graph: Graph, candidates: NDArray[np.uint32]) -> Weighted
     return _draw_senders(graph, senders, weights, SAMPLE_ROW_COUNT / max(row_count, 1))
 
 
-def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Floats]:
+def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Float64Array]:
     """Return the senders among `nodes`, and the weight of each one's rows."""
     mean_degree = graph.transfer_count / max(int(np.count_nonzero(graph.out_degree)), 1)
     degrees = graph.out_degree[nodes]
@@ -158,7 +150,7 @@ def _weigh_senders(graph: Graph, nodes: NDArray[Any]) -> tuple[NDArray[Any], Flo
 
 
 def _draw_senders(
-    graph: Graph, senders: NDArray[Any], weights: Floats, share: float
+    graph: Graph, senders: NDArray[Any], weights: Float64Array, share: float
 ) -> WeightedSample:
     """Keep every sender if `share` is at least 1, else each with probability `share * weight`."""
     if share >= 1:

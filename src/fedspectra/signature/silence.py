@@ -5,10 +5,10 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import ERROR_SUFFIX, MIN_ACCOUNT_COUNT, Signature
 from fedspectra.signature.features import SignalReader, Signals
-from fedspectra.signature.grouping import Mask
 from fedspectra.signature.sampling import choose_accounts
 from fedspectra.tables.keys import recover_codes
 
@@ -50,7 +50,7 @@ def measure_silence(graph: Graph) -> Signature:
     return scores | {"silent_ids": -math.log1p(-min(max(silent_shares), 0.99))}
 
 
-def _measure_classes(classes: NDArray[np.int64], is_active: Mask) -> float:
+def _measure_classes(classes: NDArray[np.int64], is_active: BoolArray) -> float:
     """Return a lower confidence bound on the share of accounts in wholly inactive `classes`."""
     if np.count_nonzero(is_active) < MIN_ACCOUNT_COUNT:
         return 0.0
@@ -66,7 +66,7 @@ def _measure_classes(classes: NDArray[np.int64], is_active: Mask) -> float:
 
 def _predict_active(
     degrees: NDArray[np.uint32], reverse_degrees: NDArray[np.uint32], signals: Signals
-) -> Mask:
+) -> BoolArray:
     """Return the accounts for which a regression on the other half predicts the most rows."""
     covariates = np.column_stack(
         [np.ones(len(degrees)), np.log(reverse_degrees), 1 / reverse_degrees, signals]

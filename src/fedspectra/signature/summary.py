@@ -8,6 +8,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.protocol.signature import (
@@ -19,7 +20,6 @@ from fedspectra.protocol.signature import (
 )
 from fedspectra.signature.affinity import score_structure
 from fedspectra.signature.energy import score_energy
-from fedspectra.signature.grouping import Floats, Mask
 from fedspectra.signature.mixture import score_mixtures
 from fedspectra.signature.redundancy import score_redundancy
 from fedspectra.signature.sampling import WeightedSample
@@ -35,7 +35,7 @@ AFFINITY_FLOOR = 0.005
 @dataclass(frozen=True)
 class _LogAffinity:
     value: float
-    influences: Floats
+    influences: Float64Array
     """Each sender's share in the error of `value`."""
     floor_error: float
 
@@ -45,7 +45,7 @@ def merge_concurrently(*functions: Callable[[], dict[str, T]]) -> dict[str, T]:
     return {name: value for part in run_concurrently(*functions) for name, value in part.items()}
 
 
-def score_rows(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
+def score_rows(sample: WeightedSample, first_row: int) -> dict[str, Float64Array]:
     """Return every per-row score. The costly ones prefer the rows from `first_row` on."""
     return merge_concurrently(
         lambda: score_mixtures(sample, first_row),
@@ -56,7 +56,7 @@ def score_rows(sample: WeightedSample, first_row: int) -> dict[str, Floats]:
 
 
 def summarize_rows(
-    sample: WeightedSample, row_scores: dict[str, Floats], is_included: Mask
+    sample: WeightedSample, row_scores: dict[str, Float64Array], is_included: BoolArray
 ) -> Signature:
     """Return the statistics of the included rows, and the standard error of each affinity."""
     scores: Signature = {"sampled_rows": int(np.count_nonzero(is_included))}
@@ -71,7 +71,9 @@ def summarize_rows(
     return scores
 
 
-def contrast_repeated_pairs(sample: WeightedSample, row_scores: dict[str, Floats]) -> Signature:
+def contrast_repeated_pairs(
+    sample: WeightedSample, row_scores: dict[str, Float64Array]
+) -> Signature:
     """Return each affinity of all rows over that of repeated pairs, as a logarithm."""
     scores: Signature = {}
     for name in row_scores.keys() & CONTRASTED_NAMES:
@@ -88,8 +90,8 @@ def contrast_repeated_pairs(sample: WeightedSample, row_scores: dict[str, Floats
 
 
 def _estimate_mean(
-    sample: WeightedSample, values: Floats, is_included: Mask
-) -> tuple[float, Floats] | None:
+    sample: WeightedSample, values: Float64Array, is_included: BoolArray
+) -> tuple[float, Float64Array] | None:
     """Return the weighted mean of the included, scored rows, and each sender's share in its error.
 
     Return None if those rows are too few.
@@ -105,8 +107,8 @@ def _estimate_mean(
 
 @compile_kernel
 def _sum_scored_rows(
-    offsets: NDArray[np.int64], weights: Floats, values: Floats, is_included: Mask
-) -> tuple[int, Floats, Floats]:
+    offsets: NDArray[np.int64], weights: Float64Array, values: Float64Array, is_included: BoolArray
+) -> tuple[int, Float64Array, Float64Array]:
     """Return the number of rows, and their weight and weighted sum per sender."""
     sender_weights, sums = np.empty(len(weights)), np.empty(len(weights))
     row_count = 0
@@ -122,7 +124,7 @@ def _sum_scored_rows(
 
 
 def _estimate_affinity(
-    sample: WeightedSample, values: Floats, is_included: Mask
+    sample: WeightedSample, values: Float64Array, is_included: BoolArray
 ) -> _LogAffinity | None:
     if (estimate := _estimate_mean(sample, values, is_included)) is None:
         return None

@@ -3,12 +3,9 @@
 from typing import NamedTuple, Self
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array, Int64Array
 from fedspectra.kernels.compilation import compile_kernel
-
-Indices = NDArray[np.int64]
-Weights = NDArray[np.float64]
 
 _MAX_SWEEP_COUNT = 15
 SIZE_TOLERANCE = 0.15
@@ -17,14 +14,16 @@ SIZE_TOLERANCE = 0.15
 class _WeightedGraph(NamedTuple):
     """An undirected graph as compressed rows; each edge is stored in both directions."""
 
-    offsets: Indices
-    src: Indices
-    dst: Indices
-    weights: Weights
-    degrees: Weights
+    offsets: Int64Array
+    src: Int64Array
+    dst: Int64Array
+    weights: Float64Array
+    degrees: Float64Array
 
     @classmethod
-    def create(cls, src: Indices, dst: Indices, weights: Weights, node_count: int) -> Self:
+    def create(
+        cls, src: Int64Array, dst: Int64Array, weights: Float64Array, node_count: int
+    ) -> Self:
         pairs, pair_indices = np.unique(src * node_count + dst, return_inverse=True)
         src, dst = np.divmod(pairs, node_count)
         weights = np.bincount(pair_indices, weights).astype(np.float64)
@@ -33,8 +32,12 @@ class _WeightedGraph(NamedTuple):
 
 
 def split_by_community(
-    src: Indices, dst: Indices, node_count: int, shares: Weights, rng: np.random.Generator
-) -> Indices:
+    src: Int64Array,
+    dst: Int64Array,
+    node_count: int,
+    shares: Float64Array,
+    rng: np.random.Generator,
+) -> Int64Array:
     """Return the part of each node. Part i has `shares[i]` of the nodes, within 15%.
 
     Nodes are sorted by their path in a Louvain hierarchy and the order is cut into the parts.
@@ -50,7 +53,7 @@ def split_by_community(
     return parts
 
 
-def _order_by_community(graph: _WeightedGraph, rng: np.random.Generator) -> Indices:
+def _order_by_community(graph: _WeightedGraph, rng: np.random.Generator) -> Int64Array:
     node_count = len(graph.degrees)
     keys = [rng.permutation(node_count)]
     assignment = np.arange(node_count)
@@ -71,14 +74,14 @@ def _order_by_community(graph: _WeightedGraph, rng: np.random.Generator) -> Indi
 
 @compile_kernel
 def _move_nodes(
-    offsets: Indices,
-    src: Indices,
-    dst: Indices,
-    weights: Weights,
-    degrees: Weights,
-    communities: Indices,
-    slack: Indices,
-    visit_order: Indices,
+    offsets: Int64Array,
+    src: Int64Array,
+    dst: Int64Array,
+    weights: Float64Array,
+    degrees: Float64Array,
+    communities: Int64Array,
+    slack: Int64Array,
+    visit_order: Int64Array,
 ) -> None:
     """Move each node to the adjacent community with the highest modularity gain, repeatedly.
 

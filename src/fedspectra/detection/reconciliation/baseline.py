@@ -6,8 +6,9 @@ with rejections and unexported products, is the pair's normal ratio.
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float32Array
 from fedspectra.detection.reconciliation import days
-from fedspectra.detection.reconciliation.state import Floats, Mask, PairState
+from fedspectra.detection.reconciliation.state import PairState
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 DECAY = 0.7
@@ -21,7 +22,7 @@ ROUTINE_QUANTILE = 0.07
 """An effect is routine if it is reached in this share of the half hours."""
 
 
-def learn_baseline(state: PairState, counts: Floats, is_new: Mask) -> None:
+def learn_baseline(state: PairState, counts: Float32Array, is_new: BoolArray) -> None:
     """Add `counts` [half hour, bank, direction, counterparty] for the pairs with an `is_new` bank.
 
     `counts` is NaN where unknown, and is overwritten.
@@ -60,7 +61,7 @@ def learn_baseline(state: PairState, counts: Floats, is_new: Mask) -> None:
     state.learned_slots[is_due] = state.current_slot
 
 
-def compute_factors(own_sums: Floats) -> Floats:
+def compute_factors(own_sums: Float32Array) -> Float32Array:
     """Return `f` [bank, direction, counterparty] such that `own * f = mirror / f` is normal.
 
     It is NaN for a pair without a baseline. A small pair is shrunk toward its two banks' ratios.
@@ -83,12 +84,12 @@ def compute_factors(own_sums: Floats) -> Floats:
     return np.where(is_usable, factors, np.float32("nan"))
 
 
-def swap_sides(values: Floats) -> Floats:
+def swap_sides(values: Float32Array) -> Float32Array:
     """Return `values` [bank, direction, counterparty] as the counterparty has them."""
     return values.T[:, ::-1]
 
 
-def _compute_structural_tolerances(state: PairState, had_baseline: Mask) -> Floats:
+def _compute_structural_tolerances(state: PairState, had_baseline: BoolArray) -> Float32Array:
     """Return by [bank, missing or extra] how far a healthy bank's daily effect can move its slots.
 
     A product that a bank does not export may be idle on the day that is learned, or on a later one.
@@ -100,12 +101,14 @@ def _compute_structural_tolerances(state: PairState, had_baseline: Mask) -> Floa
     return np.asarray(np.stack([np.maximum(fix, idle), -fix], axis=-1) - 0.01, np.float32).clip(0)
 
 
-def _select_pairs(is_selected: Mask) -> Mask:
+def _select_pairs(is_selected: BoolArray) -> BoolArray:
     """Return [bank, 1, counterparty]: whether either bank `is_selected`."""
     return is_selected[:, None, None] | is_selected
 
 
-def _measure_periods(counts: Floats, factors: Floats, is_typical: Mask) -> tuple[Floats, Floats]:
+def _measure_periods(
+    counts: Float32Array, factors: Float32Array, is_typical: BoolArray
+) -> tuple[Float32Array, Float32Array]:
     """Return the effect of each [half hour, bank, direction] less its median, and its error.
 
     Only the counterparties whose half hour `is_typical` are compared.
@@ -118,7 +121,7 @@ def _measure_periods(counts: Floats, factors: Floats, is_typical: Mask) -> tuple
             mirror[index, :, direction] = weights[:, 1 - direction] @ scaled[:, 1 - direction]
     sizes = (own + mirror) / 2 + 1
 
-    def compute_median(values: Floats) -> Floats:
+    def compute_median(values: Float32Array) -> Float32Array:
         weights = np.sqrt(np.minimum(own, mirror)) + 1e-6
         return np.asarray(np.quantile(values, 0.5, 0, weights=weights, method="inverted_cdf"))
 
@@ -127,7 +130,7 @@ def _measure_periods(counts: Floats, factors: Floats, is_typical: Mask) -> tuple
     return residuals, scales.clip(0.1, 1.4 + 0.02 * np.sqrt(sizes)) / np.sqrt(sizes)
 
 
-def _sum_typical_periods(counts: Floats, is_typical: Mask) -> Floats:
+def _sum_typical_periods(counts: Float32Array, is_typical: BoolArray) -> Float32Array:
     """Return a weighted sum of `counts` over the half hours that are typical at both banks."""
     # While many banks post batches, so do others whose batches are too small to be found.
     shares = (~is_typical).sum(axis=1) / max(np.count_nonzero(counts[::8].any(axis=(0, 2, 3))), 1)

@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.detection.reconciliation.state import Floats, Integers, PairState
+from fedspectra.arrays import Float32Array, Int64Array
+from fedspectra.detection.reconciliation.state import PairState
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.totals import HALF_HOUR_SECONDS, decode_counts
 
@@ -16,7 +17,7 @@ MIN_SHARED_SLOTS = 4
 
 
 def find_clock_offset(
-    state: PairState, bank: int, periods: Integers, encoded: NDArray[np.float16]
+    state: PairState, bank: int, periods: Int64Array, encoded: NDArray[np.float16]
 ) -> int | None:
     """Return the slots by which the clock of `bank` is ahead of the consortium's.
 
@@ -48,7 +49,7 @@ def find_clock_offset(
     return offset if fit >= CHANGING_DEVIATION else None
 
 
-def _correlate_signs(own: Floats, mirror: Floats) -> float:
+def _correlate_signs(own: Float32Array, mirror: Float32Array) -> float:
     """Return a z-score of the agreement on which counts are above their trend."""
     is_known = np.isfinite(own + mirror)
     signs = np.sqrt(np.where(is_known, [own, mirror], 0))

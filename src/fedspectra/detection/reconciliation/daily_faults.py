@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedspectra.arrays import Float32Array, Int64Array
 from fedspectra.detection.reconciliation.days import DailyEffects, get_shared_effect
-from fedspectra.detection.reconciliation.state import DAY_SPANS, Floats, Integers, PairState
+from fedspectra.detection.reconciliation.state import DAY_SPANS, PairState
 
 MIN_LIMIT = 0.02
 MAX_LIMIT = 0.3
@@ -27,7 +28,7 @@ class Limits(NamedTuple):
 
     shared: float
     """In both directions."""
-    one_sided: Floats
+    one_sided: Float32Array
     """In one direction, by span, before a factor for the span's length."""
     change: float
     """In both directions, from the bank's own normal."""
@@ -37,9 +38,9 @@ class DailyFault(NamedTuple):
     """The strongest disagreement in `DailyEffects`. A level of 1 is the largest healthy one."""
 
     level: float
-    effects: Floats
+    effects: Float32Array
     """[direction]"""
-    days: Integers
+    days: Int64Array
     """The days of its span, latest first."""
 
 
@@ -48,7 +49,7 @@ def compute_limits(state: PairState) -> Limits | None:
     if not (is_measured := np.isfinite(state.daily_variations)).any():
         return None
 
-    def compute_spread(values: Floats, axis: tuple[int, ...] = (0,)) -> Floats:
+    def compute_spread(values: Float32Array, axis: tuple[int, ...] = (0,)) -> Float32Array:
         magnitudes = np.abs(values[is_measured])
         return np.asarray(np.quantile(magnitudes, SPREAD_QUANTILE, axis, method="lower"))
 

@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedspectra.arrays import Float32Array, Int64Array
 from fedspectra.detection.reconciliation.effects import estimate_effects
-from fedspectra.detection.reconciliation.state import DAY_SPANS, NEVER, Floats, Integers, PairState
+from fedspectra.detection.reconciliation.state import DAY_SPANS, NEVER, PairState
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 PAIR_ERROR = 0.02
@@ -20,18 +21,20 @@ SWING_FACTOR = 3.0
 class DailyEffects(NamedTuple):
     """One bank's effects over each of `DAY_SPANS`. The arrays are [span, direction]."""
 
-    days: Integers
+    days: Int64Array
     """The days that enough counterparties have too, latest first."""
-    effects: Floats
-    margins: Floats
+    effects: Float32Array
+    margins: Float32Array
     """How far chance, the bank's time zone and its settlement delays can move an effect."""
     variation: float
     """How far the two directions move apart from day to day, which shows settlement delays."""
-    swings: Floats
+    swings: Float32Array
     """[direction]: the rows that the bank both lacks on some day and exceeds on another."""
 
 
-def measure_days(state: PairState, bank: int, days: Integers, own: Floats) -> DailyEffects | None:
+def measure_days(
+    state: PairState, bank: int, days: Int64Array, own: Float32Array
+) -> DailyEffects | None:
     """Compare `own` [day, direction, counterparty] of `bank` with the stored days of the others.
 
     Return None if they have no day in common.
@@ -66,6 +69,6 @@ def measure_days(state: PairState, bank: int, days: Integers, own: Floats) -> Da
     return DailyEffects(days, effects, margins, float(variation), swings)
 
 
-def get_shared_effect(effects: Floats) -> Floats:
+def get_shared_effect(effects: Float32Array) -> Float32Array:
     """Return the part that all of `effects` on the last axis have: 0 if their signs differ."""
     return np.asarray(np.maximum(effects.min(axis=-1), 0) + np.minimum(effects.max(axis=-1), 0))

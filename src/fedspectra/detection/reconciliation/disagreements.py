@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from fedspectra.arrays import Float32Array
 from fedspectra.detection.reconciliation import days, slots
-from fedspectra.detection.reconciliation.state import Floats, PairState
+from fedspectra.detection.reconciliation.state import PairState
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.totals import DIRECTIONS, HOUR_SECONDS, Disagreement
@@ -12,7 +13,7 @@ MIN_DEVIATION = 2.5
 MIN_EFFECT = 0.01
 
 
-def update_disagreements(state: PairState, factors: Floats) -> None:
+def update_disagreements(state: PairState, factors: Float32Array) -> None:
     """Extend `state.disagreements` of each flagged bank, and clear the rest."""
     state.disagreements[state.has_disagreements & ~state.is_flagged] = 0
     state.has_disagreements[:] = state.is_flagged
@@ -76,10 +77,10 @@ def _extend_periods(
     bank: int,
     start_hour: int,
     end_hour: int,
-    bank_effects: Floats,
-    differences: Floats,
-    sizes: Floats,
-    variances: Floats,
+    bank_effects: Float32Array,
+    differences: Float32Array,
+    sizes: Float32Array,
+    variances: Float32Array,
 ) -> None:
     """Record the [direction, counterparty] that differ with the sign of `bank_effects`."""
     signs, starts, ends = state.disagreements[bank]
@@ -90,7 +91,9 @@ def _extend_periods(
     ends[disagrees & (new_signs == signs) & (end_hour > ends)] = end_hour
 
 
-def _find_signs(differences: Floats, sizes: Floats, variances: Floats) -> Floats:
+def _find_signs(
+    differences: Float32Array, sizes: Float32Array, variances: Float32Array
+) -> Float32Array:
     """Return the sign of each significant difference, and 0 for the others."""
     limits = MIN_DEVIATION * np.sqrt(variances + 0.5) + MIN_EFFECT * sizes
     return np.where(np.abs(differences) > limits, np.sign(differences), np.float32(0))

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.detection.reconciliation.state import Floats
+from fedspectra.arrays import Float32Array
 
 OUTLIER_DEVIATION = 4.0
 """A counterparty this many standard errors from the others has half of its weight."""
@@ -19,12 +19,15 @@ MIN_SIZE = 1e-6
 class Estimate(NamedTuple):
     """A bank's effect. The shapes are those of the inputs without their last axis."""
 
-    effect: Floats
-    variance: Floats
+    effect: Float32Array
+    variance: Float32Array
 
 
 def estimate_effects(
-    differences: Floats, sizes: Floats, dispersions: Floats, pair_error: Floats | float
+    differences: Float32Array,
+    sizes: Float32Array,
+    dispersions: Float32Array,
+    pair_error: Float32Array | float,
 ) -> Estimate:
     """Return the robust weighted mean of `differences / sizes`.
 
@@ -46,7 +49,7 @@ def estimate_effects(
     return Estimate((weighted_differences.sum(-1) / precision).clip(-limit, limit), 1 / precision)
 
 
-def _leave_one_out(differences: NDArray[np.floating], sizes: NDArray[np.floating]) -> Floats:
+def _leave_one_out(differences: NDArray[np.floating], sizes: NDArray[np.floating]) -> Float32Array:
     """Return the ratio of the sums without the term that supports its sign most."""
     total = differences.sum(axis=-1, keepdims=True)
     index = np.where(

@@ -6,18 +6,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float32Array, Int64Array
 from fedspectra.detection.reconciliation import daily_rounds, slots
 from fedspectra.detection.reconciliation.effects import convert_to_rate
 from fedspectra.detection.reconciliation.reports import Report, select_channel
 from fedspectra.detection.reconciliation.routing import score_routing
 from fedspectra.detection.reconciliation.slot_scores import RowScores, score_counts
-from fedspectra.detection.reconciliation.state import (
-    SLOT_RING_LENGTH,
-    Floats,
-    Integers,
-    Mask,
-    PairState,
-)
+from fedspectra.detection.reconciliation.state import SLOT_RING_LENGTH, PairState
 from fedspectra.detection.reconciliation.statistics import (
     DAILY_DRIFT,
     MAX_AGREEMENT_ERROR,
@@ -36,10 +31,10 @@ DEVIATIONS_PER_LEVEL = 12.0
 class DueRows(NamedTuple):
     """The slots that are scored in a round. The counts are [row, direction, counterparty]."""
 
-    banks: Integers
-    slots: Integers
-    counts: Floats
-    previous_counts: Floats
+    banks: Int64Array
+    slots: Int64Array
+    counts: Float32Array
+    previous_counts: Float32Array
 
 
 def select_due_rows(state: PairState, reports: Sequence[Report]) -> DueRows | None:
@@ -60,7 +55,7 @@ def select_due_rows(state: PairState, reports: Sequence[Report]) -> DueRows | No
 
 
 def score_slots(
-    state: PairState, factors: Floats, reports: Sequence[Report]
+    state: PairState, factors: Float32Array, reports: Sequence[Report]
 ) -> dict[int, list[Interval]]:
     """Return, by bank, an interval for each of `select_due_rows`."""
     if (due := select_due_rows(state, reports)) is None:
@@ -129,7 +124,7 @@ def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[In
     return intervals
 
 
-def _withhold_precision(name: str, scores: RowScores, is_suspected: Mask) -> RowScores:
+def _withhold_precision(name: str, scores: RowScores, is_suspected: BoolArray) -> RowScores:
     """Return `scores` without the errors and effects of healthy rows, which show the row count.
 
     Agreement needs to know only whether `missing_rows` is too imprecise for it.
@@ -144,7 +139,7 @@ def _withhold_precision(name: str, scores: RowScores, is_suspected: Mask) -> Row
     )
 
 
-def _find_suspects(state: PairState, banks: Integers, errors: Floats) -> Mask:
+def _find_suspects(state: PairState, banks: Int64Array, errors: Float32Array) -> BoolArray:
     """Return which of `banks` are flagged, or have a lasting effect that is large for `errors`."""
     periods = np.arange(state.current_slot - SUSPECT_SLOTS, state.current_slot) % SLOT_RING_LENGTH
     effects = (state.slot_effects * state.slots.is_reported[:, None])[periods][:, :, banks]

@@ -4,18 +4,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float32Array, Int64Array
 from fedspectra.detection.reconciliation import slots
 from fedspectra.detection.reconciliation.clocks import find_clock_offset
 from fedspectra.detection.reconciliation.reports import Counts, Report, select_channel
 from fedspectra.detection.reconciliation.slots import Rows
-from fedspectra.detection.reconciliation.state import (
-    LEAD_SLOTS,
-    SLOT_RING_LENGTH,
-    Floats,
-    Integers,
-    Mask,
-    PairState,
-)
+from fedspectra.detection.reconciliation.state import LEAD_SLOTS, SLOT_RING_LENGTH, PairState
 
 SPIKE_FACTOR = 1.6
 SIGNIFICANT_DEVIATION = 2.5
@@ -25,7 +19,7 @@ MAX_LEARNING_BURST_SHARE = 0.15
 TREND_DECAY = 0.85
 
 
-def store_slots(state: PairState, reports: Sequence[Report]) -> tuple[Integers, Integers]:
+def store_slots(state: PairState, reports: Sequence[Report]) -> tuple[Int64Array, Int64Array]:
     """Align the clocks and store the new slots of `reports`. Return their banks and slots."""
     ring, by_bank = state.slots, {report.bank: report.slots for report in reports if report.slots}
     if ends := [each.periods[-1] + 1 - state.clock_offsets[bank] for bank, each in by_bank.items()]:
@@ -86,7 +80,7 @@ def update_trends(state: PairState, rows: Rows) -> None:
         state.pair_trends[bank] = TREND_DECAY * state.pair_trends[bank] + increment
 
 
-def _compute_common_excess(state: PairState) -> Floats:
+def _compute_common_excess(state: PairState) -> Float32Array:
     """Return by [slot, direction] the excess that a drop at several banks gives all the others.
 
     If that counted as an excess, only the faulty banks would remain as references.
@@ -104,7 +98,7 @@ def _store_new_slots(state: PairState, bank: int, counts: Counts) -> None:
     state.reported_slots[bank] = periods[-1] + 1
 
 
-def _learn_dispersions(state: PairState, rows: Rows, is_healthy: Mask) -> None:
+def _learn_dispersions(state: PairState, rows: Rows, is_healthy: BoolArray) -> None:
     """Add each `is_healthy` [row, direction] of an unflagged bank to its dispersion."""
     weights = slots.weigh_pairs(rows.sizes)
     dispersions = slots.compute_pair_dispersions(state, rows.banks)

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.detection.reconciliation.state import Integers, PairState
+from fedspectra.arrays import Int64Array
+from fedspectra.detection.reconciliation.state import PairState
 from fedspectra.protocol.totals import ControlTotals, Series
 
 
@@ -20,7 +21,7 @@ class BankTotals(NamedTuple):
 class Counts(NamedTuple):
     """A decoded `Series`. The arrays are [period, direction, counterparty], and NaN if unknown."""
 
-    periods: Integers
+    periods: Int64Array
     all_channels: NDArray[np.float16]
     instant: NDArray[np.float16] | None
 
@@ -67,7 +68,7 @@ def select_channel(state: PairState, bank: int, counts: Counts) -> NDArray[np.fl
 
 
 @lru_cache(maxsize=4)
-def _find_columns(reported_keys: bytes, member_keys: bytes) -> Integers:
+def _find_columns(reported_keys: bytes, member_keys: bytes) -> Int64Array:
     """Return the index in `reported_keys` of each of `member_keys`, or -1."""
     indices = {key: index for index, key in enumerate(np.frombuffer(reported_keys, "<u4").tolist())}
     return np.array(

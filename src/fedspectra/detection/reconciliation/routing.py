@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fedspectra.arrays import Float32Array
 from fedspectra.detection.reconciliation import slots
 from fedspectra.detection.reconciliation.effects import Estimate
 from fedspectra.detection.reconciliation.slot_scores import (
@@ -10,7 +11,7 @@ from fedspectra.detection.reconciliation.slot_scores import (
     standardize_effects,
 )
 from fedspectra.detection.reconciliation.slots import Rows
-from fedspectra.detection.reconciliation.state import Floats, PairState
+from fedspectra.detection.reconciliation.state import PairState
 
 MAX_NORMAL_DISPERSION = 0.2
 MAX_OBSERVED_DISPERSION = 1.3
@@ -26,7 +27,7 @@ def score_routing(state: PairState, rows: Rows, estimate: Estimate, previous: Ro
     """
     weights, limits = slots.weigh_pairs(rows.sizes), 2 + 2.5 * np.sqrt(rows.sizes)
 
-    def compute_residuals(each: Rows) -> Floats:
+    def compute_residuals(each: Rows) -> Float32Array:
         means = np.vecdot(weights, each.differences) / (np.vecdot(weights, each.sizes) + 1)
         return np.asarray((each.differences - means[..., None] * each.sizes).clip(-limits, limits))
 

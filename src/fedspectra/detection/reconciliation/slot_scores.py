@@ -4,10 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float32Array
 from fedspectra.detection.reconciliation import days, slots
 from fedspectra.detection.reconciliation.effects import Estimate
 from fedspectra.detection.reconciliation.slots import Rows
-from fedspectra.detection.reconciliation.state import Floats, Mask, PairState
+from fedspectra.detection.reconciliation.state import PairState
 from fedspectra.protocol.totals import CREDIT, DEBIT
 
 MIN_TOLERANCE = 0.003
@@ -35,13 +36,13 @@ SHARED_OFFSET = 0.4
 class RowScores(NamedTuple):
     """One statistic of each row. The deviation is NaN where the statistic abstains."""
 
-    deviations: Floats
-    standard_errors: Floats
-    effects: Floats
+    deviations: Float32Array
+    standard_errors: Float32Array
+    effects: Float32Array
 
 
 def score_counts(
-    state: PairState, rows: Rows, estimate: Estimate, late_shares: Floats
+    state: PairState, rows: Rows, estimate: Estimate, late_shares: Float32Array
 ) -> dict[str, RowScores]:
     """Return the statistics of missing and extra rows. `late_shares` has one value per row."""
     (effects, variances), sizes = estimate, rows.sizes.sum(axis=2) + 1e-3
@@ -59,7 +60,7 @@ def score_counts(
     missing_tolerances[:, DEBIT] += REVERSAL_SHARE * (inbound_surges.clip(1.5, 20) - 1.5)
     shared_errors = coarsen_errors(np.hypot(*errors.T) / 2)
 
-    def standardize(values: Floats, tolerances: Floats) -> Floats:
+    def standardize(values: Float32Array, tolerances: Float32Array) -> Float32Array:
         return standardize_effects(values, tolerances, errors, 1.4 * shared_errors[:, None])
 
     missing, extra = (
@@ -97,14 +98,17 @@ def score_counts(
     }
 
 
-def coarsen_errors(errors: Floats) -> Floats:
+def coarsen_errors(errors: Float32Array) -> Float32Array:
     """Round `errors` to powers of 2, which correspond to row counts in powers of 4."""
     return np.asarray(np.exp2(np.log2(errors.clip(max=4)).round()), np.float32)
 
 
 def standardize_effects(
-    effects: Floats, tolerances: Floats, errors: Floats, coarse_errors: Floats
-) -> Floats:
+    effects: Float32Array,
+    tolerances: Float32Array,
+    errors: Float32Array,
+    coarse_errors: Float32Array,
+) -> Float32Array:
     """Return about `(effects - tolerances) / errors`.
 
     The mean of that quotient would give the row count away. So up to `COARSE_DEVIATIONS` of it are
@@ -114,7 +118,9 @@ def standardize_effects(
     return np.asarray((effects - tolerances + coarse_part) / errors - coarse_part / coarse_errors)
 
 
-def _compute_tolerances(state: PairState, rows: Rows) -> tuple[Floats, Floats, Floats]:
+def _compute_tolerances(
+    state: PairState, rows: Rows
+) -> tuple[Float32Array, Float32Array, Float32Array]:
     """Return by [row, direction] the effects that are no evidence.
 
     They are: that of missing rows, its increase for one direction alone, and that of extra rows.
@@ -137,7 +143,9 @@ def _compute_tolerances(state: PairState, rows: Rows) -> tuple[Floats, Floats, F
     return missing + peer_effects.clip(min=0), mix, extra - peer_effects.clip(max=0)
 
 
-def _estimate_foreign_excess(state: PairState, rows: Rows, mirror_shares: Floats) -> Floats:
+def _estimate_foreign_excess(
+    state: PairState, rows: Rows, mirror_shares: Float32Array
+) -> Float32Array:
     """Return the deficit that a fall in the bank's own business adds to its normal one.
 
     Transfers of a sponsored institution carry the bank's code, but do not fall with its volume.
@@ -153,14 +161,14 @@ def _estimate_foreign_excess(state: PairState, rows: Rows, mirror_shares: Floats
     return np.asarray(deficits[:, None] * FOREIGN_TOLERANCE * (falls - 1))
 
 
-def _has_recent_debit_burst(state: PairState, rows: Rows) -> Mask:
+def _has_recent_debit_burst(state: PairState, rows: Rows) -> BoolArray:
     """Return whether each row follows a batch of debits whose credits may still be arriving."""
     is_burst = state.slots.is_reported & (state.slot_effects[:, DEBIT] > 2 * slots.BURST_EFFECT)
     ages = rows.slots - state.slots.periods[:, None]
     return np.asarray((is_burst[:, rows.banks] & (ages > 0) & (ages <= SETTLING_SLOTS)).any(axis=0))
 
 
-def _combine_directions(deviations: Floats) -> Floats:
+def _combine_directions(deviations: Float32Array) -> Float32Array:
     """Return the deviation of the mean of [row, direction], less a penalty if they differ.
 
     A change in one direction alone is usually business, and adds nothing here.

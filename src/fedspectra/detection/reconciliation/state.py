@@ -9,12 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from fedspectra.arrays import BoolArray, Float32Array, Int64Array
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.totals import DAY_COUNT, decode_counts
-
-Floats = NDArray[np.float32]
-Integers = NDArray[np.int64]
-Mask = NDArray[np.bool_]
 
 SLOT_RING_LENGTH = 16
 LEAD_SLOTS = 3
@@ -32,8 +29,8 @@ MEMBERS = -1
 class Ring:
     """Every bank's counts in a range of periods. Period `p` is at index `p % len(periods)`."""
 
-    periods: Integers
-    is_reported: Mask
+    periods: Int64Array
+    is_reported: BoolArray
     """[period, bank]"""
     counts: NDArray[np.float16]
     """[period, bank, direction, counterparty], encoded. NaN if unknown."""
@@ -50,7 +47,7 @@ class Ring:
         self.counts[periods != self.periods] = np.nan
         self.periods = periods
 
-    def has_periods(self, periods: Integers) -> Mask:
+    def has_periods(self, periods: Int64Array) -> BoolArray:
         return np.asarray(self.periods[periods % len(self.periods)] == periods)
 
     def list_covered_periods(self) -> set[int]:
@@ -61,20 +58,20 @@ class Ring:
     def clear_bank(self, bank: int) -> None:
         self.counts[:, bank], self.is_reported[:, bank] = np.nan, False
 
-    def store_counts(self, bank: int, periods: Integers, counts: NDArray[np.float16]) -> None:
+    def store_counts(self, bank: int, periods: Int64Array, counts: NDArray[np.float16]) -> None:
         """Store those of `bank`'s `counts` [period, direction, counterparty] that are in range."""
         is_in_range = self.has_periods(periods)
         indices = periods[is_in_range] % len(self.periods)
         self.counts[indices, bank] = counts[is_in_range]
         self.is_reported[indices, bank] = True
 
-    def get_own(self, periods: Integers, banks: Integers | int) -> Floats:
+    def get_own(self, periods: Int64Array, banks: Int64Array | int) -> Float32Array:
         """Return what each of `banks` counted in its period: [row, direction, counterparty]."""
         return decode_counts(self.counts[periods % len(self.periods), banks])
 
     def get_mirror(
-        self, periods: Integers, banks: Integers | int, columns: Integers | None = None
-    ) -> Floats:
+        self, periods: Int64Array, banks: Int64Array | int, columns: Int64Array | None = None
+    ) -> Float32Array:
         """Return what the counterparties, or those in `columns`, counted of the same transfers."""
         mirror, indices = self.counts.transpose(0, 3, 2, 1)[:, :, ::-1], periods % len(self.periods)
         if columns is not None:
@@ -102,70 +99,70 @@ class PairState:
 
     # By bank.
     member_keys: NDArray[np.uint32] = _declare_array((MEMBERS,), np.uint32)
-    has_channel: Mask = _declare_array((MEMBERS,), np.bool_)
+    has_channel: BoolArray = _declare_array((MEMBERS,), np.bool_)
     """Two banks that both name the instant channel compare only its rows within a day."""
-    clock_offsets: Integers = _declare_array((MEMBERS,), np.int64)
+    clock_offsets: Int64Array = _declare_array((MEMBERS,), np.int64)
     """Slots by which the bank's clock is ahead of the consortium's."""
-    fitted_lags: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
+    fitted_lags: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
     """Slots by which the bank's report was behind `current_slot` when its clock last fitted."""
-    reported_slots: Integers = _declare_array((MEMBERS,), np.int64)
+    reported_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
     """The end of the bank's latest slots, or 0. `reported_days` is the same for its days."""
-    reported_days: Integers = _declare_array((MEMBERS,), np.int64)
-    scored_slots: Integers = _declare_array((MEMBERS,), np.int64)
+    reported_days: Int64Array = _declare_array((MEMBERS,), np.int64)
+    scored_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
     """The end of the slots that have been scored or skipped."""
-    has_unscored_days: Mask = _declare_array((MEMBERS,), np.bool_)
-    is_flagged: Mask = _declare_array((MEMBERS,), np.bool_)
-    flagged_slots: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
+    has_unscored_days: BoolArray = _declare_array((MEMBERS,), np.bool_)
+    is_flagged: BoolArray = _declare_array((MEMBERS,), np.bool_)
+    flagged_slots: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
     """`current_slot` when the bank was last flagged, as `flagged_days` is `reported_days`."""
-    flagged_days: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
-    accepted_slots: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
+    flagged_days: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
+    accepted_slots: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
     """`current_slot` at an operator's last acceptance, as `accepted_days` is `reported_days`."""
-    accepted_days: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
+    accepted_days: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
 
     # By [slot, direction, bank]. A slot with an excess or a deficit is no reference for others.
-    volumes: Floats = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.float32)
-    slot_effects: Floats = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.float32)
-    has_excess: Mask = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.bool_)
-    has_deficit: Mask = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.bool_)
+    volumes: Float32Array = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.float32)
+    slot_effects: Float32Array = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.float32)
+    has_excess: BoolArray = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.bool_)
+    has_deficit: BoolArray = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.bool_)
 
     # The collection of history that is in progress.
-    collection_age: Integers = _declare_array((), np.int64)
+    collection_age: Int64Array = _declare_array((), np.int64)
     """In rounds."""
-    is_collected: Mask = _declare_array((MEMBERS,), np.bool_)
-    is_learning: Mask = _declare_array((MEMBERS,), np.bool_)
+    is_collected: BoolArray = _declare_array((MEMBERS,), np.bool_)
+    is_learning: BoolArray = _declare_array((MEMBERS,), np.bool_)
     """The bank's baseline is due to be refreshed by this collection."""
 
     # The baseline.
-    own_sums: Floats = _declare_array((MEMBERS, 2, MEMBERS), np.float32)
+    own_sums: Float32Array = _declare_array((MEMBERS, 2, MEMBERS), np.float32)
     """[bank, direction, counterparty]: decayed count of the half hours that were typical."""
-    learned_slots: Integers = _declare_array((MEMBERS,), np.int64, NEVER)
+    learned_slots: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
     """`current_slot` when the bank's half hours last entered `own_sums`."""
-    has_baseline: Mask = _declare_array((MEMBERS,), np.bool_)
+    has_baseline: BoolArray = _declare_array((MEMBERS,), np.bool_)
     """False if `own_sums` is empty, or is only an estimate from days that had a fault."""
-    tolerances: Floats = _declare_array((MEMBERS, 2, 2), np.float32)
+    tolerances: Float32Array = _declare_array((MEMBERS, 2, 2), np.float32)
     """[bank, direction, missing or extra]: the effect that its history makes no evidence."""
-    dispersion_sums: Floats = _declare_array((MEMBERS, 2, 2), np.float32)
+    dispersion_sums: Float32Array = _declare_array((MEMBERS, 2, 2), np.float32)
     """[bank, direction]: decayed sums of the squared differences and of the sizes."""
-    pair_trends: Floats = _declare_array((MEMBERS, MEMBERS), np.float32)
+    pair_trends: Float32Array = _declare_array((MEMBERS, MEMBERS), np.float32)
     """[bank, counterparty]: decayed sum of the pair's deviations, with a variance of 1."""
 
     # Whole days.
-    daily_effects: Floats = _declare_array((MEMBERS, len(DAY_SPANS), 2), np.float32, np.nan)
+    daily_effects: Float32Array = _declare_array((MEMBERS, len(DAY_SPANS), 2), np.float32, np.nan)
     """[bank, span, direction]"""
-    accepted_effects: Floats = _declare_array((MEMBERS, 2), np.float32)
+    accepted_effects: Float32Array = _declare_array((MEMBERS, 2), np.float32)
     """[bank, direction]: the daily effect that an operator has accepted."""
-    daily_variations: Floats = _declare_array((MEMBERS,), np.float32, np.nan)
+    daily_variations: Float32Array = _declare_array((MEMBERS,), np.float32, np.nan)
     """`DailyEffects.variation`"""
-    daily_swings: Floats = _declare_array((MEMBERS, 2), np.float32)
+    daily_swings: Float32Array = _declare_array((MEMBERS, 2), np.float32)
     """`DailyEffects.swings`"""
-    normal_effects: Floats = _declare_array((MEMBERS, 2), np.float32, np.nan)
+    normal_effects: Float32Array = _declare_array((MEMBERS, 2), np.float32, np.nan)
     """[bank, direction]: a slow average of the longest span's effect while it is healthy."""
-    daily_faults: Floats = _declare_array((MEMBERS, 2), np.float32)
+    daily_faults: Float32Array = _declare_array((MEMBERS, 2), np.float32)
     """[bank, direction]: the daily effect if it is not healthy, or else 0."""
 
     disagreements: NDArray[np.int32] = _declare_array((MEMBERS, 3, 2, MEMBERS), np.int32)
     """[bank, sign or start hour or end hour, direction, counterparty]"""
-    has_disagreements: Mask = _declare_array((MEMBERS,), np.bool_)
+    has_disagreements: BoolArray = _declare_array((MEMBERS,), np.bool_)
 
     @property
     def current_slot(self) -> int:
@@ -173,7 +170,7 @@ class PairState:
         return int(self.slots.periods.max()) + 1 - LEAD_SLOTS
 
     @property
-    def has_daily_fault(self) -> Mask:
+    def has_daily_fault(self) -> BoolArray:
         return np.logical_or(self.daily_faults[:, 0], self.daily_faults[:, 1])
 
     def accept_bank(self, bank: int) -> None:
@@ -219,7 +216,7 @@ def reindex_state(state: PairState, member_keys: Mapping[ClientId, int]) -> Pair
     _, sources, targets = np.intersect1d(state.member_keys, result.member_keys, return_indices=True)
 
     def copy_array(source: NDArray[Any], target: NDArray[Any], shape: tuple[int, ...]) -> None:
-        def build_index(members: Integers) -> tuple[Any, ...]:
+        def build_index(members: Int64Array) -> tuple[Any, ...]:
             return np.ix_(*(members if size == MEMBERS else np.arange(size) for size in shape))
 
         target[build_index(targets)] = source[build_index(sources)]

@@ -9,12 +9,13 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.accumulation import MIN_DIP_TRUST
 from fedspectra.detection.incidents import Finding
 from fedspectra.detection.state import BankState
 from fedspectra.detection.window.hypotheses import TESTS
 from fedspectra.detection.window.margins import MARGINS, Margins
-from fedspectra.detection.window.matrices import NAMES, Floats
+from fedspectra.detection.window.matrices import NAMES
 from fedspectra.detection.window.record import (
     HISTORY_LENGTH,
     WindowRecord,
@@ -128,7 +129,7 @@ def _get_alarm_level(record: WindowRecord) -> float:
     return 1.0 if record.export_count else STREAM_LEVEL
 
 
-def _create_finding(record: WindowRecord, levels: Floats, sizes: Floats) -> Finding:
+def _create_finding(record: WindowRecord, levels: Float64Array, sizes: Float64Array) -> Finding:
     """Return the finding of the bank of `record`, given the level and the size of each test."""
     index = levels.argmax()
     level, alarm_level = max(float(levels[index]), 0.0), _get_alarm_level(record)

@@ -5,10 +5,10 @@ from statistics import median
 
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.window.hypotheses import TESTS, Comparison
 from fedspectra.detection.window.matrices import (
     NAMES,
-    Floats,
     compute_center,
     compute_median,
     compute_sampling_variances,
@@ -74,7 +74,7 @@ class Reference:
         """
         return record.export_count > 0 and record.previous_arrival >= self._median_arrival
 
-    def compute_residuals(self, windows: Windows) -> dict[Comparison, Floats]:
+    def compute_residuals(self, windows: Windows) -> dict[Comparison, Float64Array]:
         """Return the statistics of `windows` minus their expected values.
 
         A bank's history stands in for the consortium if it is accepted, or the others are too few.

@@ -4,9 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.window.hypotheses import TESTS
 from fedspectra.detection.window.margins import Margins
-from fedspectra.detection.window.matrices import MIN_BANK_COUNT, NAMES, Floats, replace_absent
+from fedspectra.detection.window.matrices import MIN_BANK_COUNT, NAMES, replace_absent
 from fedspectra.detection.window.reference import Reference, Windows
 from fedspectra.detection.window.variation import Estimate
 
@@ -26,10 +27,10 @@ _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in T
 class WindowScores(NamedTuple):
     """The results of all `TESTS`, as matrices of shape (test, bank)."""
 
-    levels: Floats
-    sizes: Floats
+    levels: Float64Array
+    sizes: Float64Array
     """0 where a test does not apply."""
-    terms: dict[str, Floats]
+    terms: dict[str, Float64Array]
 
 
 def score_windows(reference: Reference, windows: Windows, margins: Margins) -> WindowScores:
@@ -59,7 +60,9 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
     return WindowScores(sizes / thresholds, sizes, terms)
 
 
-def compute_terms(reference: Reference, windows: Windows, estimate: Estimate) -> dict[str, Floats]:
+def compute_terms(
+    reference: Reference, windows: Windows, estimate: Estimate
+) -> dict[str, Float64Array]:
     """Return, by name, what can move a test's size without a fault."""
     changes = replace_absent(reference.compute_residuals(windows)["history"])
     errors, compares_past = estimate.standard_error, _IS_HISTORY | _IS_DIFFERENCE

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.window.matrices import (
     NAMES,
-    Floats,
     compute_center,
     compute_spread,
     count_present,
@@ -26,16 +26,16 @@ ABSENT_VARIANCE = 1e12
 class Estimate(NamedTuple):
     """A fault's size per bank. It is NaN for a bank that lacks the statistics."""
 
-    size: Floats
-    standard_error: Floats
-    own_variation: Floats
+    size: Float64Array
+    standard_error: Float64Array
+    own_variation: Float64Array
     """The largest absolute size by which one of the bank's earlier windows left its baseline."""
 
 
 class Variation:
     """The covariance of `residuals`, which has shape (statistic, bank)."""
 
-    def __init__(self, residuals: Floats) -> None:
+    def __init__(self, residuals: Float64Array) -> None:
         deviations = residuals - compute_center(residuals)
         self._variances = np.square(compute_spread(residuals)) + VARIANCE_FLOOR
         scores = replace_absent(deviations / np.sqrt(self._variances))
@@ -48,9 +48,9 @@ class Variation:
     def estimate_fault(
         self,
         loadings: dict[str, float],
-        residuals: Floats,
-        sampling_variances: Floats,
-        past_deviations: Floats,
+        residuals: Float64Array,
+        sampling_variances: Float64Array,
+        past_deviations: Float64Array,
     ) -> Estimate:
         """Fit `residuals = size * loadings` for each bank by generalized least squares.
 
@@ -76,7 +76,7 @@ class Variation:
         return Estimate(size, np.sqrt(inflation / precision), own_variation)
 
 
-def _compute_inner_products(matrix: Floats) -> Floats:
+def _compute_inner_products(matrix: Float64Array) -> Float64Array:
     """Return the first two rows of B' A^-1 B, for each bank's `matrix` [A B]. Overwrite `matrix`.
 
     LAPACK would do the same elimination with results that depend on the CPU.

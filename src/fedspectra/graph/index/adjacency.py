@@ -10,14 +10,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_entries
-from fedspectra.graph.index.selection import (
-    SegmentTable,
-    Words,
-    select_rows,
-    write_degrees,
-)
+from fedspectra.graph.index.selection import SegmentTable, select_rows, write_degrees
 from fedspectra.kernels.gather import concatenate_words
 from fedspectra.kernels.threads import is_parallel, run_in_parallel
 
@@ -43,8 +39,8 @@ class Adjacency:
 
     def hide_rows(
         self,
-        is_hidden: Words,
-        nodes: Words | range,
+        is_hidden: UInt32Array,
+        nodes: UInt32Array | range,
         node_count: int,
         earlier: "Adjacency | None" = None,
     ) -> "Adjacency":
@@ -55,7 +51,7 @@ class Adjacency:
         """
         offsets = np.zeros(node_count + 1, np.uint32)
 
-        def scan_nodes(start: int, stop: int) -> Words:
+        def scan_nodes(start: int, stop: int) -> UInt32Array:
             chunk = nodes[start:stop]
             if isinstance(chunk, range):
                 chunk = np.arange(chunk.start, chunk.stop, dtype=np.uint32)
@@ -77,19 +73,19 @@ class Adjacency:
         """Return these rows followed by those of `segment`, none of which is hidden."""
         return Adjacency([*self.segments, segment], self._removal)
 
-    def copy_rows(self, nodes: Words) -> tuple[NDArray[np.int64], Words]:
+    def copy_rows(self, nodes: UInt32Array) -> tuple[NDArray[np.int64], UInt32Array]:
         """Return offsets and all ascending rows of each node, including the hidden ones."""
         return copy_rows(nodes, self._table)
 
-    def count_degrees(self, node_count: int) -> Words:
+    def count_degrees(self, node_count: int) -> UInt32Array:
         degrees = np.empty(node_count, np.uint32)
         tables = (self._table, self._removal_table)
         run_in_parallel(write_degrees, node_count, *tables, degrees, chunk_size=1 << 18)
         return degrees
 
     def select_rows(
-        self, nodes: Words, fanout: int, seed: int, node_keys: NDArray[np.uint64]
-    ) -> tuple[NDArray[np.int64], Words, Words]:
+        self, nodes: UInt32Array, fanout: int, seed: int, node_keys: NDArray[np.uint64]
+    ) -> tuple[NDArray[np.int64], UInt32Array, UInt32Array]:
         """Return offsets, at most `fanout` ascending rows per node, and the node of each row."""
         tables = (self._table, self._removal_table)
         arguments = (*tables, int(fanout), np.uint64(int(seed) % 2**64), node_keys)

@@ -7,13 +7,11 @@ bucket, which is a range of nodes. The second sorts each bucket within a core's 
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.memory import prefetch
 from fedspectra.kernels.threads import run_in_parallel
-
-Words = NDArray[np.uint32]
 
 # A row's position in its block and its node's position in its bucket fill one word.
 _BLOCK_BITS = 18
@@ -28,19 +26,21 @@ _LINE_WORD_COUNT = 16
 class RowIndex:
     """The i-th indexed node is an endpoint of `rows[offsets[i]:offsets[i + 1]]`, which ascend."""
 
-    nodes: Words | None
+    nodes: UInt32Array | None
     """The indexed nodes in ascending order. None if the i-th is node i."""
-    offsets: Words
-    rows: Words
+    offsets: UInt32Array
+    rows: UInt32Array
 
 
-def build_row_index(endpoints: Words, node_count: int) -> RowIndex:
+def build_row_index(endpoints: UInt32Array, node_count: int) -> RowIndex:
     """Index the positions in `endpoints` by node, in time and space proportional to its length."""
     rows = np.empty(len(endpoints), np.uint32)
     return RowIndex(*sort_rows(endpoints, node_count, rows), rows)
 
 
-def sort_rows(endpoints: Words, node_count: int, rows: Words) -> tuple[Words | None, Words]:
+def sort_rows(
+    endpoints: UInt32Array, node_count: int, rows: UInt32Array
+) -> tuple[UInt32Array | None, UInt32Array]:
     """Fill `rows` of the index, and return its `nodes` and `offsets`."""
     if not 0 < len(endpoints) < node_count // 2:
         return None, _sort_dense_rows(endpoints, node_count, rows)
@@ -51,7 +51,7 @@ def sort_rows(endpoints: Words, node_count: int, rows: Words) -> tuple[Words | N
     return nodes[starts[:-1]], starts.astype(np.uint32)
 
 
-def _sort_dense_rows(endpoints: Words, node_count: int, rows: Words) -> Words:
+def _sort_dense_rows(endpoints: UInt32Array, node_count: int, rows: UInt32Array) -> UInt32Array:
     bucket_count, block_count = -(-node_count // _BUCKET_SIZE), -(-len(endpoints) // _BLOCK_SIZE)
     bounds = np.zeros(bucket_count * block_count + 1, np.uint32)
     counts = bounds[1:].reshape(bucket_count, block_count)
@@ -70,7 +70,7 @@ def _sort_dense_rows(endpoints: Words, node_count: int, rows: Words) -> Words:
 
 
 @compile_kernel
-def _count_buckets(start: int, stop: int, endpoints: Words, counts: Words) -> None:
+def _count_buckets(start: int, stop: int, endpoints: UInt32Array, counts: UInt32Array) -> None:
     """Fill `counts[bucket, block]` for the blocks `start:stop`."""
     block_counts, shift = np.empty(len(counts), np.uint32), np.uint32(_BUCKET_BITS)
     for block in range(start, stop):
@@ -83,7 +83,9 @@ def _count_buckets(start: int, stop: int, endpoints: Words, counts: Words) -> No
 
 
 @compile_kernel
-def _move_rows(start: int, stop: int, endpoints: Words, starts: Words, entries: Words) -> None:
+def _move_rows(
+    start: int, stop: int, endpoints: UInt32Array, starts: UInt32Array, entries: UInt32Array
+) -> None:
     """Write the `entries` of the blocks `start:stop`, each from `starts[bucket, block]`."""
     cursors, shift = starts[:, start].copy(), np.uint32(_BUCKET_BITS)
     for block in range(start, stop):
@@ -98,7 +100,12 @@ def _move_rows(start: int, stop: int, endpoints: Words, starts: Words, entries: 
 
 @compile_kernel
 def _sort_buckets(
-    start: int, stop: int, starts: Words, stops: Words, ends: Words, rows: Words
+    start: int,
+    stop: int,
+    starts: UInt32Array,
+    stops: UInt32Array,
+    ends: UInt32Array,
+    rows: UInt32Array,
 ) -> None:
     """Replace the entries of the buckets `start:stop` with their sorted rows, and fill `ends`."""
     shift, block_count = np.uint32(_BLOCK_BITS), starts.shape[1]

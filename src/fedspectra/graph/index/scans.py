@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.index.selection import SegmentTable, Words, find_ranges
+from fedspectra.arrays import UInt32Array
+from fedspectra.graph.index.selection import SegmentTable, find_ranges
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.memory import prefetch, view_words
 
@@ -12,7 +13,7 @@ _PREFETCH_NODE_COUNT = 16
 
 
 @compile_kernel
-def copy_rows(nodes: Words, segments: SegmentTable) -> tuple[NDArray[np.int64], Words]:
+def copy_rows(nodes: UInt32Array, segments: SegmentTable) -> tuple[NDArray[np.int64], UInt32Array]:
     """Return offsets, and the ascending rows of each of `nodes`."""
     ranges, offsets = find_ranges(nodes, segments), np.zeros(len(nodes) + 1, np.int64)
     for index in range(len(nodes)):
@@ -43,8 +44,8 @@ def copy_rows(nodes: Words, segments: SegmentTable) -> tuple[NDArray[np.int64], 
 
 @compile_kernel
 def count_kept_rows(
-    offsets: NDArray[np.int64], rows: Words, is_hidden: Words
-) -> tuple[Words, Words]:
+    offsets: NDArray[np.int64], rows: UInt32Array, is_hidden: UInt32Array
+) -> tuple[UInt32Array, UInt32Array]:
     """Return each node's number of `rows` with a bit in `is_hidden`, and its kept rows before each.
 
     It overwrites `rows`.
@@ -73,8 +74,12 @@ def count_kept_rows(
 
 @compile_kernel
 def replace_entries(
-    old_offsets: Words, old_entries: Words, nodes: Words, new_entries: Words, offsets: Words
-) -> Words:
+    old_offsets: UInt32Array,
+    old_entries: UInt32Array,
+    nodes: UInt32Array,
+    new_entries: UInt32Array,
+    offsets: UInt32Array,
+) -> UInt32Array:
     """Return the entries of a dense index in which the ascending `nodes` get `new_entries`.
 
     `offsets[1 + node]` has the entry count of each of `nodes`, and becomes the result's offsets.

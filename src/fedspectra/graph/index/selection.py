@@ -9,12 +9,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.hashing import mix_bits
 from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch, view_words
 
-Words = NDArray[np.uint32]
 NO_FANOUT = 2**32
 _MIN_INT32, _MAX_INT32 = -(2**31), 2**31 - 1
 
@@ -29,13 +29,13 @@ class SegmentTable(NamedTuple):
 
 @compile_kernel
 def select_rows(
-    nodes: Words,
+    nodes: UInt32Array,
     segments: SegmentTable,
     removal: SegmentTable,
     fanout: int,
     seed: np.uint64,
     node_keys: NDArray[np.uint64],
-) -> tuple[NDArray[np.int64], Words, Words]:
+) -> tuple[NDArray[np.int64], UInt32Array, UInt32Array]:
     """Return offsets, at most `fanout` ascending rows per node, and the node of each row.
 
     `removal` has no segment or one. In place of a removed row it holds the number of the node's
@@ -76,7 +76,7 @@ def select_rows(
 
 @compile_kernel
 def write_degrees(
-    start: int, stop: int, segments: SegmentTable, removal: SegmentTable, degrees: Words
+    start: int, stop: int, segments: SegmentTable, removal: SegmentTable, degrees: UInt32Array
 ) -> None:
     """Write the number of kept rows of the nodes `start:stop` to `degrees`."""
     degrees[start:stop] = 0
@@ -100,7 +100,7 @@ def write_degrees(
 
 
 @compile_kernel
-def find_ranges(nodes: Words, segments: SegmentTable) -> NDArray[np.int64]:
+def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]:
     """Return [segment, node, (start, stop)]: where each node's unexpired rows are."""
     ranges = np.empty((len(segments.first_rows), len(nodes), 2), np.int64)
     for segment in range(len(ranges)):
@@ -140,7 +140,7 @@ def _sum_ranges(ranges: NDArray[np.int64], removed_ranges: NDArray[np.int64]) ->
 
 
 @compile_kernel
-def _search_sorted(values: Words, low: np.int64, high: np.int64, limit: np.int64) -> np.int64:
+def _search_sorted(values: UInt32Array, low: np.int64, high: np.int64, limit: np.int64) -> np.int64:
     """Return the first position in `low:high` whose value is at least `limit`, or `high`."""
     if low < high and values[low] >= limit:
         return low
@@ -179,7 +179,10 @@ def _sample_positions(degree: int, state: np.uint64, size: int, chosen: NDArray[
 
 @compile_kernel
 def _skip_removed(
-    offsets: NDArray[np.int64], ranges: NDArray[np.int64], kept_counts: Words, entries: Words
+    offsets: NDArray[np.int64],
+    ranges: NDArray[np.int64],
+    kept_counts: UInt32Array,
+    entries: UInt32Array,
 ) -> None:
     for index in range(len(ranges)):
         start, stop = ranges[index, 0], ranges[index, 1]
@@ -191,7 +194,10 @@ def _skip_removed(
 
 @compile_kernel
 def _resolve_positions(
-    offsets: NDArray[np.int64], ranges: NDArray[np.int64], segments: SegmentTable, entries: Words
+    offsets: NDArray[np.int64],
+    ranges: NDArray[np.int64],
+    segments: SegmentTable,
+    entries: UInt32Array,
 ) -> None:
     node_count = len(offsets) - 1
     cursors = offsets.copy()

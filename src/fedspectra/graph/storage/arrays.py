@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from fedspectra.graph.index.row_index import Words
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.checksums import CHECKSUM_MODULUS, read_checksum
 from fedspectra.graph.storage.layout import ArrayReference
@@ -41,7 +41,7 @@ class ArrayStorage(ABC):
         return self.append_values(self.create_array(role, values.dtype), values)
 
     @contextmanager
-    def fill_array(self, role: str, length: int) -> Iterator[tuple[ArrayReference, Words]]:
+    def fill_array(self, role: str, length: int) -> Iterator[tuple[ArrayReference, UInt32Array]]:
         """Yield a new array and its words, all of which the caller writes, in any order."""
         array = self.create_array(role, np.uint32)
         with self._fill_words(array, length) as words:
@@ -58,7 +58,9 @@ class ArrayStorage(ABC):
         return self._read_values(array) if array.length else np.empty(0, array.dtype)
 
     @abstractmethod
-    def _fill_words(self, array: ArrayReference, length: int) -> AbstractContextManager[Words]: ...
+    def _fill_words(
+        self, array: ArrayReference, length: int
+    ) -> AbstractContextManager[UInt32Array]: ...
 
     @abstractmethod
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None: ...
@@ -73,7 +75,9 @@ class MemoryStorage(ArrayStorage):
     def __init__(self, inherited: Arrays) -> None:
         self._chunks = defaultdict(list, {key.name: [value] for key, value in inherited.items()})
 
-    def _fill_words(self, array: ArrayReference, length: int) -> AbstractContextManager[Words]:
+    def _fill_words(
+        self, array: ArrayReference, length: int
+    ) -> AbstractContextManager[UInt32Array]:
         self._chunks[array.name].append(words := np.empty(length, np.uint32))
         return nullcontext(words)
 
@@ -136,7 +140,9 @@ class FileStorage(ArrayStorage):
             self._writers[array.name] = ArrayWriter(path, offset, self.pool, self._sync_pool)
         return self._writers[array.name]
 
-    def _fill_words(self, array: ArrayReference, length: int) -> AbstractContextManager[Words]:
+    def _fill_words(
+        self, array: ArrayReference, length: int
+    ) -> AbstractContextManager[UInt32Array]:
         return self._get_writer(array).fill_words(length)
 
     def _write_values(self, array: ArrayReference, values: NDArray[Any]) -> None:

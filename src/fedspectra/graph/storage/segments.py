@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from fedspectra.graph.index.row_index import Words, sort_rows
+from fedspectra.arrays import UInt32Array
+from fedspectra.graph.index.row_index import sort_rows
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import IndexLayout, SegmentLayout, TransfersLayout
@@ -34,7 +35,7 @@ def expire_rows(transfers: TransfersLayout, row_count: int) -> TransfersLayout:
 
 
 def _write_index(
-    storage: ArrayStorage, name: str, endpoints: Words, node_count: int
+    storage: ArrayStorage, name: str, endpoints: UInt32Array, node_count: int
 ) -> IndexLayout:
     with storage.fill_array(f"{name}_rows", len(endpoints)) as (rows, words):
         nodes, offsets = sort_rows(endpoints, node_count, words)

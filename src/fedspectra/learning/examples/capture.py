@@ -8,6 +8,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array, UInt64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import BankLabels, Labels
 from fedspectra.learning.examples.segment import (
@@ -18,14 +19,9 @@ from fedspectra.learning.examples.segment import (
     quantize_inputs,
 )
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.sampling import (
-    DIRECTIONS,
-    FANOUT,
-    Nodes,
-    sort_distinct,
-)
+from fedspectra.learning.inputs.sampling import DIRECTIONS, FANOUT, sort_distinct
 from fedspectra.learning.inputs.subgraphs import sample_subgraph
-from fedspectra.learning.label_log import Keys, LabelLog, find_account_rows
+from fedspectra.learning.label_log import LabelLog, find_account_rows
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.model import construct_model
 from fedspectra.learning.window import Window
@@ -47,7 +43,9 @@ class ExampleSource:
     log: LabelLog
     model: ModelSpec
 
-    def capture_segment(self, cutoff: float, case_keys: Keys, cohort_size: int = 0) -> Segment:
+    def capture_segment(
+        self, cutoff: float, case_keys: UInt64Array, cohort_size: int = 0
+    ) -> Segment:
         """Return examples that show only the transfers and labels up to the data time `cutoff`.
 
         They are of the accounts `case_keys`, and of random others as controls: a few per case, and
@@ -104,7 +102,7 @@ def _limit_rows(
         count = max(int(0.9 * count * max_node_count / len(nodes)), 1 + _CONTROLS_PER_CASE)
 
 
-def _encode_activity(graph: Graph, nodes: Nodes, period: Window) -> NDArray[np.uint64]:
+def _encode_activity(graph: Graph, nodes: UInt32Array, period: Window) -> NDArray[np.uint64]:
     """Return for each of `nodes` a bit per part of `period` in which it has a sampled transfer."""
     activity = np.zeros(len(nodes), np.uint64)
     for direction in DIRECTIONS:
@@ -119,7 +117,7 @@ def _encode_activity(graph: Graph, nodes: Nodes, period: Window) -> NDArray[np.u
     return activity
 
 
-def _list_evidence(builder: InputBuilder, nodes: Nodes) -> NDArray[Any]:
+def _list_evidence(builder: InputBuilder, nodes: UInt32Array) -> NDArray[Any]:
     """Return the fraud labels within two hops of each of `nodes`, as `EVIDENCE_DTYPE`."""
     graph, edges = builder.graph, builder.sample_edges(nodes)
     partners = sort_distinct(edges.partners)

@@ -14,6 +14,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import read_bank_labels
 from fedspectra.learning.examples.capture import ExampleSource
@@ -24,12 +25,7 @@ from fedspectra.learning.examples.eviction import (
     remove_unused_labels,
 )
 from fedspectra.learning.examples.segment import Segment
-from fedspectra.learning.label_log import (
-    DEFAULT_LABEL_DELAY_DAYS,
-    Keys,
-    LabelLog,
-    update_label_log,
-)
+from fedspectra.learning.label_log import DEFAULT_LABEL_DELAY_DAYS, LabelLog, update_label_log
 from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.model import ModelSpec
@@ -68,7 +64,7 @@ class Examples:
     incidents: tuple[Interval, ...] = ()
     """Training skips the examples that these touch. They are not stored."""
 
-    def erase_accounts(self, keys: Keys) -> "Examples":
+    def erase_accounts(self, keys: UInt64Array) -> "Examples":
         """Return the examples without the labels of `keys` and any example that shows them."""
         segments = [
             each.remove_examples(

@@ -20,9 +20,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import Segment
-from fedspectra.learning.label_log import Keys, LabelLog
+from fedspectra.learning.label_log import LabelLog
 from fedspectra.learning.window import Window
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
@@ -80,7 +81,7 @@ class ExampleStore:
             sync_directory(self.directory)
             return examples
 
-    def erase_accounts(self, keys: Keys) -> int:
+    def erase_accounts(self, keys: UInt64Array) -> int:
         """Delete every example that shows a node with one of `keys`, and return their number."""
         erased_count = 0
 

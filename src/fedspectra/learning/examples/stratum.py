@@ -5,21 +5,20 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array, Int64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import BankLabels
 from fedspectra.learning.batch import Batch
 from fedspectra.learning.examples.eviction import find_touched_examples
 from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import restore_inputs
-from fedspectra.learning.inputs.subgraphs import Indices, Subgraph, concatenate_subgraphs
+from fedspectra.learning.inputs.subgraphs import Subgraph, concatenate_subgraphs
 from fedspectra.learning.label_log import find_account_rows
 from fedspectra.learning.labels import HELD_OUT_PERCENT, allocate_sample
 
 _OUTDATED_WINDOW_SHARE = 0.2
 _RECENT_DELAY_SHARE = 1 / 3
 """A label of this age, as a share of the label delay, has half the weight of a new one."""
-
-Weights = NDArray[np.float64]
 
 
 class StoredStratum:
@@ -76,7 +75,7 @@ class StoredStratum:
         weights = self._add_controls(self._onset_probabilities**3) * self._is_held_out
         return next(self._draw_batches(weights, 1, size, minority_size, np.random.default_rng(0)))
 
-    def _add_controls(self, case_weights: Weights) -> Weights:
+    def _add_controls(self, case_weights: Float64Array) -> Float64Array:
         """Return the weight of every example, given those of the cases.
 
         Controls come from each capture in proportion to its cases, so no capture predicts fraud.
@@ -90,7 +89,7 @@ class StoredStratum:
 
     def _draw_batches(
         self,
-        weights: Weights,
+        weights: Float64Array,
         batch_count: int,
         size: int,
         minority_size: int,
@@ -119,7 +118,7 @@ class StoredStratum:
                 self._maturities[indices],
             )
 
-    def _read_subgraph(self, indices: Indices) -> Subgraph:
+    def _read_subgraph(self, indices: Int64Array) -> Subgraph:
         """Return the subgraph of the examples at the ascending `indices`."""
         starts = np.cumsum([0, *(len(each.examples) for each in self._segments[:-1])])
         parts = np.split(indices, indices.searchsorted(starts[1:]))

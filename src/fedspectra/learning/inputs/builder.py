@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.simd import LANE_COUNT
@@ -33,7 +34,6 @@ from fedspectra.learning.inputs.node_inputs import (
 )
 from fedspectra.learning.inputs.sampling import (
     Edges,
-    Nodes,
     TransferSample,
     TransferSampler,
     merge_partners,
@@ -134,11 +134,11 @@ class InputBuilder:
         builder.tables = self.tables._replace(partner_records=records)
         return builder
 
-    def sample_transfers(self, nodes: Nodes) -> TransferSample:
+    def sample_transfers(self, nodes: UInt32Array) -> TransferSample:
         """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
         return self._sampler.sample_transfers(nodes, self._seed, self._phantom_rate)
 
-    def sample_edges(self, nodes: Nodes) -> Edges:
+    def sample_edges(self, nodes: UInt32Array) -> Edges:
         """Return the distinct sampled partners of `nodes`, in parallel and in little memory."""
 
         def sample_chunk(start: int, stop: int) -> Edges:
@@ -149,7 +149,7 @@ class InputBuilder:
         partners = np.concatenate([each.partners for each in chunks])
         return Edges(np.append(0, sizes.cumsum()), partners)
 
-    def build_node_inputs(self, nodes: Nodes) -> tuple[NDArray[np.float32], LabelSets]:
+    def build_node_inputs(self, nodes: UInt32Array) -> tuple[NDArray[np.float32], LabelSets]:
         """Return the inputs and the label sets of `nodes`."""
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
@@ -175,7 +175,7 @@ class InputBuilder:
 
     def build_block(
         self,
-        targets: Nodes,
+        targets: UInt32Array,
         sample: TransferSample,
         edges: Edges,
         source_indices: NDArray[np.int64],
@@ -198,7 +198,7 @@ class InputBuilder:
         edge_inputs = np.ascontiguousarray(columns[:, :edge_count].T)
         return Block(*map(torch.from_numpy, (source_indices, edge_inputs, edges.offsets)))
 
-    def build_link_inputs(self, nodes: Nodes) -> NDArray[np.float32]:
+    def build_link_inputs(self, nodes: UInt32Array) -> NDArray[np.float32]:
         """Return each node's own features and degrees.
 
         They include nothing about its partners: an invented transfer would vouch for itself.

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.transfers import Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_in_parallel
@@ -10,11 +11,9 @@ from fedspectra.learning.inputs.transfer_codes import COLUMNS
 
 _DEGREE_SAMPLE_SIZE = 32
 
-Words = NDArray[np.uint32]
-
 
 def sample_until(
-    graph: Graph, nodes: Words, direction: Direction, fanout: int, seed: int, cutoff: float
+    graph: Graph, nodes: UInt32Array, direction: Direction, fanout: int, seed: int, cutoff: float
 ) -> Neighborhoods:
     """Return at most `fanout` transfers of each of `nodes` that are not later than `cutoff`."""
     found = graph.sample_transfers(nodes, direction, 2 * fanout, seed, COLUMNS)
@@ -27,14 +26,18 @@ def sample_until(
     return Neighborhoods(offsets, found.transfers.select_rows(indices[bounds[owners] + ranks]))
 
 
-def estimate_degrees_until(graph: Graph, nodes: Words, cutoff: float) -> tuple[Words, Words]:
+def estimate_degrees_until(
+    graph: Graph, nodes: UInt32Array, cutoff: float
+) -> tuple[UInt32Array, UInt32Array]:
     """Return the out-degrees and the in-degrees at `cutoff` by node, with 0 outside `nodes`.
 
     They are exact for a node with up to 32 transfers in that direction, and sampled otherwise.
     """
     out_degree, in_degree = np.zeros((2, graph.node_count), np.uint32)
 
-    def estimate_degrees(chunk: Words, direction: Direction, totals: Words) -> NDArray[np.int64]:
+    def estimate_degrees(
+        chunk: UInt32Array, direction: Direction, totals: UInt32Array
+    ) -> NDArray[np.int64]:
         found = graph.sample_transfers(chunk, direction, _DEGREE_SAMPLE_SIZE, 0, ("timestamp",))
         counts = np.diff(_find_transfers_until(found, cutoff).searchsorted(found.offsets))
         return np.asarray(counts * totals[chunk] // np.diff(found.offsets).clip(min=1))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import prefetch
@@ -31,8 +32,6 @@ _LOG_RESOLUTION = np.float32(256)
 _CYCLES_PER_OCTAVE = np.float32(0.08)
 _SINE_AMPLITUDE = np.float32(0.7)
 
-Floats = NDArray[np.float32]
-
 
 def get_encoded_size(feature_count: int) -> int:
     """Return the column count of `encode_accounts`."""
@@ -52,11 +51,11 @@ class FeatureEncoder(NamedTuple):
     value's logarithm, which have unit range at any magnitude, and a flag for zero or missing.
     """
 
-    features: Floats
+    features: Float32Array
     columns: NDArray[np.uint32]
     is_ordered: bool
     """Whether `columns` are the leading columns of `features`, in order."""
-    coefficients: Floats
+    coefficients: Float32Array
     """The center, the inverse scale and the sketch weight of each of `columns`, then padding."""
 
 
@@ -82,7 +81,7 @@ def _find_columns(available: tuple[str, ...], required: tuple[str, ...]) -> NDAr
     return np.array([indices[name] for name in required], np.uint32)
 
 
-def _estimate_location_and_scale(features: Floats) -> tuple[Floats, Floats]:
+def _estimate_location_and_scale(features: Float32Array) -> tuple[Float32Array, Float32Array]:
     """Return each column's center and inverse scale, from winsorized moments of a sample."""
     row_count, column_count = features.shape
     sample_size = min(_MAX_SAMPLE_ROW_COUNT, _MAX_SAMPLE_CELL_COUNT // max(column_count, 1))
@@ -91,7 +90,7 @@ def _estimate_location_and_scale(features: Floats) -> tuple[Floats, Floats]:
 
 
 @compile_kernel
-def _compute_moments(sorted_columns: Floats) -> tuple[Floats, Floats]:
+def _compute_moments(sorted_columns: Float32Array) -> tuple[Float32Array, Float32Array]:
     center = np.zeros(len(sorted_columns), np.float32)
     inverse_scale = np.ones(len(sorted_columns), np.float32)
     for index, column in enumerate(sorted_columns):
@@ -172,7 +171,7 @@ def compute_sketch(encoder: FeatureEncoder, row: int) -> Vector:
 
 
 @compile_kernel
-def encode_accounts(encoder: FeatureEncoder, rows: NDArray[np.int32], output: Floats) -> None:
+def encode_accounts(encoder: FeatureEncoder, rows: NDArray[np.int32], output: Float32Array) -> None:
     """Write the encoded features of account `rows` to zeroed `output`. Row -1 is skipped."""
     count = len(encoder.columns)
     for index, row in enumerate(rows):

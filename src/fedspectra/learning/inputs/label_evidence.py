@@ -8,10 +8,11 @@ in every class before it counts the rest.
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.learning.inputs.approximations import encode_count
-from fedspectra.learning.inputs.sampling import Edges, Nodes, TransferSample
+from fedspectra.learning.inputs.sampling import Edges, TransferSample
 from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT, summarize_edges
 
 LabelSets = NDArray[np.uint32]
@@ -33,7 +34,7 @@ def get_account_bit(row: np.int32) -> np.uint32:
 
 @compile_kernel
 def write_edge_inputs(
-    targets: Nodes,
+    targets: UInt32Array,
     account_rows: NDArray[np.int32],
     sample: TransferSample,
     edges: Edges,

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import PREFETCH_BURST, prefetch_burst
@@ -17,7 +18,7 @@ from fedspectra.learning.inputs.features import (
     prefetch_features,
 )
 from fedspectra.learning.inputs.label_evidence import OWN_SET, SET_COUNT, LabelSets, get_account_bit
-from fedspectra.learning.inputs.sampling import Nodes, TransferSample, merge_partners, slice_sample
+from fedspectra.learning.inputs.sampling import TransferSample, merge_partners, slice_sample
 from fedspectra.learning.inputs.transfer_statistics import (
     DEGREE_COLUMN,
     NODE_STATISTIC_COUNT,
@@ -35,9 +36,6 @@ PARTNER_WORD_COUNT = 16
 # A partner record is one cache line: the int8 sketch, then these words. The first four are float32.
 _SCALE, _IS_ACCOUNT, _DEGREES, _FIRST_SET, _LABEL_BIT = 8, 9, 10, 12, 13
 
-Floats = NDArray[np.float32]
-Words = NDArray[np.uint32]
-
 
 class NodeTables(NamedTuple):
     """What the kernels read about any node of one graph version."""
@@ -45,12 +43,12 @@ class NodeTables(NamedTuple):
     encoder: FeatureEncoder
     account_rows: NDArray[np.int32]
     labels: NDArray[np.int16]
-    degrees: tuple[Words, Words]
+    degrees: tuple[UInt32Array, UInt32Array]
     degree_factor: float
     """Above 1 in training with phantoms."""
     amount_level: float
     """Amounts are relative to the bank's median; this input makes absolute thresholds learnable."""
-    partner_records: Words
+    partner_records: UInt32Array
     """The result of `describe_partners` for all nodes, or no rows."""
 
 
@@ -61,7 +59,7 @@ def _encode_degree(tables: NodeTables, node: np.uint32, direction: int) -> np.fl
 
 
 @compile_kernel
-def _find_account_rows(tables: NodeTables, nodes: Nodes) -> NDArray[np.int32]:
+def _find_account_rows(tables: NodeTables, nodes: UInt32Array) -> NDArray[np.int32]:
     """Return the account rows of a few `nodes`, and start loading their other values."""
     rows = np.empty(len(nodes), np.int32)
     for index, node in enumerate(nodes):
@@ -75,7 +73,7 @@ def _find_account_rows(tables: NodeTables, nodes: Nodes) -> NDArray[np.int32]:
 
 
 @compile_kernel
-def describe_partners(tables: NodeTables, nodes: Nodes, records: Words) -> None:
+def describe_partners(tables: NodeTables, nodes: UInt32Array, records: UInt32Array) -> None:
     """Write a record of what each of `nodes` contributes to the inputs of its partners."""
     values, codes = records.view(np.float32), records.view(np.int8)
     for start in range(0, len(nodes), PREFETCH_BURST):
@@ -95,10 +93,10 @@ def describe_partners(tables: NodeTables, nodes: Nodes, records: Words) -> None:
 @compile_kernel
 def _summarize_partners(
     offsets: NDArray[np.int64],
-    records: Words,
-    indices: Words,
+    records: UInt32Array,
+    indices: UInt32Array,
     sketch_size: int,
-    inputs: Floats,
+    inputs: Float32Array,
     label_sets: LabelSets,
 ) -> None:
     """Write the inputs that depend on `records[indices]`, which has a partner per edge."""
@@ -133,7 +131,7 @@ def _summarize_partners(
 
 
 @compile_kernel
-def write_link_inputs(tables: NodeTables, nodes: Nodes, inputs: Floats) -> None:
+def write_link_inputs(tables: NodeTables, nodes: UInt32Array, inputs: Float32Array) -> None:
     """Write the sketch of each of `nodes`, its two degrees and whether it is external."""
     size = inputs.shape[1] - LINK_STATISTIC_COUNT
     for start in range(0, len(nodes), PREFETCH_BURST):
@@ -152,9 +150,9 @@ def write_node_inputs(
     start: int,
     stop: int,
     tables: NodeTables,
-    nodes: Nodes,
+    nodes: UInt32Array,
     sample: TransferSample,
-    inputs: Floats,
+    inputs: Float32Array,
     label_sets: LabelSets,
 ) -> None:
     """Write the rows `start:stop` of `inputs` and `label_sets`. `sample` was drawn for `nodes`."""
@@ -166,7 +164,11 @@ def write_node_inputs(
 
 @compile_kernel
 def _write_block(
-    tables: NodeTables, nodes: Nodes, sample: TransferSample, inputs: Floats, label_sets: LabelSets
+    tables: NodeTables,
+    nodes: UInt32Array,
+    sample: TransferSample,
+    inputs: Float32Array,
+    label_sets: LabelSets,
 ) -> None:
     inputs.fill(0)
     label_sets.fill(0)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.transfers import Direction, Neighborhoods
 from fedspectra.graph.version import Graph
@@ -39,8 +40,6 @@ _PREFETCH_DISTANCE = 96
 _TABLE_CHUNK_SIZE = 1 << 19
 """In rows. A chunk is a multiple of the huge page size, so the file is cached in huge pages."""
 
-Nodes = NDArray[np.uint32]
-
 
 class TransferSample(NamedTuple):
     """At most `FANOUT` transfers of each node in each direction, in time order."""
@@ -48,7 +47,7 @@ class TransferSample(NamedTuple):
     offsets: NDArray[np.int64]
     """[node + 1, direction]: a node's transfers end where those of the next node start."""
     codes: NDArray[np.uint32]
-    partners: Nodes
+    partners: UInt32Array
 
 
 class Edges(NamedTuple):
@@ -56,7 +55,7 @@ class Edges(NamedTuple):
 
     offsets: NDArray[np.int64]
     """Segment `2 * i` has the payees of the i-th node, and segment `2 * i + 1` its payers."""
-    partners: Nodes
+    partners: UInt32Array
 
 
 class TransferSampler:
@@ -101,7 +100,9 @@ class TransferSampler:
         sampler._table = file.map_records()
         return sampler
 
-    def sample_transfers(self, nodes: Nodes, seed: int, phantom_rate: float) -> TransferSample:
+    def sample_transfers(
+        self, nodes: UInt32Array, seed: int, phantom_rate: float
+    ) -> TransferSample:
         """Return the transfers of `nodes`, with `phantom_rate` invented transfers per real one."""
         sample = _collect_sample(*(self._select_records(nodes, each, seed) for each in DIRECTIONS))
         if phantom_rate > 0:
@@ -109,12 +110,14 @@ class TransferSampler:
         _sort_by_time(sample)
         return sample
 
-    def _sample_direction(self, nodes: Nodes, direction: Direction, seed: int) -> Neighborhoods:
+    def _sample_direction(
+        self, nodes: UInt32Array, direction: Direction, seed: int
+    ) -> Neighborhoods:
         if self.cutoff is None:
             return self._graph.sample_transfers(nodes, direction, FANOUT, seed, COLUMNS)
         return sample_until(self._graph, nodes, direction, FANOUT, seed, self.cutoff)
 
-    def _select_records(self, nodes: Nodes, direction: Direction, seed: int) -> "_Selection":
+    def _select_records(self, nodes: UInt32Array, direction: Direction, seed: int) -> "_Selection":
         if self._table is not None:
             return _Selection(*self._graph.sample_rows(nodes, direction, FANOUT, seed), self._table)
         found = self._sample_direction(nodes, direction, seed)
@@ -123,7 +126,7 @@ class TransferSampler:
         return _Selection(found.offsets, np.arange(len(records), dtype=np.uint32), owners, records)
 
 
-def sort_distinct(*arrays: Nodes) -> Nodes:
+def sort_distinct(*arrays: UInt32Array) -> UInt32Array:
     """Return the union of `arrays`, ascending. `np.unique` hashes, which is slower here."""
     nodes = np.sort(np.concatenate(arrays))
     return nodes[np.diff(nodes, prepend=-1) > 0]
@@ -134,7 +137,7 @@ class _Selection(NamedTuple):
 
     offsets: NDArray[np.int64]
     indices: NDArray[np.uint32]
-    owners: Nodes
+    owners: UInt32Array
     records: TransferRecords
 
 

@@ -9,20 +9,19 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from fedspectra.arrays import Int64Array
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.sampling import merge_partners
 from fedspectra.learning.network import Block, Network
-
-Indices = NDArray[np.int64]
 
 
 class Hop(NamedTuple):
     """The arrays of one `Block`, and the index of each target among the hop's sources."""
 
-    target_indices: Indices
-    source_indices: Indices
+    target_indices: Int64Array
+    source_indices: Int64Array
     edge_inputs: NDArray[Any]
-    segment_offsets: Indices
+    segment_offsets: Int64Array
 
 
 @dataclass(frozen=True)
@@ -34,7 +33,7 @@ class Subgraph:
     """[node, node_input_size]. These nodes are the sources of the first hop."""
     hops: tuple[Hop, ...]
 
-    def select_accounts(self, indices: Indices) -> "Subgraph":
+    def select_accounts(self, indices: Int64Array) -> "Subgraph":
         """Return the subgraph of the accounts at `indices`, without the nodes that none reads.
 
         Nodes are numbered by first use, so the result is independent of the graph's numbering.
@@ -66,7 +65,7 @@ class Subgraph:
         return is_dependent
 
 
-def sample_subgraph(builder: InputBuilder, rows: Indices, hop_count: int) -> Subgraph:
+def sample_subgraph(builder: InputBuilder, rows: Int64Array, hop_count: int) -> Subgraph:
     """Return the subgraph of the account `rows`. Each node's inputs are built once."""
     nodes, levels = builder.graph.account_nodes[rows], []
     for _ in range(hop_count):
@@ -117,7 +116,7 @@ def concatenate_subgraphs(subgraphs: Sequence[Subgraph]) -> Subgraph:
     )
 
 
-def _renumber_by_first_use(indices: Indices) -> tuple[Indices, Indices]:
+def _renumber_by_first_use(indices: Int64Array) -> tuple[Int64Array, Int64Array]:
     """Return the distinct `indices` in the order of first occurrence, and the inverse mapping."""
     positions = np.arange(len(indices))
     first_positions = np.full(indices.max(initial=0) + 1, len(indices))

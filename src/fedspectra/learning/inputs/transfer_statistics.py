@@ -7,8 +7,8 @@ needs no branch that depends on the data.
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.arrays import Float32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.simd import LANE_COUNT, Vector, broadcast, load, store, where
@@ -23,8 +23,6 @@ DEGREE_COLUMN, PARTNER_COLUMN = 0, 6
 """Among a segment's statistics, the node's degree and the first of four about its partners."""
 _AMOUNT_SCALE = np.float32(0.4)
 _BURST_DURATION = np.float32(0.03)
-
-Floats = NDArray[np.float32]
 
 
 class _Transfers(NamedTuple):
@@ -100,7 +98,7 @@ def _compute_moments(values: Vector, count: int) -> tuple[np.float32, np.float32
 
 
 @compile_kernel
-def summarize_nodes(sample: TransferSample, edges: Edges, output: Floats) -> None:
+def summarize_nodes(sample: TransferSample, edges: Edges, output: Float32Array) -> None:
     """Write each node's statistics to the last `NODE_STATISTIC_COUNT` columns of zeroed `output`.
 
     The columns at `DEGREE_COLUMN` and `PARTNER_COLUMN` are left to `write_node_inputs`.
@@ -164,13 +162,13 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Floats) -> Non
 
 
 @compile_inline_kernel
-def get_segment_column(output: Floats, segment: int) -> int:
+def get_segment_column(output: Float32Array, segment: int) -> int:
     """Return the first column of the statistics of `segment`."""
     return int(output.shape[1] - (2 - (segment & 1)) * SEGMENT_STATISTIC_COUNT)
 
 
 @compile_kernel
-def summarize_edges(sample: TransferSample, edges: Edges, output: Floats) -> None:
+def summarize_edges(sample: TransferSample, edges: Edges, output: Float32Array) -> None:
     """Write the first `EDGE_STATISTIC_COUNT` rows of `output`, which has a column per edge.
 
     It overwrites up to `LANE_COUNT` more columns.

@@ -2,14 +2,14 @@
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats, Mask
 
 _TAIL_SHARE = 0.05
 
 
-def fit_amount_quantiles(history: Rows, is_healthy: Mask) -> Floats | None:
+def fit_amount_quantiles(history: Rows, is_healthy: BoolArray) -> Float64Array | None:
     """Return the bound of the lower tail, the median and the bound of the upper tail, if any."""
     if history.transfers.amount is None:
         return None
@@ -18,7 +18,7 @@ def fit_amount_quantiles(history: Rows, is_healthy: Mask) -> Floats | None:
     return np.quantile(amounts, [_TAIL_SHARE, 0.5, 1 - _TAIL_SHARE]) if len(amounts) else None
 
 
-def measure_amounts(rows: Rows, quantiles: Floats, exposure: Floats) -> Moments:
+def measure_amounts(rows: Rows, quantiles: Float64Array, exposure: Float64Array) -> Moments:
     """Count the rows that have moved from one half of the amounts to the opposite tail.
 
     Business adds rows to a tail without taking any from the other half, so both must show.

@@ -7,12 +7,12 @@ from typing import NamedTuple, Self
 import msgspec
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.panel import CHANNEL_GROUP, GROUP_NAMES
-from fedspectra.signature.stream.slots import Floats
 from fedspectra.signature.stream.summaries import STATISTIC_INDICES, Summaries
 
 MIN_HISTORY_SLOT_COUNT = SLOTS_PER_DAY
@@ -33,11 +33,11 @@ _PANEL_INDICES = [STATISTIC_INDICES[name] for name in GROUP_NAMES]
 class Deviations(NamedTuple):
     """`[slot, statistic]` arrays."""
 
-    values: Floats
+    values: Float64Array
     """NaN where the statistic has no exposure or no baseline."""
-    rates: Floats
-    standard_errors: Floats
-    recent_means: Floats
+    rates: Float64Array
+    standard_errors: Float64Array
+    recent_means: Float64Array
     """Moving averages of `values`."""
 
 
@@ -47,10 +47,10 @@ class Baseline(msgspec.Struct, frozen=True):
     (total - rate * exposure) / scale / sqrt(1 + sampling variance + (tolerance * exposure)^2).
     """
 
-    rates: Floats
+    rates: Float64Array
     """NaN if the history is too short."""
-    tolerances: Floats
-    scales: Floats
+    tolerances: Float64Array
+    scales: Float64Array
     """By statistic alone."""
 
     @classmethod
@@ -79,7 +79,7 @@ class Baseline(msgspec.Struct, frozen=True):
                 baseline.scales[index] = _fit_scale(deviations[:, index], statistic)
         return baseline
 
-    def standardize(self, summaries: Summaries, stratum_means: Floats) -> Deviations:
+    def standardize(self, summaries: Summaries, stratum_means: Float64Array) -> Deviations:
         """Return the deviations of consecutive `summaries`.
 
         A fault moves both strata, so one that has recently deviated much more is left out.
@@ -90,7 +90,7 @@ class Baseline(msgspec.Struct, frozen=True):
         return Deviations(*_standardize(*parameters, moments, stratum_means))
 
 
-def _fit_rate(moments: Floats) -> tuple[float, float]:
+def _fit_rate(moments: Float64Array) -> tuple[float, float]:
     """Return the usual rate of `[slot, field]` `moments`, and its variation beyond sampling noise.
 
     Both are medians over segments, and the rate is of the older half, so that a fault that began
@@ -108,7 +108,7 @@ def _fit_rate(moments: Floats) -> tuple[float, float]:
     return float(np.sort(rates[: _SEGMENT_COUNT // 2, 0])[1]), 2 * math.sqrt(max(variance, 0))
 
 
-def _fit_scale(deviations: Floats, statistic: Statistic) -> float:
+def _fit_scale(deviations: Float64Array, statistic: Statistic) -> float:
     """Return the smallest divisor of a history's `deviations` that passes the backtest."""
     deviations, scale = deviations[~np.isnan(deviations)], 1.0
     limit = BACKTEST_LEVEL * statistic.threshold
@@ -121,7 +121,7 @@ def _fit_scale(deviations: Floats, statistic: Statistic) -> float:
 
 
 @compile_kernel
-def _find_peak(deviations: Floats, drift: float, max_deviation: float) -> float:
+def _find_peak(deviations: Float64Array, drift: float, max_deviation: float) -> float:
     """Return the largest total of a cumulative sum, except in a rise that lasts until the end."""
     total = peak = completed_peak = 0.0
     for deviation in deviations:
@@ -134,12 +134,12 @@ def _find_peak(deviations: Floats, drift: float, max_deviation: float) -> float:
 
 @compile_kernel
 def _standardize(
-    rates: Floats,
-    tolerances: Floats,
-    scales: Floats,
-    moments: Floats,
-    stratum_means: Floats,
-) -> Floats:
+    rates: Float64Array,
+    tolerances: Float64Array,
+    scales: Float64Array,
+    moments: Float64Array,
+    stratum_means: Float64Array,
+) -> Float64Array:
     """Return the fields of `Deviations`, from `[slot, statistic, stratum, field]` `moments`."""
     results, deviations = np.full((4, len(moments), len(rates)), np.nan), np.empty(2)
     for slot in range(len(moments)):

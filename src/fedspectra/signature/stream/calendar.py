@@ -7,9 +7,10 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import DAY_SECONDS, Floats, Mask
+from fedspectra.signature.stream.slots import DAY_SECONDS
 
 _BATCH_RADIUS = 9
 """A peak of up to twice this many slots is a batch, whose time varies too much to be expected."""
@@ -19,15 +20,15 @@ _PAUSE_RADIUS = 36
 class Calendar(msgspec.Struct, frozen=True):
     """What to expect in each slot of a day."""
 
-    row_counts: Floats
+    row_counts: Float64Array
     """`[2, SLOTS_PER_DAY]`: the routine rows on a weekday and at the weekend, without batches."""
-    pauses: Floats
+    pauses: Float64Array
     """`[SLOTS_PER_DAY]`: the longest run of empty slots that began within 3 hours of the slot."""
     pause_row_count: float
     """The rows that were expected during the third largest pause. Two may have been outages."""
 
     @classmethod
-    def fit(cls, history: Rows, is_healthy_slot: Mask) -> Self:
+    def fit(cls, history: Rows, is_healthy_slot: BoolArray) -> Self:
         """Fit the calendar to the slots of `history` that `is_healthy_slot` selects."""
         counts = history.sum_by_slot(history.is_routine)
         day_kinds, day_slots = _locate_slots(history.slots.edges)
@@ -50,28 +51,28 @@ class Calendar(msgspec.Struct, frozen=True):
         pauses = _view_neighbors(pauses, _PAUSE_RADIUS).max(axis=1)
         return cls(row_counts, pauses, float(np.sort(missing_counts)[-3]))
 
-    def predict_row_counts(self, edges: Floats) -> Floats:
+    def predict_row_counts(self, edges: Float64Array) -> Float64Array:
         """Return the routine rows of a whole slot at each interval between `edges`."""
         return self.row_counts[_locate_slots(edges)]
 
-    def predict_pauses(self, edges: Floats) -> Floats:
+    def predict_pauses(self, edges: Float64Array) -> Float64Array:
         """Return the number of empty slots that is routine from each interval between `edges`."""
         return 1.5 * self.pauses[_locate_slots(edges)[1]]
 
 
-def _locate_slots(edges: Floats) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+def _locate_slots(edges: Float64Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """Return 1 at the weekend or else 0, and the slot of the day, of each interval's middle."""
     days, seconds = np.divmod((edges[:-1] + edges[1:]).astype(np.intp) // 2, DAY_SECONDS)
     return (days + 3) % 7 // 5, seconds // SLOT_SECONDS
 
 
-def _compute_medians(values: Floats, day_slots: NDArray[np.intp]) -> Floats:
+def _compute_medians(values: Float64Array, day_slots: NDArray[np.intp]) -> Float64Array:
     """Return the lower median of `values` for each slot of the day; NaN if it has none."""
     counts = np.bincount(day_slots, minlength=SLOTS_PER_DAY)
     ordered = np.append(values[np.lexsort((values, day_slots))], np.nan)
     return ordered[np.where(counts > 0, np.cumsum(counts) - counts // 2 - 1, -1)]
 
 
-def _view_neighbors(values: Floats, radius: int) -> Floats:
+def _view_neighbors(values: Float64Array, radius: int) -> Float64Array:
     """Return `[len(values), 2 * radius + 1]`: each of the cyclic `values` with its neighbors."""
     return sliding_window_view(np.pad(values, radius, "wrap"), 2 * radius + 1)

@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
-from fedspectra.signature.stream.slots import Floats, Mask
 
 HORIZON = 3
 """A key that has not occurred for this many decay distances has a count of 0."""
@@ -32,7 +32,7 @@ class DecayingCounter:
         self.decay_distance = float(decay_distance)
 
     def add_keys(
-        self, keys: NDArray[np.uint64], positions: Floats, is_counted: Mask | None = None
+        self, keys: NDArray[np.uint64], positions: Float64Array, is_counted: BoolArray | None = None
     ) -> tuple[NDArray[Any], NDArray[Any]]:
         """Count the well-mixed `keys` in order, each at its position: a time or a row number.
 
@@ -50,12 +50,12 @@ class DecayingCounter:
 @compile_kernel
 def _add_keys(
     tags: NDArray[np.uint32],
-    last_positions: Floats,
+    last_positions: Float64Array,
     last_counts: NDArray[np.float32],
     decay_distance: float,
     keys: NDArray[np.uint64],
-    positions: Floats,
-    is_counted: Mask,
+    positions: Float64Array,
+    is_counted: BoolArray,
 ) -> tuple[NDArray[Any], NDArray[Any]]:
     distances, counts = np.empty(len(keys), np.float32), np.empty(len(keys), np.float32)
     for index, key in enumerate(keys):

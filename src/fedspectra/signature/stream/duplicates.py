@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats
 
 _MAX_COPY_COUNT = 1.3
 """A payment that had already recurred within a day, such as a fee, recurs legitimately."""
@@ -15,7 +15,7 @@ _MIN_ORDINARY_SHARE = 0.4
 _CONTROL_SLOT_COUNT = 6
 
 
-def measure_duplicates(rows: Rows, surges: Floats) -> dict[str, Moments]:
+def measure_duplicates(rows: Rows, surges: Float64Array) -> dict[str, Moments]:
     """Count the rows that repeat an id, a whole row, or a payment of the last 5 minutes.
 
     Each slot's relative excess of rows, `surges`, widens its error, because a batch books a

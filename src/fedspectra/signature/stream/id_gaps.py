@@ -4,13 +4,11 @@ from typing import Self
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.sample import ID_BLOCK_BITS, Sample
-from fedspectra.signature.stream.slots import Floats, Mask, Slots
-
-Integers = NDArray[np.int64]
+from fedspectra.signature.stream.slots import Slots
 
 _MAX_MEDIAN_GAP = 40
 _MAX_GAP_MULTIPLE = 8
@@ -33,17 +31,17 @@ class IdSequence(msgspec.Struct, kw_only=True):
     gap_variance: float
     batch_row_count: float
     """A slot with more rows is a batch, which may use ids in its own way."""
-    ids: Integers
+    ids: Int64Array
     """Sorted and distinct."""
-    ages: Integers
+    ages: Int64Array
     """Per id: the slots since it arrived."""
     measured_age: int = 0
     """The ids from this age on have been measured."""
-    late_counts: Floats
+    late_counts: Float64Array
     """Decaying counts of ids, by the slots that they arrived after the next higher id."""
 
     @classmethod
-    def fit(cls, sample: Sample, slots: Slots, is_healthy_slot: Mask) -> Self | None:
+    def fit(cls, sample: Sample, slots: Slots, is_healthy_slot: BoolArray) -> Self | None:
         """Describe the ids of a history, or return None if they are not a counter."""
         ids, slot_indices, _ = _list_ids(sample, slots)
         keys = np.sort((slot_indices << 44 | ids & (1 << 44) - 1)[is_healthy_slot[slot_indices]])
@@ -79,7 +77,7 @@ class IdSequence(msgspec.Struct, kw_only=True):
         # Ids go missing in runs, such as those of one rejected file.
         return Moments(missing_counts, counts, variance + np.maximum(missing_counts, 0))
 
-    def _add_ids(self, new_ids: Integers, new_ages: Integers, slot_count: int) -> Floats:
+    def _add_ids(self, new_ids: Int64Array, new_ages: Int64Array, slot_count: int) -> Float64Array:
         """Advance by `slot_count` slots. Return `[3, slot_count]`: the sum of the gaps that became
         due, their number, and the number of `new_ids` in gaps that had been measured."""
         self.ids, sources = np.unique(np.concatenate([self.ids, new_ids]), return_index=True)
@@ -109,7 +107,7 @@ class IdSequence(msgspec.Struct, kw_only=True):
         return sums
 
 
-def _list_ids(sample: Sample, slots: Slots) -> tuple[Integers, Integers, Mask]:
+def _list_ids(sample: Sample, slots: Slots) -> tuple[Int64Array, Int64Array, BoolArray]:
     """Return the sampled ids in slot order, their slots, and whether their rows are current."""
     keys = sample.transfers.transfer_key
     is_used = sample.has_sampled_id[slots.order] & (keys is not None)

@@ -7,6 +7,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.incidents import compute_faulty_share, get_open_incident
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
@@ -15,12 +16,7 @@ from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, Baselin
 from fedspectra.signature.stream.profile import Profile
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, describe_columns
 from fedspectra.signature.stream.report import create_intervals, merge_intervals, round_time
-from fedspectra.signature.stream.slots import (
-    HOUR_SECONDS,
-    MAX_SLOT_COUNT,
-    Clock,
-    Floats,
-)
+from fedspectra.signature.stream.slots import HOUR_SECONDS, MAX_SLOT_COUNT, Clock
 from fedspectra.signature.stream.summaries import (
     STATISTIC_INDICES,
     Summaries,
@@ -61,7 +57,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
     baseline: Baseline
     excluded_periods: list[tuple[int | None, int | None]]
     """The incidents that the baseline was fitted without."""
-    stratum_means: Floats
+    stratum_means: Float64Array
     delivery_slot_counts: tuple[int, ...] = ()
     """Of the last three deliveries."""
     last_row_count: int = 1
@@ -212,7 +208,7 @@ class StreamMonitor:
             return [*_PAIR_INDICES, STATISTIC_INDICES["reversed_pairs"]]
         return _PAIR_INDICES if share > _MAX_FAULTY_LOOKBACK_SHARE else []
 
-    def _is_partial_slot(self, edges: Floats, row_count: int) -> bool:
+    def _is_partial_slot(self, edges: Float64Array, row_count: int) -> bool:
         """Return whether a delivery has less than half of a slot's duration and of its rows."""
         calendar = self.state.profile.calendar
         if calendar is None or edges[-1] - edges[0] >= SLOT_SECONDS / 2:

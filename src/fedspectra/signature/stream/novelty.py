@@ -6,9 +6,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats, Mask
 
 STRATUM_COUNT = 2
 _AMOUNT_CLASS_COUNT = 6
@@ -25,13 +25,13 @@ class NoveltyModel(msgspec.Struct, frozen=True):
     Comparing a row with its own cell cancels a change in the mix of payments.
     """
 
-    amount_edges: Floats
-    means: dict[str, Floats]
-    variances: dict[str, Floats]
+    amount_edges: Float64Array
+    means: dict[str, Float64Array]
+    variances: dict[str, Float64Array]
     """0 for a cell with too few rows."""
 
     @classmethod
-    def fit(cls, history: Rows, is_healthy: Mask) -> Self:
+    def fit(cls, history: Rows, is_healthy: BoolArray) -> Self:
         """Fit the model to the rows of `history` that `is_healthy` selects."""
         is_used = is_healthy & history.is_ordinary & history.has_lookback
         edges = np.empty(0)
@@ -50,7 +50,7 @@ class NoveltyModel(msgspec.Struct, frozen=True):
             model.variances[name] = (squares - means**2) * (counts >= _MIN_CELL_ROW_COUNT)
         return model
 
-    def split_strata(self, rows: Rows) -> tuple[Mask, Mask]:
+    def split_strata(self, rows: Rows) -> tuple[BoolArray, BoolArray]:
         """Return the rows with the smaller amounts, and the others.
 
         A fault affects both strata, whereas a payday or a fraud wave has amounts of its own.
@@ -64,7 +64,7 @@ class NoveltyModel(msgspec.Struct, frozen=True):
         return is_small, ~is_small
 
     def measure_rows(
-        self, rows: Rows, strata: tuple[Mask, Mask], surges: Floats
+        self, rows: Rows, strata: tuple[BoolArray, BoolArray], surges: Float64Array
     ) -> dict[str, Moments]:
         """Sum each value's excess over its cell's mean, relative to that mean, per stratum.
 
@@ -87,7 +87,7 @@ class NoveltyModel(msgspec.Struct, frozen=True):
                 moments[f"{name}/{index}"] = Moments(total, exposure, variance)
         return moments
 
-    def _compute_values(self, rows: Rows) -> dict[str, tuple[Floats, NDArray[np.intp]]]:
+    def _compute_values(self, rows: Rows) -> dict[str, tuple[Float64Array, NDArray[np.intp]]]:
         """Return each row's value and cell, by statistic."""
         cells = rows.is_own[:, 0] + 2 * rows.is_own[:, 1]
         if rows.transfers.amount is not None:

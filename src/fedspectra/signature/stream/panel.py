@@ -8,9 +8,9 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats, Mask
 from fedspectra.tables.keys import compute_node_keys, mix_codes, recover_codes
 
 GROUP_NAMES = (
@@ -40,14 +40,14 @@ class Panel(msgspec.Struct, frozen=True):
     """With `table_keys`, a hash table from key to slice index; -1 is an empty entry."""
     groups: NDArray[np.uint8]
     """Per slice: its index in `GROUP_NAMES`."""
-    shares: Floats
+    shares: Float64Array
     """Per slice: its share of the routine rows. A last element, 0, serves the index -1."""
-    is_one_way: Mask
+    is_one_way: BoolArray
     """Likewise: whether it is an account that rarely has the opposite role."""
     rows_per_slot: float
 
     @classmethod
-    def fit(cls, history: Rows, is_healthy: Mask) -> Self:
+    def fit(cls, history: Rows, is_healthy: BoolArray) -> Self:
         """Select the slices from the rows of `history` that `is_healthy` selects."""
         used_rows = np.flatnonzero(is_healthy & history.is_routine)
         min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)

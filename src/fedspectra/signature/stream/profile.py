@@ -5,6 +5,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.duplicates import (
@@ -24,7 +25,6 @@ from fedspectra.signature.stream.silence import (
     find_presence,
     measure_exposures,
 )
-from fedspectra.signature.stream.slots import Floats, Mask
 from fedspectra.signature.stream.time_gaps import TimeGaps
 from fedspectra.signature.stream.volume import create_volume_state, measure_volume
 
@@ -36,19 +36,21 @@ class Profile(msgspec.Struct, kw_only=True):
 
     ceilings: dict[str, float]
     novelty: NoveltyModel
-    amount_quantiles: Floats | None
+    amount_quantiles: Float64Array | None
     id_sequence: IdSequence | None
     calendar: Calendar | None
     """None if the timestamps are dates."""
     median_row_count: float
-    direction_shares: Floats
+    direction_shares: Float64Array
     panel: Panel
     silence: Silence
-    volume_state: Floats
+    volume_state: Float64Array
     time_gaps: TimeGaps
 
     @classmethod
-    def fit(cls, sample: Sample, history: Rows, is_healthy_slot: Mask, is_date_only: bool) -> Self:
+    def fit(
+        cls, sample: Sample, history: Rows, is_healthy_slot: BoolArray, is_date_only: bool
+    ) -> Self:
         """Fit every model to the slots of `history` that `is_healthy_slot` selects."""
         is_healthy = is_healthy_slot[history.slot_indices]
         counts = history.sum_by_slot(history.is_routine)
@@ -107,20 +109,20 @@ class Profile(msgspec.Struct, kw_only=True):
             moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
         return moments
 
-    def _measure_surges(self, rows: Rows) -> Floats:
+    def _measure_surges(self, rows: Rows) -> Float64Array:
         """Return each slot's relative excess of distinct rows over a generous usual number."""
         usual_counts = np.full(rows.slots.count, self.median_row_count)
         if self.calendar is not None:
             usual_counts = self.calendar.predict_row_counts(rows.slots.edges)
-        ratios: Floats = rows.sum_by_slot(rows.is_current & ~rows.is_copy) / (
+        ratios: Float64Array = rows.sum_by_slot(rows.is_current & ~rows.is_copy) / (
             _SURGE_MULTIPLE * (usual_counts + 3)
         )
         return np.maximum(ratios - 1, 0)
 
 
 def _measure_exposure(
-    rows: Rows, calendar: Calendar | None, median_row_count: float, volume_state: Floats
-) -> tuple[dict[str, Moments], Floats]:
+    rows: Rows, calendar: Calendar | None, median_row_count: float, volume_state: Float64Array
+) -> tuple[dict[str, Moments], Float64Array]:
     """Return the moments of the volume, and each slot's routine rows without any surge or batch."""
     counts = rows.sum_by_slot(rows.is_routine)
     if calendar is None:

@@ -5,6 +5,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
@@ -12,7 +13,6 @@ from fedspectra.signature.stream.rows import RowIndex, Rows
 from fedspectra.signature.stream.sample import Sample, draw_sample
 from fedspectra.signature.stream.slots import (
     Clock,
-    Floats,
     assign_dated_slots,
     assign_timed_slots,
     is_calendar_time,
@@ -81,7 +81,7 @@ def describe_columns(graph: Graph) -> tuple[str, ...]:
     return (str(graph.time_kind), *filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS))
 
 
-def probe_times(graph: Graph, start: int, stop: int) -> Floats:
+def probe_times(graph: Graph, start: int, stop: int) -> Float64Array:
     """Return the valid timestamps among evenly spaced rows of `start:stop`."""
     rows = np.arange(start, stop, max((stop - start) // _PROBE_COUNT, 1))
     timestamps = graph.read_transfers(rows, ("timestamp",)).timestamp

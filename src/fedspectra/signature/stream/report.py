@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.cursor import find_first_uncounted
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.protocol.evidence import (
@@ -23,7 +24,6 @@ from fedspectra.protocol.evidence import (
 )
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import Deviations
-from fedspectra.signature.stream.slots import Floats
 
 _DEVIATION_RANGE = (-3.0, 8.0)
 _CONCLUSIVE_DEVIATION = 30.0
@@ -65,7 +65,7 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def create_intervals(
-    edges: Floats,
+    edges: Float64Array,
     deviations: Deviations,
     weight: float,
     snapshot: int,

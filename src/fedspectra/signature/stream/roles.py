@@ -3,10 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.panel import Panel
 from fedspectra.signature.stream.rows import PARTNER_SLOT_COUNT, Rows
-from fedspectra.signature.stream.slots import Mask
 
 _MIN_PARTNER_COUNT = 1.5
 _PARTNER_MULTIPLE = 3.0
@@ -17,7 +17,7 @@ def measure_roles(
     panel: Panel,
     keys: NDArray[np.uint64],
     slices: NDArray[np.int16],
-    strata: tuple[Mask, Mask],
+    strata: tuple[BoolArray, BoolArray],
 ) -> dict[str, Moments]:
     """Count the reversed rows of one-way accounts and of pairs, and the rows of dense blocks.
 

@@ -6,13 +6,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.graph.row_keys import hash_rows
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
 from fedspectra.signature.stream.sample import Sample
-from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats, Mask, Slots
+from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Slots
 from fedspectra.tables.keys import mix_codes
 
 ROLE_MASKS = np.array([0, 2**64 - 1], np.uint64)
@@ -30,39 +31,39 @@ class Rows:
     slots: Slots
     transfers: Transfers
     slot_indices: NDArray[np.intp]
-    times: Floats
-    is_timed: Mask
-    is_current: Mask
+    times: Float64Array
+    is_timed: BoolArray
+    is_current: BoolArray
     endpoint_keys: NDArray[np.uint64]
     """`[n, 2]` node keys."""
-    is_own: Mask
+    is_own: BoolArray
     """`[n, 2]`: whether the endpoint is an account of this bank."""
     bank_codes: tuple[str, ...]
-    copy_delays: Floats
+    copy_delays: Float64Array
     """Seconds since the last row of the same pair, amount and end-to-end id, or infinity."""
-    copy_counts: Floats
+    copy_counts: Float64Array
     """Number of such rows in about the last day."""
-    has_repeated_id: Mask
-    has_lookback: Mask
+    has_repeated_id: BoolArray
+    has_lookback: BoolArray
     """Whether a whole lookback precedes the row, which the next three fields need."""
-    is_new_pair: Mask
-    has_known_reverse: Mask
-    activities: Floats
+    is_new_pair: BoolArray
+    has_known_reverse: BoolArray
+    activities: Float64Array
     """`[n, 2]`: the endpoint's rows in about the last third of the lookback."""
-    partner_counts: Floats
+    partner_counts: Float64Array
     """`[n, 2]`: its distinct partners in this role in about the last hour."""
-    is_routine: Mask
+    is_routine: BoolArray
     """Whether the row is current and no copy, and neither endpoint is far busier than usual. A
     payroll, a sale or a billing run is such a burst."""
-    is_ordinary: Mask
+    is_ordinary: BoolArray
     """Whether it is routine, and neither endpoint has several percent of the recent rows."""
 
     @property
-    def is_copy(self) -> Mask:
+    def is_copy(self) -> BoolArray:
         """Whether an equal row is at most a slot away."""
         return self.copy_delays <= SLOT_SECONDS
 
-    def sum_by_slot(self, values: NDArray[Any]) -> Floats:
+    def sum_by_slot(self, values: NDArray[Any]) -> Float64Array:
         """Return the sum of the per-row `values` in each slot."""
         if self.slots.count == 1:
             total = np.count_nonzero(values) if values.dtype == np.bool_ else values.sum()
@@ -150,7 +151,7 @@ class RowIndex:
             is_ordinary=is_routine & _holds_for_both(recent_shares <= _MAX_ORDINARY_SHARE),
         )
 
-    def _add_pairs(self, transfers: Transfers, numbers: Floats) -> Floats:
+    def _add_pairs(self, transfers: Transfers, numbers: Float64Array) -> Float64Array:
         """Return each row's distances to the last row of its pair and of the reverse, in turn."""
         reversed_rows = Transfers(transfers.row, transfers.dst, transfers.src)
         keys = np.column_stack([hash_rows(transfers, ()), hash_rows(reversed_rows, ())])
@@ -158,10 +159,12 @@ class RowIndex:
         return self._pairs.add_keys(keys.ravel(), numbers.repeat(2), is_counted)[0]
 
 
-def _count_endpoints(counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Floats) -> Floats:
+def _count_endpoints(
+    counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Float64Array
+) -> Float64Array:
     """Add the `[n, 2]` `keys` of the rows `numbers`, and return their earlier counts."""
     return counter.add_keys(keys.ravel(), numbers.repeat(2))[1].reshape(-1, 2)
 
 
-def _holds_for_both(condition: Mask) -> Mask:
+def _holds_for_both(condition: BoolArray) -> BoolArray:
     return condition[:, 0] & condition[:, 1]

@@ -7,12 +7,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.panel import ACCOUNT_GROUP_COUNT, CHANNEL_GROUP, GROUP_NAMES, Panel
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats, Mask
 
 _PRIOR_ODDS = 0.025
 """That a slice is lost, when it has just had a row."""
@@ -29,15 +29,15 @@ _MAX_ACCOUNT_AGE, _MAX_FEED_AGE = SLOTS_PER_DAY, 7 * SLOTS_PER_DAY
 class Silence(msgspec.Struct, frozen=True):
     """Per slice of a panel: its rate, and its current run of slots without a row."""
 
-    rates: Floats
+    rates: Float64Array
     """The slice has a row with probability `1 - exp(-rate * exposure)` in a slot."""
-    expected_counts: Floats
+    expected_counts: Float64Array
     """Rows that were expected during the run."""
     ages: NDArray[np.int32]
     """Length of the run outside incidents."""
 
     @classmethod
-    def fit(cls, panel: Panel, presence: Mask, exposures: Floats) -> Self:
+    def fit(cls, panel: Panel, presence: BoolArray, exposures: Float64Array) -> Self:
         """Fit the rates to a history's `[slot, slice]` `presence` and `measure_exposures`.
 
         The rate of a slice whose rows come in bursts is lowered until its second longest run is
@@ -64,7 +64,7 @@ class Silence(msgspec.Struct, frozen=True):
         return cls(rates, np.zeros(slice_count), np.full(slice_count, _MAX_FEED_AGE, np.int32))
 
     def measure_slots(
-        self, panel: Panel, presence: Mask, exposures: Floats, is_incident_open: bool
+        self, panel: Panel, presence: BoolArray, exposures: Float64Array, is_incident_open: bool
     ) -> dict[str, Moments]:
         """Count, per group, the overdue slices that are again absent, and advance the runs."""
         runs = (self.rates, self.expected_counts, self.ages)
@@ -72,13 +72,15 @@ class Silence(msgspec.Struct, frozen=True):
         return {name: Moments(*sums[group]) for group, name in enumerate(GROUP_NAMES)}
 
 
-def count_directions(rows: Rows, is_small: Mask) -> Floats:
+def count_directions(rows: Rows, is_small: BoolArray) -> Float64Array:
     """Return `[2, slot]`: the outbound and the inbound routine rows that `is_small` selects."""
     is_outbound, is_counted = rows.is_own[:, 0], rows.is_routine & is_small
     return np.array([rows.sum_by_slot(is_counted & each) for each in (is_outbound, ~is_outbound)])
 
 
-def measure_exposures(counts: Floats, direction_shares: Floats, exposure: Floats) -> Floats:
+def measure_exposures(
+    counts: Float64Array, direction_shares: Float64Array, exposure: Float64Array
+) -> Float64Array:
     """Return `[2, slot]`: the volume that the quieter direction implies, and `exposure`.
 
     On a local holiday only the bank's own customers pay less, and no slice but a channel may take
@@ -90,7 +92,7 @@ def measure_exposures(counts: Floats, direction_shares: Floats, exposure: Floats
     return np.array([np.minimum(implied.min(axis=0, initial=np.inf), exposure), exposure])
 
 
-def find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> Mask:
+def find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> BoolArray:
     """Return `[slot, slice]`: whether a current row is in it. `slices` has those of each row."""
     presence = np.zeros((rows.slots.count, len(panel.groups) + 1), np.bool_)
     presence[rows.slot_indices[rows.is_current, None], slices[rows.is_current]] = True
@@ -98,7 +100,7 @@ def find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> Mask:
 
 
 @compile_kernel
-def _find_second_longest_runs(presence: Mask, exposure: Floats) -> Floats:
+def _find_second_longest_runs(presence: BoolArray, exposure: Float64Array) -> Float64Array:
     """Return each slice's second largest exposure between two slots in which it is present."""
     longest, second = np.zeros(presence.shape[1]), np.zeros(presence.shape[1])
     current = np.full(presence.shape[1], -np.inf)
@@ -114,14 +116,14 @@ def _find_second_longest_runs(presence: Mask, exposure: Floats) -> Floats:
 
 @compile_kernel
 def _track_runs(
-    rates: Floats,
-    expected_counts: Floats,
+    rates: Float64Array,
+    expected_counts: Float64Array,
     ages: NDArray[np.int32],
     groups: NDArray[np.uint8],
-    presence: Mask,
-    exposures: Floats,
+    presence: BoolArray,
+    exposures: Float64Array,
     is_incident_open: bool,
-) -> Floats:
+) -> Float64Array:
     """Return `[group, field of Moments, slot]`. A slice weighs its probability of being lost."""
     sums = np.zeros((_GROUP_COUNT, 3, len(presence)))
     for slot in range(len(presence)):

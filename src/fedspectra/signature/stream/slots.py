@@ -6,10 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
-
-Floats = NDArray[np.float64]
-Mask = NDArray[np.bool_]
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 86_400
@@ -40,17 +38,17 @@ class Clock(NamedTuple):
 class Slots:
     """The slots of one delivery. The per-row arrays are in slot order."""
 
-    edges: Floats
+    edges: Float64Array
     """The `count + 1` bounds. A late delivery has one slot without duration."""
     order: NDArray[np.intp]
     """Per row: its index in the delivery."""
     indices: NDArray[np.intp]
     """Per row: its slot."""
-    times: Floats
+    times: Float64Array
     """Per row: its estimated time. With dates only, `SLOT_SECONDS` times its slot's number."""
-    is_timed: Mask
+    is_timed: BoolArray
     """Per row: whether `times` is its own timestamp."""
-    is_current: Mask
+    is_current: BoolArray
     """Per row: whether it is not late."""
     clock: Clock
     """The clock after the delivery."""
@@ -60,7 +58,7 @@ class Slots:
         return len(self.edges) - 1
 
 
-def assign_timed_slots(timestamps: Floats, clock: Clock | None) -> Slots:
+def assign_timed_slots(timestamps: Float64Array, clock: Clock | None) -> Slots:
     """Cut the time from `clock` to the end of the delivery into equal slots of about 5 minutes.
 
     A row without a time of day takes that of the row before it. `clock` is None for a history.
@@ -91,7 +89,7 @@ def assign_timed_slots(timestamps: Floats, clock: Clock | None) -> Slots:
     )
 
 
-def assign_dated_slots(dates: Floats, clock: Clock | None, rows_per_slot: float) -> Slots:
+def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: float) -> Slots:
     """Cut rows that have only a date into slots: one, unless they are those of several hours."""
     dates = np.where(is_calendar_time(dates), dates, clock.time if clock else np.nanmedian(dates))
     order = np.argsort(dates, kind="stable")
@@ -113,12 +111,14 @@ def assign_dated_slots(dates: Floats, clock: Clock | None, rows_per_slot: float)
     )
 
 
-def is_calendar_time(timestamps: Floats) -> Mask:
+def is_calendar_time(timestamps: Float64Array) -> BoolArray:
     """Return whether each of `timestamps` is neither missing nor a placeholder such as 0."""
     return (timestamps > _CALENDAR_RANGE[0]) & (timestamps < _CALENDAR_RANGE[1])
 
 
-def _estimate_times(timestamps: Floats, clock: Clock | None) -> tuple[Floats, Mask]:
+def _estimate_times(
+    timestamps: Float64Array, clock: Clock | None
+) -> tuple[Float64Array, BoolArray]:
     """Return each row's time, and whether it is the row's own timestamp."""
     is_valid = is_calendar_time(timestamps)
     half_hours = timestamps / _DATE_RESOLUTION
@@ -132,7 +132,7 @@ def _estimate_times(timestamps: Floats, clock: Clock | None) -> tuple[Floats, Ma
     return timestamps[np.maximum.accumulate(sources)], is_timed
 
 
-def _find_extent(times: Floats) -> tuple[float, float]:
+def _find_extent(times: Float64Array) -> tuple[float, float]:
     """Return the first and last of the sorted `times`, without outliers such as future dates."""
     low, high = times[len(times) // 10], times[(len(times) - 1) * 9 // 10]
     margin = max(high - low, LATE_SECONDS)

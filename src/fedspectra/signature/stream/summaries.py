@@ -5,12 +5,12 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats, Mask
 
 STATISTIC_INDICES = {statistic.name: index for index, statistic in enumerate(STREAM_STATISTICS)}
 SUMMARY_DTYPE = np.dtype(
@@ -56,7 +56,9 @@ def list_row_incidents(incidents: Sequence[Incident]) -> list[Incident]:
     ]
 
 
-def find_healthy_slots(starts: Floats, ends: Floats, incidents: Sequence[Incident]) -> Mask:
+def find_healthy_slots(
+    starts: Float64Array, ends: Float64Array, incidents: Sequence[Incident]
+) -> BoolArray:
     """Return whether each slot belongs in the baseline.
 
     It does unless it overlaps an incident, or precedes a change that an operator has accepted.

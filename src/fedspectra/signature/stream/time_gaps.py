@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import Floats
 
 _CLEAR_DEVIATION = 6.0
 _CONTEXT_COUNT = 40
@@ -26,7 +26,7 @@ _RECORDED_GAP_COUNT = 8
 class TimeGaps(msgspec.Struct):
     """What the test carries from one delivery to the next."""
 
-    last_seconds: Floats
+    last_seconds: Float64Array
     """The last distinct seconds that had a row."""
     gaps: list[tuple[float, float]] = []
     """The start and the end of the last clear gaps."""
@@ -59,7 +59,7 @@ class TimeGaps(msgspec.Struct):
         return bool(len(np.unique(np.floor(rows.times[first:stop]))) > density * (end - start) / 2)
 
 
-def weigh_time_gaps(deviations: Floats, last_row_count: int) -> None:
+def weigh_time_gaps(deviations: Float64Array, last_row_count: int) -> None:
     """Limit a delivery's `deviations`, because one gap can be a pause of the bank's bookings.
 
     A gap after a delivery of a round `last_row_count` is a page limit, and so conclusive.
@@ -71,7 +71,9 @@ def weigh_time_gaps(deviations: Floats, last_row_count: int) -> None:
 
 
 @compile_kernel
-def _find_time_gaps(seconds: Floats, offsets: NDArray[np.intp]) -> tuple[Floats, Floats, Floats]:
+def _find_time_gaps(
+    seconds: Float64Array, offsets: NDArray[np.intp]
+) -> tuple[Float64Array, Float64Array, Float64Array]:
     """Return, per slot, the log likelihood ratio of a gap after the previous slot's last second,
     that of a gap as long as a slot, and the variance that turns the first into a deviation."""
     ratios, exposures = np.zeros(len(offsets) - 1), np.zeros(len(offsets) - 1)

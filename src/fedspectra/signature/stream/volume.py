@@ -2,12 +2,13 @@
 
 import numpy as np
 
+from fedspectra.arrays import Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Floats
+from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS
 
 _LEVEL_SLOT_COUNT = 48
 _MAX_LEVEL = 1.3
@@ -22,14 +23,14 @@ _NO_PAUSE, _BEGUN, _PENDING, _LOST = -1.0, 0.5, 0.0, 8.0
 """Deviations. The total is positive from a pause's first slot, which makes that the onset."""
 
 
-def create_volume_state() -> Floats:
+def create_volume_state() -> Float64Array:
     """Return the fields of the current pause, then the recent ratios of rows to expected rows."""
     return np.concatenate([np.zeros(_PAUSE_FIELD_COUNT), np.ones(_LEVEL_SLOT_COUNT)])
 
 
 def measure_volume(
-    rows: Rows, calendar: Calendar, state: Floats
-) -> tuple[dict[str, Moments], Floats]:
+    rows: Rows, calendar: Calendar, state: Float64Array
+) -> tuple[dict[str, Moments], Float64Array]:
     """Return the moments and each slot's expected routine rows, and advance `state`."""
     edges = rows.slots.edges
     counts = rows.sum_by_slot(rows.is_routine)
@@ -50,7 +51,9 @@ def measure_volume(
 
 
 @compile_kernel
-def _track_level(counts: Floats, seasonal_counts: Floats, ratios: Floats) -> Floats:
+def _track_level(
+    counts: Float64Array, seasonal_counts: Float64Array, ratios: Float64Array
+) -> Float64Array:
     """Return `seasonal_counts` times the second lowest of the last four hours' mean `ratios`."""
     expected = np.empty(len(counts))
     for slot in range(len(counts)):
@@ -71,8 +74,12 @@ def _track_level(counts: Floats, seasonal_counts: Floats, ratios: Floats) -> Flo
 
 @compile_kernel
 def _track_pauses(
-    counts: Floats, expected: Floats, pauses: Floats, min_count: float, state: Floats
-) -> Floats:
+    counts: Float64Array,
+    expected: Float64Array,
+    pauses: Float64Array,
+    min_count: float,
+    state: Float64Array,
+) -> Float64Array:
     """Return each slot's deviation. A pause is unusual beyond its `pauses` and `min_count` rows."""
     verdicts = np.full(len(counts), _NO_PAUSE)
     length, routine_length, missing, age, recovered, capacity = state

@@ -9,8 +9,9 @@ victims: its accounts pay amounts just below a reporting limit to strangers.
 import numpy as np
 import polars as pl
 
+from fedspectra.arrays import Int64Array
 from fedspectra.simulation.generation.payments import create_frame, draw_times
-from fedspectra.simulation.generation.population import Indices, Population
+from fedspectra.simulation.generation.population import Population
 from fedspectra.simulation.generation.rings import RING_SIZE, Lifecycles
 from fedspectra.simulation.generation.settings import DAY_SECONDS, WINDOW_SECONDS
 
@@ -24,7 +25,7 @@ class FraudModel:
     def __init__(
         self,
         population: Population,
-        members: Indices,
+        members: Int64Array,
         lifecycles: Lifecycles,
         rng: np.random.Generator,
     ) -> None:
@@ -91,7 +92,7 @@ class FraudModel:
         rows = create_frame(payers, payees, rng.uniform(850, 1000, len(payers)), times)
         return rows.filter(times >= self._lifecycles.fraud_start_times[payers])
 
-    def _choose_victims(self, recipients: Indices) -> Indices:
+    def _choose_victims(self, recipients: Int64Array) -> Int64Array:
         """Return a vulnerable account for each recipient, mostly from the recipient's bank."""
         cumulative, banks = self._cumulative_vulnerability, self._population.bank_indices
         bank_ends = np.searchsorted(banks, np.arange(banks[-1] + 1), "right")

@@ -3,7 +3,8 @@
 import numpy as np
 import polars as pl
 
-from fedspectra.simulation.generation.population import Indices, Population, Values
+from fedspectra.arrays import Float64Array, Int64Array
+from fedspectra.simulation.generation.population import Population
 from fedspectra.simulation.generation.settings import (
     DAY_SECONDS,
     WINDOW_SECONDS,
@@ -15,7 +16,9 @@ _HOURLY_VOLUMES = 1.15 - np.cos(2 * np.pi * (np.arange(24) - 2) / 24)
 _PRICE_POINTS = np.array([0.5, 1, 2, 5, 10, 20, 25, 50, 100, 200, 250, 500, 1000, 2000, 5000])
 
 
-def create_frame(src: Indices, dst: Indices, amounts: Values, times: Values) -> pl.DataFrame:
+def create_frame(
+    src: Int64Array, dst: Int64Array, amounts: Float64Array, times: Float64Array
+) -> pl.DataFrame:
     """Return ledger rows: account indices, the amount, and seconds from the first window."""
     return pl.DataFrame(
         {
@@ -27,13 +30,13 @@ def create_frame(src: Indices, dst: Indices, amounts: Values, times: Values) -> 
     )
 
 
-def draw_times(count: int, start: float, end: float, rng: np.random.Generator) -> Values:
+def draw_times(count: int, start: float, end: float, rng: np.random.Generator) -> Float64Array:
     """Return `count` times in `[start, end)` that follow the daily and weekly cycle."""
     hours = np.arange(int(start // 3600), int(end // 3600) + 1)
     lower, upper = np.maximum(hours * 3600, start), np.minimum((hours + 1) * 3600, end)
     volumes = _HOURLY_VOLUMES[hours % 24] * _WEEKDAY_VOLUMES[hours // 24 % 7] * (upper - lower)
     bins = np.repeat(np.arange(len(hours)), rng.multinomial(count, volumes / volumes.sum()))
-    times: Values = lower[bins] + (upper - lower)[bins] * rng.random(count)
+    times: Float64Array = lower[bins] + (upper - lower)[bins] * rng.random(count)
     rng.shuffle(times)
     return times
 
@@ -51,13 +54,13 @@ def create_payments(
     activity = population.activity[accounts]
     window_count = settings.duration / WINDOW_SECONDS
 
-    def draw_amounts(count: int) -> Values:
+    def draw_amounts(count: int) -> Float64Array:
         amounts = business.median_amount * rng.lognormal(0, 1.2, count)
         is_round = rng.random(count) < 0.25
         amounts[is_round] = _PRICE_POINTS[np.searchsorted(_PRICE_POINTS[:-1], amounts[is_round])]
         return amounts
 
-    def create_one_offs(mean_counts: Values, start: float, end: float) -> pl.DataFrame:
+    def create_one_offs(mean_counts: Float64Array, start: float, end: float) -> pl.DataFrame:
         src = np.repeat(accounts, rng.poisson(mean_counts))
         dst = population.choose_payees(business_index, src, rng)
         return create_frame(src, dst, draw_amounts(len(src)), draw_times(len(src), start, end, rng))

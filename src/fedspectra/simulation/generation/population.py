@@ -11,11 +11,9 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array, Int64Array
 from fedspectra.simulation.generation.profiles import BankProfile, Business
 from fedspectra.simulation.generation.settings import WINDOW_SECONDS, GenerationSettings
-
-Indices = NDArray[np.int64]
-Values = NDArray[np.float64]
 
 _MAX_DISTANCE = 0.12
 """The scale of the largest community, as a share of the circle."""
@@ -26,27 +24,27 @@ class Population:
     """Arrays over all accounts. The accounts of one business are contiguous."""
 
     businesses: list[Business]
-    business_offsets: Indices
+    business_offsets: Int64Array
     bank_indices: NDArray[np.int16]
-    first_snapshot_indices: Indices
+    first_snapshot_indices: Int64Array
     """The first snapshot whose accounts table has the account."""
     merger_indices: NDArray[np.int16]
     """The snapshot in which the account's bank is acquired by a member; 0 at a member."""
-    opening_times: Values
-    activity: Values
+    opening_times: Float64Array
+    activity: Float64Array
     is_merchant: NDArray[np.bool_]
     is_fraud: NDArray[np.bool_]
-    vulnerability: Values
+    vulnerability: Float64Array
     """Relative probability of being a fraud victim."""
-    positions: Values
-    interval_ends: Values
+    positions: Float64Array
+    interval_ends: Float64Array
     """Business index plus the end of the account's arc, whose length is its popularity."""
     table: pl.DataFrame
     """`account_id`, `label`, `withheld` and the features."""
 
     def choose_payees(
-        self, business_index: int, payers: Indices, rng: np.random.Generator
-    ) -> Indices:
+        self, business_index: int, payers: Int64Array, rng: np.random.Generator
+    ) -> Int64Array:
         """Return a payee for each of `payers`, which belong to one business."""
         business, count = self.businesses[business_index], len(payers)
         random_accounts = rng.integers(len(self.positions), size=count)
@@ -151,7 +149,7 @@ def _create_table(
     angles = 2 * np.pi * traits["positions"]
     log_activity, log_popularity = np.log(traits["activity"]), np.log(traits["popularity"])
 
-    def add_noise(values: Values, deviation: float | Values) -> Values:
+    def add_noise(values: Float64Array, deviation: float | Float64Array) -> Float64Array:
         return values + deviation * rng.normal(size=count)
 
     features = {

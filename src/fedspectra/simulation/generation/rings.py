@@ -5,8 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array, Int64Array
 from fedspectra.simulation.dataset import count_banks
-from fedspectra.simulation.generation.population import Indices, Population, Values
+from fedspectra.simulation.generation.population import Population
 from fedspectra.simulation.generation.settings import (
     DAY_SECONDS,
     EARLIEST_RING_START,
@@ -25,15 +26,15 @@ _NEW_PATTERN_SPREAD = 63 * DAY_SECONDS
 class Lifecycles:
     """Times by account, in seconds from the start of the first window."""
 
-    fraud_start_times: Values
-    label_times: Values
+    fraud_start_times: Float64Array
+    label_times: Float64Array
     """When the bank learns of a fraud account; minus infinity for a label without a time."""
-    closing_times: Values
+    closing_times: Float64Array
     """The account has no later transfer; minus infinity for a dormant account."""
     has_new_pattern: NDArray[np.bool_]
 
 
-def draw_members(population: Population, rng: np.random.Generator) -> Indices:
+def draw_members(population: Population, rng: np.random.Generator) -> Int64Array:
     """Return the fraud accounts. Each `RING_SIZE` consecutive ones are a ring, collector first."""
     members = np.flatnonzero(population.is_fraud)
     # Most rings stay inside one bank; a third of the members are recruited anywhere.
@@ -44,7 +45,10 @@ def draw_members(population: Population, rng: np.random.Generator) -> Indices:
 
 
 def draw_lifecycles(
-    population: Population, members: Indices, settings: GenerationSettings, rng: np.random.Generator
+    population: Population,
+    members: Int64Array,
+    settings: GenerationSettings,
+    rng: np.random.Generator,
 ) -> Lifecycles:
     """Return static labels for full windows, and late labels for a stream.
 
