@@ -31,8 +31,9 @@ from fedspectra.learning.inputs.transfer_codes import (
 )
 from fedspectra.learning.record_file import RecordFile
 
-FANOUT = LANE_COUNT
-"""A node's transfers of one direction fill at most one vector."""
+FANOUT = 32
+"""Sampled transfers per node and direction. Trained models depend on this value."""
+assert FANOUT <= LANE_COUNT, "the kernels hold the transfers of one direction in one vector"
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 _CALIBRATION_ACCOUNT_COUNT = 1024
 _ESTIMATION_NODE_COUNT = 1 << 16
