@@ -63,8 +63,8 @@ all missed (3 of 126). Counts cannot see a wrong account at the right bank (0 of
 
 ## With the bank's own statistics
 
-The targets were 85% caught (95% tidy, 78% messy) and 75% in time. The result on new seeds is 70%
-(83%, 65%) and 55%, from 60% and 45% without reconciliation. On 24 seeds of mixed rails it is 62%
+The targets were 85% caught (95% tidy, 78% messy) and 75% in time. The result on new seeds is 69%
+(81%, 70%) and 54%, from 59% and 44% without reconciliation. On 24 seeds of mixed rails it is 62%
 without, 64% with half the banks and 67% with all. On 16 new seeds of the independent generator,
 reconciliation caught nothing more and added 5 false incidents. A rerun of those three seeds after the
 rule for bulk files left 2, both `missing_debits` at bank 2 of seed 114, whose cause is not known.
