@@ -80,3 +80,13 @@ machine, median and range of nine alternating runs:
 PyTorch's dropout also draws from a generator that all threads share. A batch now numbers its nodes by
 first use, so masks are independent of the graph's numbering without keys. The fused encoder also used
 all threads; in its place, validation, the link head and the next batch run beside the current step.
+
+Whole rounds of `benchmarks.bank_scale` afterwards, on 8 idle cores without a memory limit: three
+alternating runs of ten appends. Commit 2449e65 also has the stream detector and the example store.
+
+| Run | First update, s | Median steady round, s | Slowest, s | Anonymous GiB |
+|---|---|---|---|---|
+| 4M, 6a1ceb8 | 2.9 to 3.3 | 0.48 to 0.58 | 0.60 | 0.7 to 0.8 |
+| 4M, 2449e65 | 4.7 to 5.1 | 0.55 to 0.62 | 1.4 | 1.8 |
+| 4M, PyG | 19.2 to 19.8 | 3.4 to 3.8 | 4.6 | 3.5 to 4.0 |
+| 40M with `--late-labels`, 2449e65 | 46 to 57 | 1.5 to 1.7 | 3.4, the first append | 5.6 to 5.9 |
