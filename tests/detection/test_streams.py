@@ -12,7 +12,7 @@ from benchmarks.stream_detection.replay import decide_consortium, report_feed
 from benchmarks.stream_detection.scenarios import BENIGN_EVENTS, WHOLE_FEED_FAULTS, add_benign_event
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.signature.stream import reader
-from tests.signature.stream.feeds import HISTORY_END, create_feed
+from tests.signature.stream.feeds import ACCOUNT_COUNT, HISTORY_END, create_feed
 
 STEP = pl.col("step")
 SHARD_FAULTS = ("lost_sender_shard", "lost_remainder")
@@ -94,6 +94,28 @@ def test_benign_event_is_no_incident(name):
 def test_change_of_daylight_saving_time_is_no_incident(name):
     rows = add_benign_event(create_feed(step_count=240), name, 10, np.random.default_rng(0))
     assert not replay_rows(rows, step_count=240).incidents
+
+
+@pytest.mark.parametrize("resolution", [1, 86_400], ids=["timestamps", "dates"])
+def test_payday_at_night_is_no_incident(resolution):
+    rows, rng = create_feed(step_count=240).transfers, np.random.default_rng(0)
+    is_payday = STEP.is_between(180, 203)
+    salaries = rows.filter(STEP.is_between(1, 24)).with_columns(
+        STEP + 179, pl.col("timestamp") + 179 * 300, src="dst", dst="src"
+    )
+    one_offs = rows.filter(is_payday & pl.col("src").lt(ACCOUNT_COUNT))
+    one_offs = one_offs.with_columns(dst=rng.integers(30_000, 90_000, len(one_offs)))
+    rows = pl.concat([rows, salaries, one_offs])
+    rows = rows.with_columns(pl.col("timestamp") // resolution * resolution)
+    assert not replay_rows(rows, step_count=240).incidents
+
+
+def test_daily_batch_that_runs_an_hour_late_is_no_incident():
+    time = pl.col("timestamp")
+    batch = create_feed(3, rows_per_slot=1000).transfers
+    batch = batch.filter(((time - HISTORY_END) % 86_400).is_between(3600, 3 * 3600))
+    batch = batch.with_columns(time + 3600 * STEP.gt(0), STEP + 12 * STEP.gt(0))
+    assert not replay_rows(pl.concat([create_feed(rows_per_slot=40).transfers, batch])).incidents
 
 
 def test_fall_in_volume_alone_lowers_trust_and_is_no_incident():

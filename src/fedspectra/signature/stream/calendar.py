@@ -15,6 +15,8 @@ from fedspectra.signature.stream.slots import DAY_SECONDS
 _BATCH_RADIUS = 9
 """A peak of up to twice this many slots is a batch, whose time varies too much to be expected."""
 _PAUSE_RADIUS = 36
+_SHIFT_RADIUS = 18
+"""Slots by which daylight saving time or a late batch can move a rise in volume."""
 
 
 class Calendar(msgspec.Struct, frozen=True):
@@ -54,6 +56,13 @@ class Calendar(msgspec.Struct, frozen=True):
     def predict_row_counts(self, edges: Float64Array) -> Float64Array:
         """Return the routine rows of a whole slot at each interval between `edges`."""
         return self.row_counts[_locate_slots(edges)]
+
+    def predict_lowest_counts(self, edges: Float64Array) -> Float64Array:
+        """Return the lowest `predict_row_counts` within 90 minutes of each interval of `edges`."""
+        day_kinds, day_slots = _locate_slots(edges)
+        neighbors = day_slots[:, None] + np.arange(-_SHIFT_RADIUS, _SHIFT_RADIUS + 1)
+        counts: Float64Array = self.row_counts[day_kinds[:, None], neighbors % SLOTS_PER_DAY].min(1)
+        return counts
 
     def predict_pauses(self, edges: Float64Array) -> Float64Array:
         """Return the number of empty slots that is routine from each interval between `edges`."""

@@ -25,10 +25,16 @@ from fedspectra.signature.stream.silence import (
     find_presence,
     measure_exposures,
 )
+from fedspectra.signature.stream.surges import (
+    add_surge_variance,
+    compute_surges,
+    track_usual_counts,
+)
 from fedspectra.signature.stream.time_gaps import TimeGaps
 from fedspectra.signature.stream.volume import create_volume_state, measure_volume
 
-_SURGE_MULTIPLE = 1.8
+_SURGE_SENSITIVE_NAMES = ("reversed_roles", "reversed_pairs", "scaled_amounts")
+"""Salaries are large amounts from accounts that usually receive."""
 
 
 class Profile(msgspec.Struct, kw_only=True):
@@ -45,6 +51,7 @@ class Profile(msgspec.Struct, kw_only=True):
     panel: Panel
     silence: Silence
     volume_state: Float64Array
+    """Of `measure_volume`. Without a calendar, its first two fields are `track_usual_counts`'s."""
     time_gaps: TimeGaps
 
     @classmethod
@@ -94,7 +101,11 @@ class Profile(msgspec.Struct, kw_only=True):
         strata, keys = self.novelty.split_strata(rows), list_slice_keys(rows)
         slices = self.panel.find_slices(keys)
         presence = find_presence(rows, self.panel, slices)
-        surges = self._measure_surges(rows)
+        counts = rows.sum_by_slot(rows.is_current & ~rows.is_copy)
+        usual_counts = self._predict_usual_counts(rows.slots.edges, counts)
+        surges = compute_surges(counts, usual_counts)
+        if self.calendar is None:
+            exposure = np.where(surges > 0, np.minimum(exposure, usual_counts), exposure)
         moments |= measure_duplicates(rows, surges)
         moments |= self.novelty.measure_rows(rows, strata, surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
@@ -107,17 +118,17 @@ class Profile(msgspec.Struct, kw_only=True):
             moments["id_gaps"] = self.id_sequence.measure_rows(sample, rows.slots)
         if self.amount_quantiles is not None and rows.transfers.amount is not None:
             moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
-        return moments
+        return moments | {
+            key: add_surge_variance(values, surges)
+            for key, values in moments.items()
+            if key.startswith(_SURGE_SENSITIVE_NAMES)
+        }
 
-    def _measure_surges(self, rows: Rows) -> Float64Array:
-        """Return each slot's relative excess of distinct rows over a generous usual number."""
-        usual_counts = np.full(rows.slots.count, self.median_row_count)
-        if self.calendar is not None:
-            usual_counts = self.calendar.predict_row_counts(rows.slots.edges)
-        ratios: Float64Array = rows.sum_by_slot(rows.is_current & ~rows.is_copy) / (
-            _SURGE_MULTIPLE * (usual_counts + 3)
-        )
-        return np.maximum(ratios - 1, 0)
+    def _predict_usual_counts(self, edges: Float64Array, counts: Float64Array) -> Float64Array:
+        """Return the usual row count of each slot between `edges`, given its actual `counts`."""
+        if self.calendar is None:
+            return track_usual_counts(counts, self.median_row_count, self.volume_state[:2])
+        return self.calendar.predict_row_counts(edges)
 
 
 def _measure_exposure(

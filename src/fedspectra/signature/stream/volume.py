@@ -15,6 +15,8 @@ _MAX_LEVEL = 1.3
 """Rows beyond this multiple of the calendar may be of other accounts than the usual ones."""
 _EMPTY_SHARE = 0.08
 """A slot with at most this share of its expected rows has only rows that committed late."""
+_EMPTY_SHARE_OF_LOWEST = 0.2
+"""It must also be within this share of the lowest nearby count: a batch can run late."""
 _MIN_MISSING_COUNT = 40
 _CATCH_UP_SLOT_COUNT = 6
 _MIN_RECOVERED_SHARE = 0.4
@@ -42,7 +44,12 @@ def measure_volume(
     min_count = _MIN_MISSING_COUNT + 4 * calendar.pause_row_count
     if state[0]:
         state[_RECOVERED_INDEX] += np.count_nonzero(~rows.is_current & ~rows.is_copy)
-    verdicts = _track_pauses(counts, expected, pauses, min_count, state[:_PAUSE_FIELD_COUNT])
+    max_empty_counts = np.minimum(
+        _EMPTY_SHARE * expected, _EMPTY_SHARE_OF_LOWEST * calendar.predict_lowest_counts(edges)
+    )
+    verdicts = _track_pauses(
+        counts, expected, max_empty_counts, pauses, min_count, state[:_PAUSE_FIELD_COUNT]
+    )
     moments = {
         "volume": Moments(np.maximum(expected - counts, -expected / 2), expected, expected),
         "missing_backlog": Moments(verdicts, np.full(len(counts), _LOST)),
@@ -76,6 +83,7 @@ def _track_level(
 def _track_pauses(
     counts: Float64Array,
     expected: Float64Array,
+    max_empty_counts: Float64Array,
     pauses: Float64Array,
     min_count: float,
     state: Float64Array,
@@ -84,7 +92,7 @@ def _track_pauses(
     verdicts = np.full(len(counts), _NO_PAUSE)
     length, routine_length, missing, age, recovered, capacity = state
     for slot in range(len(counts)):
-        is_empty = counts[slot] <= _EMPTY_SHARE * expected[slot]
+        is_empty = counts[slot] <= max_empty_counts[slot]
         if expected[slot] <= 0 and is_empty:
             verdicts[slot] = _PENDING
             continue

@@ -1,0 +1,44 @@
+"""Slots with far more rows than usual, in which business can change the mix of payments."""
+
+import numpy as np
+
+from fedspectra.arrays import Float64Array
+from fedspectra.signature.stream.moments import Moments
+
+_SURGE_MULTIPLE = 1.8
+_LEVEL_UPDATE_RATE = 0.3
+_MAX_SURGE_SLOT_COUNT = 36
+"""A jump in volume that lasts longer is the new level."""
+
+
+def compute_surges(counts: Float64Array, usual_counts: Float64Array) -> Float64Array:
+    """Return each slot's relative excess of `counts` over a multiple of `usual_counts`."""
+    surges: Float64Array = np.maximum(counts / (_SURGE_MULTIPLE * (usual_counts + 3)) - 1, 0)
+    return surges
+
+
+def track_usual_counts(
+    counts: Float64Array, median_count: float, state: Float64Array
+) -> Float64Array:
+    """Return each slot's usual row count, at most `median_count`, at a bank without a calendar.
+
+    A surge at night can stay below the median. So the level is a moving average of `counts`, which
+    follows the daily cycle and is held during a jump. `state` has that level (0 at first) and the
+    number of slots for which it has been held, and is advanced.
+    """
+    level, held_count = state[0] or median_count, state[1]
+    levels = np.empty(len(counts))
+    for slot, count in enumerate(counts):
+        levels[slot] = level
+        if not compute_surges(count, level):
+            level, held_count = level + _LEVEL_UPDATE_RATE * (count - level), 0
+        elif (held_count := held_count + 1) >= _MAX_SURGE_SLOT_COUNT:
+            level, held_count = count, 0
+    state[:] = level, held_count
+    return np.minimum(levels, median_count)
+
+
+def add_surge_variance(moments: Moments, surges: Float64Array) -> Moments:
+    """Return `moments` with an error of the share of each slot's rows that `surges` has added."""
+    errors = surges / (1 + surges) * moments.exposure
+    return moments._replace(variance=moments.variance + errors**2)
