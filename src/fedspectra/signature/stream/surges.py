@@ -30,7 +30,7 @@ def track_usual_counts(
     levels = np.empty(len(counts))
     for slot, count in enumerate(counts):
         levels[slot] = level
-        if not compute_surges(count, level):
+        if not compute_surges(count, levels[slot]):
             level, held_count = level + _LEVEL_UPDATE_RATE * (count - level), 0
         elif (held_count := held_count + 1) >= _MAX_SURGE_SLOT_COUNT:
             level, held_count = count, 0
