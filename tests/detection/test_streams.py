@@ -15,7 +15,7 @@ from fedspectra.signature.stream import reader
 from tests.signature.stream.feeds import ACCOUNT_COUNT, HISTORY_END, create_feed
 
 STEP = pl.col("step")
-SHARD_FAULTS = ("lost_sender_shard", "lost_remainder")
+SHARD_FAULT_LIMITS = {"lost_sender_shard": (4500, 42), "lost_remainder": (1500, 34)}
 FAULTS = WHOLE_FEED_FAULTS | {
     "wrong_join": (
         ("phantom",),
@@ -53,7 +53,7 @@ def test_fault_is_one_incident_of_its_kind_that_closes_after_the_fix(name):
     (incident,) = run.incidents.values()
     assert incident.kind in FAULTS[name][0]
     # A slice is overdue only once a few of its rows are missing.
-    max_onset_error, max_step = (4500, 42) if name in SHARD_FAULTS else (900, 34)
+    max_onset_error, max_step = SHARD_FAULT_LIMITS.get(name, (900, 34))
     assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= max_onset_error
     assert incident.opened_version <= max_step and 45 < incident.closed_version <= 58
     assert max(run.trusts[incident.opened_version : 46]) == 0.01
@@ -78,8 +78,7 @@ def test_duplicates_that_span_the_history_are_found_with_the_first_part():
 def test_fault_that_fills_the_window_stays_one_incident_and_closes_after_the_fix(name):
     run = replay_fault(name, 10, 660, history_days=2, step_count=700)
     (incident,) = run.incidents.values()
-    # Each silent account has to have a row again, which takes a little over an hour here.
-    assert 660 < incident.closed_version <= 678
+    assert 660 < incident.closed_version <= 673
     assert run.trusts[-1] == 0.01, "the window is still full of faulty rows"
 
 
