@@ -103,7 +103,7 @@ def test_parquet_row_groups_of_any_size_keep_their_order(
 
 
 def test_read_ahead_keeps_the_order_and_bounds_the_results(monkeypatch):
-    monkeypatch.setattr("fedspectra.kernels.compilation._thread_count", 4)
+    monkeypatch.setattr("fedspectra.kernels.threads._thread_count", 4)
     generator, started = random.Random(0), []
 
     def iter_tasks(stream, count):
