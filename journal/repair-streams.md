@@ -88,3 +88,7 @@ hidden. Duplicates were then measured again on seeds 203 to 205; the other fault
   row hashing moved to `graph`.
 - A first run of 288 appends at 40M accounts in 32 GiB (f0450c6) did not finish within 15 minutes, including the
   generation of its data, and left no output.
+- **The target of 10 s for the slowest round is missed.** A second run (4c764ce) delivered 168 of the appends at
+  once and timed the other 120 rounds: 2.0 s at the median, but 10.2, 10.9 and 16.6 s alone, and 59.9 s once beside
+  `predict`. They were not profiled. A store of 24 GB and 8.4 GiB of anonymous memory fill 32 GiB, so the likely
+  cause is that background work evicts the store from the page cache.
