@@ -77,3 +77,16 @@ been run beside Flower.
 
 The longer handshake timeout at first applied to open connections too. Failover then added 3.0 s in
 the median, and 1.9 s after the fix (five losses each, on a busy machine; at most 2.03 s).
+
+## The 1 MB floor, still missed
+
+With ten batches in flight per replica, alternately with commit 6a1ceb8 on 32 idle cores, 1,000 clients:
+
+| | Median round of each run, s | Server CPU per round, s | Peak MiB |
+|---|---|---|---|
+| 6a1ceb8 | 3.55, 3.35, 3.33 | 13.3 to 16.0 | 440 |
+| c28d513 | 10.62, 7.16, 5.68 | 16.7 to 30.4 | 1,700 |
+| Flower | 10.56, 9.68, 9.57 | 5.0 to 6.2 | 6,360 |
+
+So the guess that the number of batches was the limit was wrong. In two of the runs CPU grew by a quarter
+while the round doubled, which points to waiting, perhaps in the pacer, more than to aiohttp. Not profiled.
