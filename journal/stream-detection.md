@@ -72,11 +72,27 @@ These datasets have no shards by remainder, swaps or scaled amounts; the tests c
   count within a factor of 1.5 in 69% of the rounds. They are now published only with unusual scores.
 - **Tuning seeds predict others.** 71% became 59%, through new seeds and the later widening together.
 
+## Paydays and late batches
+
+Generated seeds 200 and 201 had 10 false incidents in 107 bank-days. The guess was that banks which
+abstain during a surge remove the common mode. The slots' row counts showed three causes at the banks, so
+a common mode from the surges was not built.
+
+| Cause (false incidents) | Change |
+|---|---|
+| With dates only, a surge was measured against the median slot. An evening payday of up to 10 times that hour's rows stayed near it (6) | A moving average of the rows, held for up to 3 hours after a jump. It also bounds the exposure of the silence statistics, which the new test showed to fire next |
+| The role and amount statistics ignored surges, and salaries are large, reversed payments (2) | Their error includes the surge's share of the rows |
+| After a change to summer time, the nightly batch began an hour late. The ordinary rows were under 8% of the expected ones, which counted as a pause (2) | An empty slot must also have at most 20% of the lowest expected count within 90 minutes |
+
+A first level that could rise by 30% per half hour left 3 of the payday's 8 incidents: it caught up with
+the surge within an hour. The held level left none, and both seeds still caught 23 of their 35 faults.
+Four payment-rail datasets (51 faults) gave the same summary before and after, and the real traffic
+the same 6 false incidents. The independent generator went from 35 faults caught and 21 false incidents
+to 34 and 20, together with the earlier widening of the pair tests. docs/detection.md has unused seeds:
+generated 202-208, and payment rails 208-213 with one dataset of 214.
+
 ## Open
 
-- In one generated consortium (seed 200), 8 of 31 banks were flagged within 75 minutes by the pair, role
-  and amount statistics, probably on its payday. A likely cause: banks that abstain during a surge report
-  deviations near 0, which removes the common mode that should protect the others. A common mode from
-  the surges themselves was not tried.
-- `missing_backlog` fired at about 04:00 on both nights at one generated bank, when its nightly batch begins.
-- 2,000 bank-days were not reached with one version of the detector.
+- `dormant_pairs` causes 2 of the 3 false incidents on the payment rails, at mean deviations of 1.2 and 1.3.
+- A bank with dates only that exports at uneven intervals takes its larger parts for surges.
+- No single workload has 2,000 bank-days with one version of the detector.
