@@ -201,7 +201,7 @@ before any of them discards its data. [restore-fencing.md](restore-fencing.md) h
 
 ## The check after the restore fencing
 
-The manual's soak is from `ad2e821`, and its runs on separate machines are from `74a0d97`. The source of
+This soak is from `ad2e821`, and the runs on separate machines are from `74a0d97`. The source of
 the two differs only in the bank's graph store and repair. Each ran once.
 
 | Run | Result |
@@ -243,6 +243,38 @@ The manual's previous resource figures, by quarter, were from the soak at `74141
 
 Its peak was 698 rounds a minute (624 in the first quarter), against 431 now, and it took 12 minutes. The
 two ran on different occasions on a shared machine, so whether the code contributes was not determined.
+
+## The check after streams, reconciliation and pacing
+
+The load sent no evidence, control totals or float16, so no fault had reached that code. The checker took
+the policy, the absent banks, the revocations and the bytes after an update's JSON on trust, and accepted
+published evidence that no bank had sent. It now checks these, the cursors and `min_contributors`. Each
+run below was made once, and none violated a promise.
+
+| Commit | Run | Rounds | Faults |
+|---|---|---|---|
+| `d0054f7` | Soak, seed 11, with the earlier load and checker | 4,313 | 240 |
+| `4def0c0` | Soak, seed 12, with the new ones | 2,969 | 200 |
+| `ae076ae` | Leak check, seed 13 | 3,003 | 30 |
+| About `4c764ce` | A rehearsal on separate machines: synthetic banks; complete clients | 59; 219 | 6; 3 |
+| `bf7b3c9` | Soak, seed 14 | 4,834 | 260 |
+| `bf7b3c9` | Separate machines: synthetic banks; complete clients | 257; 378 | 17; 15 |
+
+The new load found a wrong answer outside the five promises. When 40 of 400 banks dropped 30% of their rows
+at once, while others were flagged for other faults, reconciliation flagged the healthy banks and none of
+the 40. Each healthy bank had a small excess, and was left out as a reference. A replay of the same totals
+at `bf7b3c9` blames exactly the 40.
+
+Open:
+
+- The leak check exceeded its limit for the banks' descriptors (61.5, 58, 60, 72). That could be idle
+  connections after a fault, but the cause was not determined. The replicas had 287, 311, 360 and 352 MiB.
+- With a site cut off and 20 IOPS on one of the 3 remaining replicas, a round took 33.9 s, and 18.3 s in the
+  rehearsal.
+- In the rehearsal, `missing_daily_rows` flagged a healthy bank with date-only stamps in 218 of 219 rounds,
+  and two faults of 30% at banks with under 10 rows per part were not caught in about 60 parts. The final
+  run, on a longer dataset of the same seed, caught 3 of 3 and flagged none of 21.
+- Restores, `set-policy` and upgrades ran on one machine only.
 
 ## Bugs caught
 
