@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
 
+      - alert: FedspectraBankCertificateExpiring
+        expr: >-
+          max by (bank) (fedspectra_bank_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.bank }} expires within 30 days; renew it."
+
       - alert: FedspectraDiskFilling
         expr: predict_linear(fedspectra_disk_free_bytes[1d], 14 * 86400) < 0
         for: 6h

@@ -13,6 +13,8 @@ tests:
       - {series: fedspectra_has_majority, values: 1x10 0x600}
       - {series: fedspectra_disk_free_bytes, values: 1000x10 1000-1x600}
       - {series: fedspectra_certificate_expiry_timestamp_seconds, values: 2600000x610}
+      - series: 'fedspectra_bank_certificate_expiry_timestamp_seconds{bank="a"}'
+        values: 2600000x610
     promql_expr_test:
       - {eval_time: 10m, expr: ALERTS, exp_samples: []}
       - eval_time: 9h
@@ -24,4 +26,5 @@ tests:
           - {labels: '{alertname="FedspectraReplicaDown"}', value: 1}
           - {labels: '{alertname="FedspectraNoMajority"}', value: 1}
           - {labels: '{alertname="FedspectraCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="FedspectraBankCertificateExpiring"}', value: 1}
           - {labels: '{alertname="FedspectraDiskFilling"}', value: 1}

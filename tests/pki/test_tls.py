@@ -102,7 +102,9 @@ def test_certificate_of_another_consortium_is_not_renewed(kits, foreign_kits):
 
 
 def test_replicas_sign_alike_and_only_their_consortium_accepts_it(kits, foreign_kits):
-    [signature] = {HeaderSigner(kit).sign(b"header") for kit in (kits / "replicas").iterdir()}
+    [signature] = {
+        HeaderSigner.load(kit, {}).sign(b"header") for kit in (kits / "replicas").iterdir()
+    }
     assert HeaderVerifier(kits / "banks" / "a").is_valid(b"header", signature)
     assert not HeaderVerifier(kits / "banks" / "a").is_valid(b"other", signature)
     assert not HeaderVerifier(foreign_kits / "banks" / "a").is_valid(b"header", signature)

@@ -1,7 +1,7 @@
 """`status`: the latest version, the open round, the replicas and the flagged banks."""
 
 from collections.abc import Sequence
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from fedspectra.protocol.status import ClusterStatus
 
 MAX_LISTED_BANKS = 10
+RENEWAL_PERIOD = timedelta(days=30)
 
 
 def print_status(
@@ -65,6 +66,16 @@ def format_status(status: "ClusterStatus") -> str:
     for release in sorted({bank.release for bank in banks if bank.release}):
         names = _format_banks([bank.client_id for bank in banks if bank.release == release])
         rows.append(("Banks", f"release {release}: {names}"))
+    if expiries := sorted(
+        (bank.certificate_expires_at, bank.client_id)
+        for bank in banks
+        if bank.certificate_expires_at
+    ):
+        dates = [f"{name} {datetime.fromtimestamp(at, UTC):%Y-%m-%d}" for at, name in expiries]
+        rows.append(("Banks", f"certificates expire: {_format_banks(dates)}"))
+        deadline = (datetime.now(UTC) + RENEWAL_PERIOD).timestamp()
+        if expiring := [name for expires_at, name in expiries if expires_at < deadline]:
+            rows.insert(0, ("WARNING", f"renew the certificate of {_format_banks(expiring)}"))
     for replica in status.replicas:
         role = "ready, aggregates" if replica.is_aggregator else "ready"
         health = role if replica.is_healthy else "NOT READY (down, catching up, or disk full)"

@@ -9,7 +9,7 @@ from fedspectra.coordinator.genesis import create_empty_seal
 from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
 from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.policy import Policy, list_policy_changes
 
 MIN_QUORUM_PERCENT = 60
 
@@ -24,17 +24,6 @@ def check_policy_change(current: Policy, new: Policy) -> None:
     percent = new.rounds.quorum_percent
     if percent != current.rounds.quorum_percent and percent < MIN_QUORUM_PERCENT:
         raise InputError(f"quorum_percent is {percent}; use {MIN_QUORUM_PERCENT} to 100.")
-
-
-def list_policy_changes(current: Policy, new: Policy) -> list[str]:
-    """Return a text such as "rounds.round_interval from 300.0 to 60.0" per changed setting."""
-    current_sections = msgspec.to_builtins(current)
-    return [
-        f"{section}.{name} from {current_value} to {value}"
-        for section, settings in msgspec.to_builtins(new).items()
-        for name, value in settings.items()
-        if (current_value := current_sections[section].get(name)) != value
-    ]
 
 
 async def publish_amendment(

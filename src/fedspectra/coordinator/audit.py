@@ -29,9 +29,10 @@ async def find_audit_record(gateway: EtcdGateway, operation_id: str) -> AuditRec
     return records[0] if records else None
 
 
-async def read_audit_log(gateway: EtcdGateway) -> tuple[AuditRecord, ...]:
-    """Return every record that the member has applied, in commit order."""
-    return _decode_records((await gateway.read_range(_AUDIT_PREFIX, prefix=True)).items)
+async def read_audit_log(gateway: EtcdGateway, first_revision: int = 0) -> tuple[AuditRecord, ...]:
+    """Return the records from etcd revision `first_revision` on, in commit order."""
+    result = await gateway.read_range(_AUDIT_PREFIX, prefix=True, min_mod_revision=first_revision)
+    return _decode_records(result.items)
 
 
 def _decode_records(items: Sequence[KeyValue]) -> tuple[AuditRecord, ...]:

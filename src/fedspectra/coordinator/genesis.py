@@ -1,19 +1,25 @@
 """The first version of an empty etcd cluster: the initial one, or a restore."""
 
+import contextlib
 from collections.abc import Mapping
+from pathlib import Path
 
-from fedspectra.coordinator.config import Genesis
+from fedspectra.coordinator.config import Genesis, read_genesis
 from fedspectra.coordinator.pipeline.publication import (
     Publication,
     VersionContent,
     create_publication,
 )
 from fedspectra.coordinator.rounds.records import Head, Seal
+from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import ReplicatedStore
-from fedspectra.protocol.base import ClientId
+from fedspectra.pki import layout
+from fedspectra.protocol.base import ClientId, compute_digest
+from fedspectra.protocol.errors import ConfigurationError, StorageError, UnavailableError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.policy import list_policy_changes
 from fedspectra.protocol.tensors import TensorLayout
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from fedspectra.weighting import create_initial_state
@@ -36,6 +42,29 @@ async def initialize_cluster(
         },
     )
     await metadata.initialize(guard, head, genesis.enrollments)
+
+
+async def check_genesis(kit_directory: Path, chain: VersionChain, store: ReplicatedStore) -> None:
+    """Raise `ConfigurationError` if the kit's genesis record differs from version 0."""
+    genesis, changes = read_genesis(kit_directory), []
+    if genesis.restored_header_digest:
+        return  # The record continues a chain, and does not describe version 0.
+    # An unreadable version 0 must not keep the replica from starting.
+    with contextlib.suppress(StorageError, UnavailableError):
+        header = await chain.read_header(0)
+        manifest = decode_message(await store.read_blob(header.manifest_digest), Manifest)
+        changes = list_policy_changes(manifest.policy, genesis.policy)
+        if compute_digest(genesis.model) != header.model_digest:
+            changes.append("the initial model")
+        account_counts = create_empty_seal(genesis.enrollments).account_counts
+        if sum(account_counts.values()) != manifest.enrolled_account_count:
+            changes.append("the enrollments")
+    if changes:
+        raise ConfigurationError(
+            f"{kit_directory / layout.GENESIS} was edited, which cannot change a running "
+            f"consortium: {', '.join(changes)}. Undo the edit, and use `fedspectra set-policy` "
+            "or `fedspectra enroll`."
+        )
 
 
 async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Publication:

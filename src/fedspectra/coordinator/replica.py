@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from fedspectra.coordinator import audit, genesis
+from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.duplicates import DuplicateDetector
 from fedspectra.coordinator.etcd.member import EtcdMember
@@ -29,6 +30,7 @@ from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
+from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.notification import IncidentReport
 from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
 from fedspectra.protocol.wire import FIRST_RELEASE, VersionHeader
@@ -56,6 +58,8 @@ class Replica:
         self.health = HealthMonitor(
             config.name, names, self.metadata, self._create_heartbeat, self.load
         )
+        self.certificates = CertificateRegistry(self.member.gateway, config.kit_directory)
+        self.keys = KeySet()
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
@@ -100,12 +104,15 @@ class Replica:
                 tasks.create_task(revocations.run())
                 tasks.create_task(self._follow_head())
                 await _retry_until_done("catching up", self._recovery.catch_up)
+                await _retry_until_done("registering its key", self.certificates.register_replica)
+                await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)
                 self.is_caught_up = True
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._recovery.run())
                 tasks.create_task(self.incidents.run())
+                tasks.create_task(self.certificates.run())
                 raise VerificationError(await self._halt_reasons.get())
         finally:
             await self.store.peers.close()
@@ -162,12 +169,16 @@ class Replica:
                 flagged=entry.flagged if entry else client_id in flagged_banks or None,
                 trust=entry.trust if entry else None,
                 diagnosis=entry.diagnosis if entry else None,
-                release=(entry.release or FIRST_RELEASE) if entry else None,
+                release=certificate.release or (entry.release or FIRST_RELEASE if entry else None),
+                certificate_expires_at=certificate.expires_at,
                 monitoring_limit=entry.monitoring_limit if entry else None,
                 reported_account_count=entry.reported_account_count if entry else None,
             )
             for client_id, enrollment in sorted(state.enrollments.items())
             for entry in [self.chain.entries.get(client_id)]
+            for certificate in [
+                self.certificates.get_bank_certificate(client_id, enrollment.key_digest)
+            ]
         )
         return ClusterStatus(
             replica=self.config.name,

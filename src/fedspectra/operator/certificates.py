@@ -41,6 +41,16 @@ def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
     return compute_key_digest(key.public_key())
 
 
+def read_request(request_path: Path) -> CertificatePublicKeyTypes:
+    """Return the key of the signing request at `request_path`, or raise `InputError`."""
+    try:
+        return read_requested_key(request_path)
+    except ValueError as error:
+        raise InputError(
+            f"{request_path}: {error}. `fedspectra request-certificate` creates one."
+        ) from error
+
+
 async def enroll_bank(
     operator: OperatorClient,
     client_id: ClientId,
@@ -53,12 +63,7 @@ async def enroll_bank(
 
     Return the key's digest.
     """
-    try:
-        public_key = read_requested_key(request_path)
-    except ValueError as error:
-        raise InputError(
-            f"{request_path}: {error}. The bank creates one with `fedspectra request-certificate`."
-        ) from error
+    public_key = read_request(request_path)
     kit = Kit(role="bank", name=client_id, replicas=operator.kit.replicas)
     if (output_directory / KIT_FILE).exists() and (other := read_kit(output_directory)) != kit:
         raise InputError(
@@ -69,7 +74,8 @@ async def enroll_bank(
     key_digest = compute_key_digest(public_key)
     output_directory.mkdir(parents=True, exist_ok=True)
     await operator.enroll(client_id, account_count, key_digest, bank_codes)
-    _write_public_files(output_directory, kit, public_key, authority, operator.kit_directory)
+    certificate = authority.issue_certificate(public_key, kit.role, kit.name)
+    write_public_files(output_directory, kit, certificate, operator.kit_directory)
     return key_digest
 
 
@@ -84,7 +90,8 @@ def create_observer_kit(operator_kit_directory: Path, name: str, output_director
         raise InputError(f"{output_directory} exists. Pass a new directory as --output.")
     output_directory.mkdir(mode=0o700, parents=True)
     write_atomically(output_directory / layout.PRIVATE_KEY, encode_private_key(key))
-    _write_public_files(output_directory, kit, key.public_key(), authority, operator_kit_directory)
+    certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
+    write_public_files(output_directory, kit, certificate, operator_kit_directory)
 
 
 def renew_certificate(operator_kit_directory: Path, path: Path) -> x509.Certificate:
@@ -95,31 +102,21 @@ def renew_certificate(operator_kit_directory: Path, path: Path) -> x509.Certific
         certificate = authority.renew_certificate(read_certificate(path))
     except ValueError as error:
         raise InputError(f"{path}: {error}. Pass the {layout.CERTIFICATE} of a kit.") from error
-    _write_public_file(path, encode_certificate(certificate))
+    write_public_file(path, encode_certificate(certificate))
     return certificate
 
 
-def _write_public_files(
-    output_directory: Path,
-    kit: Kit,
-    public_key: CertificatePublicKeyTypes,
-    authority: Authority,
-    operator_kit_directory: Path,
+def write_public_files(
+    output_directory: Path, kit: Kit, certificate: x509.Certificate, operator_kit_directory: Path
 ) -> None:
-    """Write every file of `kit` but its private key."""
-    files = {
-        KIT_FILE: encode_kit(kit),
-        layout.CERTIFICATE: encode_certificate(
-            authority.issue_certificate(public_key, kit.role, kit.name)
-        ),
-        layout.AUTHORITY_CERTIFICATE: encode_certificate(authority.certificate),
-        layout.VERIFICATION_KEY: (operator_kit_directory / layout.VERIFICATION_KEY).read_bytes(),
-    }
-    for name, content in files.items():
-        _write_public_file(output_directory / name, content)
+    """Write the files that a kit of any role has, except its private key."""
+    for name in (layout.AUTHORITY_CERTIFICATE, layout.VERIFICATION_KEY):
+        write_public_file(output_directory / name, (operator_kit_directory / name).read_bytes())
+    write_public_file(output_directory / layout.CERTIFICATE, encode_certificate(certificate))
+    write_public_file(output_directory / KIT_FILE, encode_kit(kit))
 
 
-def _write_public_file(path: Path, content: bytes) -> None:
+def write_public_file(path: Path, content: bytes) -> None:
     """Write a file that a service can read even if it runs as another user."""
     write_atomically(path, content)
     path.chmod(0o644)

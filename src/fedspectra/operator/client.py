@@ -12,6 +12,7 @@ import msgspec
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import InputError, VerificationError
+from fedspectra.protocol.keys import KeyInventory, ReplicaFiles
 from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
 from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
@@ -180,6 +181,14 @@ class OperatorClient:
         """Record the renewed PEM `certificate` in the audit log."""
         report = RenewalReport(operation_id=secrets.token_hex(16), certificate=certificate.decode())
         await self._request_json("POST", "/v1/renewals", AuditRecord, report)
+
+    async def get_key_inventory(self) -> KeyInventory:
+        """Return the replicas' certificates, and the banks that cannot learn a signing key."""
+        return await self._request_json("GET", "/v1/key-inventory", KeyInventory)
+
+    async def fetch_replica_files(self, certificate: bytes) -> ReplicaFiles:
+        """Return `genesis.json`, and the signing key encrypted to the PEM replica `certificate`."""
+        return await self._request_json("POST", "/v1/replica-files", ReplicaFiles, certificate)
 
     async def _get_enrollment(self, client_id: ClientId) -> Enrollment:
         enrollments = await self.get_enrollments()

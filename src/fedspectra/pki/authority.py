@@ -1,12 +1,11 @@
 """The consortium's certificate authority, and the signing requests that it answers."""
 
 import ipaddress
-import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Self
+from typing import Self, cast
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
@@ -19,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.types import (
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedspectra.pki import layout
-from fedspectra.pki.identity import create_subject, get_identity
+from fedspectra.pki.identity import Identity, create_subject, get_identity
 from fedspectra.pki.keys import (
     CertificateError,
     compute_key_digest,
@@ -31,6 +30,8 @@ from fedspectra.pki.role import Role
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=397)
 CLOCK_SKEW_TOLERANCE = timedelta(days=1)
+_CONTENT_PREFIX = b"fedspectra signed content\0"
+"""Keeps signed content distinct from a certificate, which the same key signs."""
 
 
 @dataclass(frozen=True)
@@ -44,26 +45,7 @@ class Authority:
     def create(cls) -> Self:
         """Return a new authority with a unique subject."""
         key = create_private_key()
-        common_name = f"fedspectra consortium {secrets.token_hex(4)}"
-        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
-        usage = x509.KeyUsage(
-            digital_signature=False,
-            content_commitment=False,
-            key_encipherment=False,
-            data_encipherment=False,
-            key_agreement=False,
-            key_cert_sign=True,
-            crl_sign=True,
-            encipher_only=False,
-            decipher_only=False,
-        )
-        certificate = (
-            _create_builder(subject, subject, key.public_key(), AUTHORITY_LIFETIME)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(usage, critical=True)
-            .sign(key, hashes.SHA256())
-        )
-        return cls(key, certificate)
+        return cls(key, create_trust_anchor(key.public_key(), key))
 
     @classmethod
     def load(cls, kit_directory: Path) -> Self:
@@ -79,11 +61,13 @@ class Authority:
         role: Role,
         name: str,
         hosts: Sequence[str] = (),
+        lifetime: timedelta | None = None,
     ) -> x509.Certificate:
         """Return a client certificate, which is also a server certificate for any `hosts`."""
+        lifetime = lifetime or CERTIFICATE_LIFETIME
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         builder = _create_builder(
-            create_subject(role, name), self.certificate.subject, public_key, CERTIFICATE_LIFETIME
+            create_subject(role, name), self.certificate.subject, public_key, lifetime
         )
         if hosts:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
@@ -99,16 +83,66 @@ class Authority:
 
     def renew_certificate(self, certificate: x509.Certificate) -> x509.Certificate:
         """Return `certificate` with a new lifetime; raise ValueError if it has another issuer."""
-        try:
-            certificate.verify_directly_issued_by(self.certificate)
-        except (ValueError, InvalidSignature):
-            raise ValueError("the certificate belongs to another consortium") from None
+        _check_issuer(certificate, self.certificate)
         identity = get_identity(certificate)
         hosts = []
         if identity.role == "replica":
             names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
             hosts = [str(name.value) for name in names.value]
         return self.issue_certificate(certificate.public_key(), identity.role, identity.name, hosts)
+
+    def sign_content(self, content: bytes) -> bytes:
+        """Return the signature of `content` that `is_signed_by_authority` accepts."""
+        key = cast(ec.EllipticCurvePrivateKey, self.key)
+        return key.sign(_CONTENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
+
+
+def create_trust_anchor(
+    public_key: CertificatePublicKeyTypes, signing_key: CertificateIssuerPrivateKeyTypes
+) -> x509.Certificate:
+    """Return an authority certificate for `public_key`, whose subject depends on that key only."""
+    common_name = f"fedspectra {compute_key_digest(public_key)[:16]}"
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+    usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        _create_builder(subject, subject, public_key, AUTHORITY_LIFETIME)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+        .sign(signing_key, hashes.SHA256())
+    )
+
+
+def is_signed_by_authority(kit_directory: Path, content: bytes, signature: bytes) -> bool:
+    """Return whether the kit's authority made `signature` with `Authority.sign_content`."""
+    key = read_certificate(kit_directory / layout.AUTHORITY_CERTIFICATE).public_key()
+    try:
+        cast(ec.EllipticCurvePublicKey, key).verify(
+            signature, _CONTENT_PREFIX + content, ec.ECDSA(hashes.SHA256())
+        )
+    except InvalidSignature:
+        return False
+    return True
+
+
+def verify_replica_certificate(kit_directory: Path, certificate: x509.Certificate) -> Identity:
+    """Return the identity in `certificate`.
+
+    Raise ValueError unless the kit's authority issued it to a replica.
+    """
+    _check_issuer(certificate, read_certificate(kit_directory / layout.AUTHORITY_CERTIFICATE))
+    if (identity := get_identity(certificate)).role != "replica":
+        raise ValueError(f"the certificate has the role {identity.role}")
+    return identity
 
 
 def read_certificate(path: Path) -> x509.Certificate:
@@ -151,6 +185,13 @@ def read_requested_key(path: Path) -> CertificatePublicKeyTypes:
     if not request.is_signature_valid:
         raise ValueError("the request's signature is invalid")
     return key
+
+
+def _check_issuer(certificate: x509.Certificate, issuer: x509.Certificate) -> None:
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (ValueError, InvalidSignature):
+        raise ValueError("the certificate belongs to another consortium") from None
 
 
 def _create_builder(

@@ -24,6 +24,8 @@ class Identity:
     name: str
     key_digest: str
     """Digest of the public key. A renewal keeps it; a new key under the same name does not."""
+    expires_at: float
+    """Unix time."""
 
 
 def create_subject(role: Role, name: str) -> x509.Name:
@@ -42,6 +44,7 @@ def get_identity(certificate: x509.Certificate) -> Identity:
         role=cast(Role, subject[NameOID.COMMON_NAME]),
         name=subject[NameOID.USER_ID],
         key_digest=compute_key_digest(certificate.public_key()),
+        expires_at=certificate.not_valid_after_utc.timestamp(),
     )
 
 

@@ -29,6 +29,13 @@ def encode_private_key(key: PrivateKeyTypes) -> bytes:
     )
 
 
+def encode_public_key(key: PublicKeyTypes) -> bytes:
+    """Return `key` as a PEM SubjectPublicKeyInfo."""
+    return key.public_bytes(
+        serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+
+
 def read_private_key(path: Path) -> CertificateIssuerPrivateKeyTypes:
     """Return the key in the PEM file at `path`."""
     try:

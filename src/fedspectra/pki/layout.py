@@ -1,8 +1,9 @@
-"""Names of the key and certificate files in a start-up kit."""
+"""Names of the files in a start-up kit."""
 
 AUTHORITY_CERTIFICATE = "authority.pem"
 AUTHORITY_KEY = "authority.key"
 CERTIFICATE = "certificate.pem"
+GENESIS = "genesis.json"
 PRIVATE_KEY = "private.key"
 REQUEST = "request.pem"
 SIGNING_KEY = "signing.key"

@@ -65,6 +65,17 @@ class Policy(Message, frozen=True, kw_only=True):
     weighting: WeightingPolicy = WeightingPolicy()
 
 
+def list_policy_changes(current: Policy, new: Policy) -> list[str]:
+    """Return a text such as "rounds.round_interval from 300.0 to 60.0" per changed setting."""
+    current_sections = msgspec.to_builtins(current)
+    return [
+        f"{section}.{name} from {current_value} to {value}"
+        for section, settings in msgspec.to_builtins(new).items()
+        for name, value in settings.items()
+        if (current_value := current_sections[section].get(name)) != value
+    ]
+
+
 _LAST_BANK_SETTINGS = {"rounds": "payload_retention", "weighting": "clip_multiple"}
 """In each section, the later settings are for the coordinators alone."""
 

@@ -58,6 +58,8 @@ class ClientStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     monitoring_limit: str | None = None
     """Why only some of the statistics judge the bank."""
     reported_account_count: int | None = None
+    certificate_expires_at: float | None = None
+    """Unix time, for the certificate of the bank's latest download, or else of its enrollment."""
 
     @property
     def has_other_size(self) -> bool:

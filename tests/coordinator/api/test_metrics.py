@@ -13,6 +13,7 @@ RULES_PATH = Path(__file__).parents[3] / "deploy" / "alerts" / "fedspectra.rules
 async def test_metrics_follow_the_round_and_cover_the_alert_rules(tmp_path):
     async with run_cluster(tmp_path, {"large": 900, "small": 100}, round_deadline=0) as cluster:
         await cluster.run_round(0, "large")
+        await cluster.request("small", "GET", "/v1/versions/latest/bundle")
         await cluster.submit("small", 1)
         with pytest.raises(RejectedError, match="needs the role"):
             await cluster.request("small", "GET", "/metrics")

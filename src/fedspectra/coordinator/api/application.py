@@ -7,6 +7,7 @@ from functools import partial
 from fedspectra.coordinator import audit
 from fedspectra.coordinator.api import (
     incidents,
+    keys,
     metrics,
     monitoring,
     operator,
@@ -39,6 +40,7 @@ _ROUTES: list[Route] = [
         monitoring,
         metrics,
         operator,
+        keys,
         dashboard,
     )
     for route in module.ROUTES

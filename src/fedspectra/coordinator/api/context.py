@@ -15,6 +15,8 @@ from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.role import Role
 from fedspectra.pki.signing import HeaderSigner
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.totals import list_members
 from fedspectra.protocol.wire import SignedHeader
@@ -32,14 +34,26 @@ class ApiContext:
         self.upload_budget = MemoryBudget(UPLOAD_BUDGET_BYTES)
         self.dashboard_budget = TimeBudget()
         self.response_counts: Counter[int] = Counter()
-        signer = HeaderSigner(replica.config.kit_directory)
-
-        @functools.lru_cache(maxsize=4)
-        def sign_header(content: bytes) -> SignedHeader:
-            return SignedHeader(header=content.decode(), signature=signer.sign(content))
-
-        self.sign_header = sign_header
+        self._signer: tuple[KeySet, HeaderSigner] | None = None
         self._members: tuple[Mapping[ClientId, Enrollment], bytes, Digest] | None = None
+
+    def get_signer(self) -> HeaderSigner:
+        """Return the current signing key, or raise `UnavailableError` if the replica lacks it."""
+        keys, kit_directory = self.replica.keys, self.replica.config.kit_directory
+        if self._signer is None or self._signer[0] is not keys:
+            try:
+                signer = HeaderSigner.load(kit_directory, keys.encrypted_signing_keys)
+            except OSError as error:
+                raise UnavailableError(str(error)) from error
+            self._signer = keys, signer
+        signer = self._signer[1]
+        if keys.verification_key not in (None, signer.verification_key):
+            raise UnavailableError(f"the kit {kit_directory} has a replaced signing key")
+        return signer
+
+    def sign_header(self, content: bytes) -> SignedHeader:
+        """Return the header `content` of any committed version, signed by the current key."""
+        return _sign_header(self.get_signer(), content)
 
     def encode_members(self) -> tuple[bytes, Digest]:
         """Return the member list as JSON, and its digest."""
@@ -48,6 +62,11 @@ class ApiContext:
             content = msgspec.json.encode(list_members(enrollments))
             self._members = enrollments, content, compute_digest(content)
         return self._members[1:]
+
+
+@functools.lru_cache(maxsize=4)
+def _sign_header(signer: HeaderSigner, content: bytes) -> SignedHeader:
+    return SignedHeader(header=content.decode(), signature=signer.sign(content))
 
 
 Handler = Callable[[ApiContext, Request], Awaitable[Response]]

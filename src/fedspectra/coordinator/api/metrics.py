@@ -85,6 +85,11 @@ def _collect_labelled_gauges(status: ClusterStatus) -> Iterator[Metric]:
             "Latest version that counted the bank; 0 if no recent one did.",
             [each.last_version or 0 for each in banks],
         ),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "Unix time at which the certificate that the bank uses expires.",
+            [each.certificate_expires_at for each in banks],
+        ),
     ):
         samples = zip((each.client_id for each in banks), values, strict=True)
         yield _create_gauge(f"bank_{name}", description, "bank", samples)

@@ -42,6 +42,7 @@ async def get_status(context: ApiContext, request: Request) -> Response:
                     release=None,
                     monitoring_limit=None,
                     reported_account_count=None,
+                    certificate_expires_at=None,
                 )
                 for each in status.clients
             ),

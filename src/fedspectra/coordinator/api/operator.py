@@ -8,11 +8,7 @@ from functools import partial
 from cryptography import x509
 
 from fedspectra.coordinator import audit
-from fedspectra.coordinator.amendments import (
-    check_policy_change,
-    list_policy_changes,
-    publish_amendment,
-)
+from fedspectra.coordinator.amendments import check_policy_change, publish_amendment
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.enrollment import (
     check_change_order,
@@ -34,6 +30,7 @@ from fedspectra.protocol.operator import (
     RenewalReport,
     RollbackRequest,
 )
+from fedspectra.protocol.policy import list_policy_changes
 from fedspectra.protocol.wire import decode_message
 
 logger = logging.getLogger(__name__)

@@ -60,6 +60,8 @@ async def get_version_part(context: ApiContext, request: Request) -> Response:
 async def get_bundle(context: ApiContext, request: Request) -> Response:
     """Return all that a bank needs for a round: the model, followed by a `VersionNotice`."""
     replica, client_id = context.replica, request.identity.name
+    if request.identity.role == "bank":
+        replica.certificates.observe_bank(request.identity, request.release)
     if (version := await _resolve_version(replica, request)) is None:
         return Response(status=204)
     chain, load = replica.chain, replica.load
@@ -111,7 +113,8 @@ async def post_proof(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     signed = decode_message(await request.read_body(), SignedHeader)
     content = signed.header.encode()
-    if not HeaderVerifier(replica.config.kit_directory).is_valid(content, signed.signature):
+    verifier = HeaderVerifier(replica.config.kit_directory, replica.keys.verification_key)
+    if not verifier.is_valid(content, signed.signature):
         raise ProtocolError(
             "the version header is not signed by this consortium. Check that the state "
             "directory belongs to this start-up kit."

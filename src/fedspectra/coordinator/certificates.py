@@ -1,0 +1,107 @@
+"""The certificates that the replicas and banks use, shared between the replicas through etcd.
+
+No promise depends on these records. A restore drops them, and each party's next start or download
+writes its record again.
+"""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from fedspectra.coordinator.audit import read_audit_log
+from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
+from fedspectra.coordinator.etcd.operations import Get, Put
+from fedspectra.pki import layout
+from fedspectra.pki.authority import CERTIFICATE_LIFETIME, encode_certificate, read_certificate
+from fedspectra.pki.identity import Identity, get_identity
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.operator import AuditRecord
+from fedspectra.protocol.wire import FIRST_RELEASE
+
+logger = logging.getLogger(__name__)
+
+_BANK_PREFIX = "/fedspectra/bank-certificates-v1/"
+_REPLICA_PREFIX = "/fedspectra/replica-certificates-v1/"
+_EXCHANGE_INTERVAL = 5.0
+
+
+class BankCertificate(NamedTuple):
+    """The Unix time at which the certificate of a bank's key expires, and its client's release."""
+
+    expires_at: float | None
+    release: str | None
+
+
+class CertificateRegistry:
+    """Records what this replica sees, and reads what the others have seen, by key digest."""
+
+    def __init__(self, gateway: EtcdGateway, kit_directory: Path) -> None:
+        self._gateway = gateway
+        self._kit_directory = kit_directory
+        self._stored: dict[Digest, BankCertificate] = {}
+        self._pending: dict[Digest, BankCertificate] = {}
+        self._issued_expiries: dict[ClientId, float] = {}
+        self._revision = 0
+        self._exchange_lock = asyncio.Lock()
+
+    def get_bank_certificate(self, client_id: ClientId, key_digest: Digest) -> BankCertificate:
+        """Return the certificate that the bank last presented, or else the one last issued."""
+        issued = BankCertificate(self._issued_expiries.get(client_id), None)
+        return self._pending.get(key_digest) or self._stored.get(key_digest, issued)
+
+    def observe_bank(self, identity: Identity, release: str | None) -> None:
+        """Record a download by the enrolled bank `identity`, whose request named `release`."""
+        certificate = BankCertificate(identity.expires_at, release or FIRST_RELEASE)
+        if certificate != self.get_bank_certificate(identity.name, identity.key_digest):
+            self._pending[identity.key_digest] = certificate
+
+    async def register_replica(self) -> None:
+        """Store this replica's certificate."""
+        certificate = read_certificate(self._kit_directory / layout.CERTIFICATE)
+        key = _REPLICA_PREFIX + get_identity(certificate).key_digest
+        await self._gateway.transact(success=[Put(key, encode_certificate(certificate))])
+        await self.exchange_records()
+
+    async def read_replica_certificates(self) -> tuple[bytes, ...]:
+        """Return the PEM certificate of each key that a replica has registered, oldest first."""
+        items = (await self._gateway.read_range(_REPLICA_PREFIX, prefix=True)).items
+        return tuple(item.value for item in sorted(items, key=lambda item: item.mod_revision))
+
+    async def run(self) -> None:
+        """Call `exchange_records` periodically, until cancelled."""
+        while True:
+            await asyncio.sleep(_EXCHANGE_INTERVAL)
+            try:
+                await self.exchange_records()
+            except EtcdError as error:
+                logger.debug("the exchange of certificate records will be repeated: %s", error)
+
+    async def exchange_records(self) -> None:
+        """Store the new observations, and read those of the other replicas."""
+        async with self._exchange_lock:
+            written, first_revision = dict(self._pending), self._revision + 1
+            writes = [Put(_BANK_PREFIX + key, msgspec.json.encode(written[key])) for key in written]
+            changes = Get(_BANK_PREFIX, prefix=True, min_mod_revision=first_revision)
+            result = await self._gateway.transact(success=[*writes, changes])
+            records = await read_audit_log(self._gateway, first_revision)
+            self._issued_expiries |= _find_issued_expiries(records)
+            for item in result.ranges[-1]:
+                certificate = msgspec.json.decode(item.value, type=BankCertificate)
+                self._stored[item.key.removeprefix(_BANK_PREFIX)] = certificate
+            self._pending = dict(self._pending.items() - written.items())
+            self._revision = result.revision
+
+
+def _find_issued_expiries(records: Iterable[AuditRecord]) -> dict[ClientId, float]:
+    """Return when the certificate from each bank's latest `enroll` in `records` expires.
+
+    A renewal does not count, because the bank may never install it.
+    """
+    lifetime = CERTIFICATE_LIFETIME.total_seconds()
+    return {
+        each.subject: each.recorded_at + lifetime for each in records if each.action == "enroll"
+    }

@@ -1,0 +1,117 @@
+"""The operator's answer to a replica's certificate request, and the replicas' keys."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import load_pem_public_key
+from msgspec.structs import replace
+
+from fedspectra.operator.certificates import read_request, write_public_file, write_public_files
+from fedspectra.operator.client import OperatorClient
+from fedspectra.pki import layout
+from fedspectra.pki.authority import Authority, encode_certificate, verify_replica_certificate
+from fedspectra.pki.keys import compute_key_digest, encode_public_key
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.keys import KeySet
+from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
+
+
+async def write_replica_kit(
+    operator: OperatorClient, keys: KeySet, kit: Kit, request_path: Path, output_directory: Path
+) -> KeySet:
+    """Write every file of the replica's `kit` but its private key, which made the request.
+
+    Return `keys` with the requested key added. Once they are published, that key can decrypt the
+    signing key. No written file is secret.
+    """
+    public_key = read_request(request_path)
+    key_digest, encoded_key = compute_key_digest(public_key), encode_public_key(public_key)
+    other_keys = {key for name, key in await _list_replica_keys(operator, keys) if name != kit.name}
+    if (
+        not (isinstance(public_key, ec.EllipticCurvePublicKey) and public_key.key_size == 256)
+        or key_digest in keys.revoked_key_digests
+        or encoded_key in other_keys
+    ):
+        raise InputError(
+            f"{request_path}: key {key_digest} is revoked, belongs to another replica or is not "
+            "P-256. Run `fedspectra request-certificate` with a new directory on that replica."
+        )
+    if (output_directory / KIT_FILE).exists() and (
+        (other := read_kit(output_directory, "replica")).name != kit.name
+    ):
+        raise InputError(
+            f"{output_directory} holds the kit of replica {other.name!r}. Pass another --output."
+        )
+    [address] = [each for each in kit.replicas if each.name == kit.name]
+    certificate = Authority.load(operator.kit_directory).issue_certificate(
+        public_key, "replica", kit.name, (address.host, address.peer_endpoint[0])
+    )
+    files = await operator.fetch_replica_files(encode_certificate(certificate))
+    output_directory.mkdir(parents=True, exist_ok=True)
+    write_public_file(output_directory / layout.GENESIS, files.genesis)
+    write_public_files(output_directory, kit, certificate, operator.kit_directory)
+    return replace(
+        keys,
+        replica_keys=keys.replica_keys and keys.replica_keys | {kit.name: encoded_key},
+        encrypted_signing_keys={key_digest: files.encrypted_signing_key}
+        | keys.encrypted_signing_keys,
+    )
+
+
+async def revoke_replica_keys(
+    operator: OperatorClient,
+    keys: KeySet,
+    name: str,
+    other_names: Iterable[str],
+    successor_key: bytes | None = None,
+) -> KeySet:
+    """Return `keys` with every key of replica `name` revoked, except the PEM `successor_key`.
+
+    `other_names` are all other replicas, whose keys etcd then accepts.
+    """
+    replica_keys = await find_replica_keys(operator, keys, other_names)
+    revoked_digests = {
+        compute_key_digest(load_pem_public_key(key))
+        for owner, key in await _list_replica_keys(operator, keys)
+        if owner == name and key != successor_key
+    }
+    return replace(
+        keys,
+        revoked_key_digests=keys.revoked_key_digests | revoked_digests,
+        replica_keys=replica_keys | ({name: successor_key} if successor_key else {}),
+        encrypted_signing_keys={
+            digest: encrypted_key
+            for digest, encrypted_key in keys.encrypted_signing_keys.items()
+            if digest not in revoked_digests
+        },
+    )
+
+
+async def find_replica_keys(
+    operator: OperatorClient, keys: KeySet, names: Iterable[str]
+) -> dict[str, bytes]:
+    """Return the current PEM public key of each replica in `names`."""
+    current_keys = dict(await _list_replica_keys(operator, keys))
+    try:
+        return {name: current_keys[name] for name in names}
+    except KeyError as error:
+        raise InputError(
+            f"the key of replica {error} is unknown, because it has not been ready since the "
+            "latest upgrade or restore. Start it once, then repeat the command."
+        ) from None
+
+
+async def _list_replica_keys(operator: OperatorClient, keys: KeySet) -> list[tuple[str, bytes]]:
+    """Return the name and PEM public key for each unrevoked replica key, the latest last."""
+    named_keys = []
+    for content in (await operator.get_key_inventory()).replica_certificates:
+        try:
+            certificate = x509.load_pem_x509_certificate(content)
+            identity = verify_replica_certificate(operator.kit_directory, certificate)
+        except ValueError:
+            continue  # The holder of a leaked replica key can write anything to etcd.
+        if identity.key_digest not in keys.revoked_key_digests:
+            named_keys.append((identity.name, encode_public_key(certificate.public_key())))
+    return [*named_keys, *keys.replica_keys.items()]
