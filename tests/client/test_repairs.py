@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fedspectra.client import repairs
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.protocol.signature import validate_signature
 from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
 
@@ -50,6 +51,19 @@ def test_repair_covers_the_rows_that_arrive_while_it_is_fitted(files, graphs, mo
 
     assert graphs.current.report.snapshot == 3
     assert graphs.current.graph.transfer_count == files.row_count - 250
+
+
+def test_overlay_is_indexed_without_the_lock_that_an_ingest_needs(files, graphs, monkeypatch):
+    build_adjacency, lock_states = AppliedOverlay.build_adjacency, []
+
+    def record_lock_state(*arguments):
+        lock_states.append(graphs._lock.locked())
+        return build_adjacency(*arguments)
+
+    monkeypatch.setattr(AppliedOverlay, "build_adjacency", record_lock_state)
+    files.update_repair(graphs)
+
+    assert lock_states == [False, False]
 
 
 def test_hidden_rows_stay_hidden_through_a_restart_and_an_append(tmp_path, files, graphs):

@@ -65,7 +65,10 @@ class Repairer:
             with lock_whole_graph_work(self._config.state_directory), use_background_pool():
                 # A snapshot may have arrived during the wait for the lock.
                 if plan := _plan_repair(self._graphs, incidents, model_version):
-                    self._graphs.publish_repair(plan.fit_repair())
+                    repair = plan.fit_repair()
+                    # Publishing holds the lock that an ingest needs, so it must find the index.
+                    repair.graph.build_overlay_index(self._get_repair().graph)
+                    self._graphs.publish_repair(repair)
                     self._fit_key, self._reported_version = plan.key, None
                     self._next_report_time = 0.0
         if plan is None:

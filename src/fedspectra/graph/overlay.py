@@ -75,6 +75,19 @@ class AppliedOverlay:
             adjacency = adjacency.append_segment(Segment(len(column), index))
         return adjacency
 
+    def find_changed_rows(
+        self, earlier: "AppliedOverlay", expired_count: int
+    ) -> NDArray[np.uint32]:
+        """Return the rows that only one of this overlay and `earlier` hides.
+
+        The first `expired_count` rows of the snapshot of `earlier` are not in this one.
+        """
+        first = earlier.removed_rows.searchsorted(np.uint32(expired_count))
+        earlier_rows = earlier.removed_rows[first:] - np.uint32(expired_count)
+        if np.array_equal(earlier_rows, self.removed_rows[: len(earlier_rows)]):
+            return self.removed_rows[len(earlier_rows) :]
+        return np.setxor1d(earlier_rows, self.removed_rows, assume_unique=True)
+
     def update_adjacency(
         self, direction: Direction, earlier: Adjacency, changed_nodes: NDArray[np.uint32]
     ) -> Adjacency:
@@ -83,7 +96,7 @@ class AppliedOverlay:
         Only `changed_nodes` may hide other positions of their rows than they do in `earlier`.
         """
         adjacency = self._snapshot.build_adjacency(direction)
-        nodes = np.unique(changed_nodes)
+        nodes = _find_distinct_nodes(changed_nodes, len(self.node_keys))
         return adjacency.hide_rows(self._is_hidden, nodes, len(self.node_keys), earlier)
 
     @cached_property
@@ -104,9 +117,13 @@ class AppliedOverlay:
         node_count = len(self.node_keys)
         if len(self.removed_rows) > _MAX_ROWS_PER_NODE * node_count:
             return range(node_count)
-        is_endpoint = np.zeros(node_count, np.bool_)
-        is_endpoint[gather_values(endpoints, self.removed_rows)] = True
-        return np.flatnonzero(is_endpoint).astype(np.uint32)
+        return _find_distinct_nodes(gather_values(endpoints, self.removed_rows), node_count)
+
+
+def _find_distinct_nodes(nodes: NDArray[np.uint32], node_count: int) -> NDArray[np.uint32]:
+    is_present = np.zeros(node_count, np.bool_)
+    is_present[nodes] = True
+    return np.flatnonzero(is_present).astype(np.uint32)
 
 
 @compile_kernel

@@ -150,22 +150,24 @@ class Graph:
         """Return this graph's snapshot with `overlay` in place of any current overlay."""
         return Graph(self.storage, AppliedOverlay(self.storage, overlay))
 
-    def reuse_overlay_index(self, earlier: "Graph") -> None:
-        """Index the overlay by updating that of `earlier`, which hides the same shared rows.
+    def build_overlay_index(self, earlier: "Graph") -> None:
+        """Index the overlay now, and not on its first use.
 
-        Only the endpoints of expired and of newly hidden rows are read. Where that is not possible,
-        the index is built from all hidden rows on its first use.
+        If `earlier` shares rows with this graph, its index is updated: only the endpoints of the
+        expired rows, and of the rows that just one of the two hides, are read.
         """
         own, other, shared_count = self.overlay, earlier.overlay, self.count_shared_rows(earlier)
-        if not (own and other and shared_count) or own.added_count or other.added_count:
-            return
-        expired = earlier.slice_transfers(0, earlier.snapshot_row_count - shared_count, ())
-        first = own.removed_rows.searchsorted(np.uint32(shared_count))
-        hidden = self.read_transfers(own.removed_rows[first:], ())
-        for direction, name in ENDPOINT_COLUMNS.items():
-            if adjacency := earlier._adjacencies.get(direction):
-                nodes = np.concatenate((getattr(expired, name), getattr(hidden, name)))
-                self._adjacencies[direction] = own.update_adjacency(direction, adjacency, nodes)
+        if self.snapshot_id == earlier.snapshot_id:
+            shared_count = self.snapshot_row_count
+        if own and other and shared_count and not (own.added_count or other.added_count):
+            expired = earlier.slice_transfers(0, earlier.snapshot_row_count - shared_count, ())
+            changed = self.read_transfers(own.find_changed_rows(other, len(expired)), ())
+            for direction, name in ENDPOINT_COLUMNS.items():
+                if adjacency := earlier._adjacencies.get(direction):
+                    nodes = np.concatenate((getattr(expired, name), getattr(changed, name)))
+                    self._adjacencies[direction] = own.update_adjacency(direction, adjacency, nodes)
+        for direction in ENDPOINT_COLUMNS:
+            self._get_adjacency(direction)
 
     def iter_transfers(
         self, start: int = 0, columns: Sequence[Column] = ALL_COLUMNS

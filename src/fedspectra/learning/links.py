@@ -7,7 +7,6 @@ from torch import Tensor
 
 from fedspectra.arrays import UInt32Array
 from fedspectra.graph.version import Graph
-from fedspectra.learning.dense import LINEAR, RELU, allocate_outputs, apply_layer, pack_layer
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.model import LINK_EMBEDDING_SIZE, LinkHead, instantiate_model
 from fedspectra.learning.optimizer import Adam
@@ -64,10 +63,9 @@ class LinkScorer:
 
     def __init__(self, graph: Graph, parameters: Tensors, model: ModelSpec) -> None:
         self._builder = InputBuilder(graph, model, labels=graph.labels)
-        head = instantiate_model(model, parameters).link_head
-        self._hidden = pack_layer(head.hidden.weight, head.hidden.bias)
-        self._output = pack_layer(head.output.weight, head.output.bias)
+        self._link_head = instantiate_model(model, parameters).link_head
 
+    @torch.inference_mode()
     def embed_nodes(self, nodes: UInt32Array) -> NDArray[np.float32]:
         """Return [node, 2, LINK_EMBEDDING_SIZE]: each node as a payer, and as a payee.
 
@@ -75,12 +73,9 @@ class LinkScorer:
         """
         if len(nodes) and not 0 <= nodes.min() <= nodes.max() < self._builder.graph.node_count:
             raise IndexError(f"nodes ranges from {nodes.min()} to {nodes.max()}, outside the graph")
-        embeddings = allocate_outputs(self._output, len(nodes))
-        hidden = allocate_outputs(self._hidden, min(len(nodes), _CHUNK_SIZE))
+        embeddings = np.empty((len(nodes), 2, LINK_EMBEDDING_SIZE), np.float32)
         for start in range(0, len(nodes), _CHUNK_SIZE):
-            chunk = np.array(nodes[start : start + _CHUNK_SIZE], np.uint32)
-            apply_layer(
-                self._hidden, self._builder.build_link_inputs(chunk), len(chunk), RELU, hidden
-            )
-            apply_layer(self._output, hidden, len(chunk), LINEAR, embeddings[start:])
-        return embeddings[:, : 2 * LINK_EMBEDDING_SIZE].reshape(len(nodes), 2, LINK_EMBEDDING_SIZE)
+            chunk = slice(start, start + _CHUNK_SIZE)
+            inputs = self._builder.build_link_inputs(np.array(nodes[chunk], np.uint32))
+            embeddings[chunk] = self._link_head(torch.from_numpy(inputs)).numpy()
+        return embeddings

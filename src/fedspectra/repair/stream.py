@@ -92,7 +92,7 @@ def extend_repair(repair: Repair, snapshot: Graph) -> Repair:
             selections[reason].append(selected)
     changes, additions = _merge_selections(selections), list(_keep_additions(repair, snapshot))
     graph = apply_changes(snapshot, [*changes, *(carried for _, carried in additions)], earlier)
-    graph.reuse_overlay_index(earlier)
+    graph.build_overlay_index(earlier)
     return replace(repair, graph=graph, changes=(*changes, *(each for each, _ in additions)))
 
 

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt32Array
 from fedspectra.graph.index.selection import SegmentTable, find_ranges
-from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import prefetch, view_words
 
 _PREFETCH_DISTANCE = 96
@@ -85,14 +85,25 @@ def replace_entries(
     `offsets[1 + node]` has the entry count of each of `nodes`, and becomes the result's offsets.
     """
     entries = np.empty(len(old_entries) + len(new_entries), np.uint32)
-    end = new_start = index = 0
-    for node in range(len(offsets) - 1):
-        if index < len(nodes) and nodes[index] == node:
-            for _ in range(offsets[node + 1]):
-                entries[end], end, new_start = new_entries[new_start], end + 1, new_start + 1
-            index += 1
-        elif node + 1 < len(old_offsets):
-            for position in range(old_offsets[node], old_offsets[node + 1]):
-                entries[end], end = old_entries[position], end + 1
-        offsets[node + 1] = end
+    end = new_start = first = 0
+    old_node_count = len(old_offsets) - 1
+    for index in range(len(nodes) + 1):
+        # The unchanged nodes `first:last` move as one block.
+        last = int(np.int64(nodes[index])) if index < len(nodes) else len(offsets) - 1
+        bounds = old_offsets[min(first, old_node_count) : min(last, old_node_count) + 1]
+        _copy_words(bounds, np.uint32(end - np.int64(bounds[0])), offsets[first:])
+        end += _copy_words(old_entries[bounds[0] : bounds[-1]], np.uint32(0), entries[end:])
+        offsets[first + len(bounds) : last + 1] = end
+        if index < len(nodes):
+            replacement = new_entries[new_start : new_start + offsets[last + 1]]
+            end += _copy_words(replacement, np.uint32(0), entries[end:])
+            new_start, first = new_start + len(replacement), last + 1
     return entries[:end]
+
+
+@compile_inline_kernel
+def _copy_words(source: UInt32Array, increment: np.uint32, target: UInt32Array) -> int:
+    """Write `source + increment` to the start of `target`, and return the length of `source`."""
+    for index in range(len(source)):
+        target[index] = source[index] + increment
+    return len(source)
