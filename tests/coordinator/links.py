@@ -5,8 +5,6 @@ import contextlib
 import dataclasses
 import time
 
-import msgspec
-
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from tests.coordinator.cluster import INITIAL_PARAMETERS, Cluster
 from tests.polling import wait_until
@@ -107,8 +105,5 @@ async def _move_behind_link(config, link):
         config,
         listen_address=(local.host, local.port),
         etcd_listen_address=(local.host, local.peer_port),
-        replicas=tuple(
-            msgspec.structs.replace(each, peer_api_port=ports.get(each.name))
-            for each in config.replicas
-        ),
+        get_endpoint=lambda peer: (peer.host, ports[peer.name]),
     )

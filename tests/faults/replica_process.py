@@ -9,7 +9,6 @@ import random
 import sys
 from pathlib import Path
 
-import msgspec
 import uvloop
 
 from fedspectra.coordinator.config import load_replica_config
@@ -93,10 +92,10 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     proxy_ports, seeded_bug = json.loads(options)
     config = load_replica_config(Path(kit_directory), Path(data_directory), Path(etcd_binary))
-    replicas = tuple(
-        msgspec.structs.replace(address, port=proxy_ports.get(address.name, address.port))
-        for address in config.replicas
-    )
+    if proxy_ports:
+        config = dataclasses.replace(
+            config, get_endpoint=lambda peer: (peer.host, proxy_ports[peer.name])
+        )
     if seeded_bug:
         replace_function(*SEEDED_BUGS[seeded_bug])
     failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS)
@@ -108,7 +107,7 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
             "impair_transactions": UnreliableTransactions().set_probability,
         }
     )
-    uvloop.run(run_replica(dataclasses.replace(config, replicas=replicas)))
+    uvloop.run(run_replica(config))
 
 
 if __name__ == "__main__":

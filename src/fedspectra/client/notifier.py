@@ -17,6 +17,7 @@ from fedspectra.protocol.notification import Notification
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import write_atomically
 from fedspectra.transport import Transport
+from fedspectra.transport.configuration import ConfigurationStore
 from fedspectra.transport.webhook import deliver_notification, report_conditions
 
 PROBE_TIMEOUT = 5.0
@@ -74,9 +75,12 @@ class Notifier:
                     text=f"{kit.name} has received no model version for {delay:,.0f} s.",
                 )
             )
-        for replica in kit.replicas:
+        state_directory = self._path.parent
+        for replica in ConfigurationStore(self._kit_directory, state_directory).current.replicas:
             try:
-                async with Transport(self._kit_directory, replica.url) as transport:
+                async with Transport(
+                    self._kit_directory, replica.url, state_directory
+                ) as transport:
                     await transport.request("GET", "/healthz", timeout=PROBE_TIMEOUT)
                 self._outage_times.pop(replica.name, None)
             except FedspectraError:

@@ -40,7 +40,7 @@ class Participant:
         self, kit_directory: Path, state_directory: Path, *, averages_versions: bool = False
     ) -> None:
         """With `averages_versions`, each version that it returns has `averaged_parameters`."""
-        self._transport = Transport(kit_directory)
+        self._transport = Transport(kit_directory, state_directory=state_directory)
         self._versions = VersionClient(self._transport, kit_directory)
         self._averager = VersionAverager(self._versions) if averages_versions else None
         self._outbox = Outbox(state_directory)

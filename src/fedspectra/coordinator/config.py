@@ -1,6 +1,8 @@
 """What a replica reads from its start-up kit."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from operator import attrgetter
 from pathlib import Path
 from typing import Literal
 
@@ -13,11 +15,13 @@ from fedspectra.coordinator.listening import (
     get_public_interface,
     is_loopback,
 )
+from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, read_kit_file
 from fedspectra.protocol.policy import Policy
 from fedspectra.transport import ConnectionPool
+from fedspectra.transport.configuration import ConfigurationStore
 
 GENESIS_FILE = "genesis.json"
 
@@ -42,15 +46,22 @@ class ReplicaConfig:
     kit_directory: Path
     data_directory: Path
     etcd_binary: Path
-    name: str
-    replicas: tuple[ReplicaAddress, ...]
+    address: ReplicaAddress
+    """This replica's entry in its own kit."""
+    configuration: ConfigurationStore
     listen_address: Endpoint | None = None
     etcd_listen_address: Endpoint | None = None
     webhook_url: URL | None = None
+    get_endpoint: Callable[[ReplicaAddress], tuple[str, int]] = attrgetter("peer_endpoint")
+    """Returns the host and port through which this replica reaches a peer's HTTPS server."""
 
     @property
-    def address(self) -> ReplicaAddress:
-        return next(replica for replica in self.replicas if replica.name == self.name)
+    def name(self) -> str:
+        return self.address.name
+
+    @property
+    def replicas(self) -> tuple[ReplicaAddress, ...]:
+        return self.configuration.current.replicas
 
     @property
     def peers(self) -> tuple[ReplicaAddress, ...]:
@@ -74,10 +85,12 @@ class ReplicaConfig:
             self.address.peer_port,
         )
 
-    def create_peer_pools(self) -> dict[str, ConnectionPool]:
+    def create_peer_pools(self) -> PeerPools:
         """Return a connection pool for each other replica, by name. Peers use no proxy."""
         context = create_client_context(self.kit_directory)
-        return {peer.name: ConnectionPool(*peer.peer_endpoint, context) for peer in self.peers}
+        return PeerPools(
+            lambda: self.peers, lambda peer: ConnectionPool(*self.get_endpoint(peer), context)
+        )
 
 
 def load_replica_config(
@@ -90,12 +103,13 @@ def load_replica_config(
     """
     kit = read_kit(kit_directory, "replica")
     is_local = all(is_loopback(replica.host) for replica in kit.replicas)
+    data_directory = (data_directory or kit_directory / "data").absolute()
     return ReplicaConfig(
         kit_directory=kit_directory.absolute(),
-        data_directory=(data_directory or kit_directory / "data").absolute(),
+        data_directory=data_directory,
         etcd_binary=find_etcd_binary(etcd_binary, allow_install=False, is_local=is_local),
-        name=kit.name,
-        replicas=kit.replicas,
+        address=next(replica for replica in kit.replicas if replica.name == kit.name),
+        configuration=ConfigurationStore(kit_directory.absolute(), data_directory),
     )
 
 

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from fedspectra.coordinator import audit, genesis
 from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.configuration import ConfigurationFollower
 from fedspectra.coordinator.duplicates import DuplicateDetector
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
@@ -50,7 +51,8 @@ class Replica:
         self.config = config
         self.is_caught_up = False
         self.member = EtcdMember(config)
-        self.metadata = MetadataStore(self.member.gateway)
+        self.metadata = MetadataStore(self.member.gateway, config.configuration.adopt_record)
+        self._configuration_follower = ConfigurationFollower(config)
         names = [address.name for address in config.replicas]
         disk = DiskStore(config.data_directory)
         # Probes have connections of their own, so that none waits for a handshake.
@@ -59,7 +61,6 @@ class Replica:
             config.name, names, self.metadata, self._create_heartbeat, self.load
         )
         self.certificates = CertificateRegistry(self.member.gateway, config.kit_directory)
-        self.keys = KeySet()
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
@@ -73,6 +74,10 @@ class Replica:
     def state(self) -> RoundState:
         """The replicated state. It exists once the replica is caught up."""
         return self.metadata.view.state
+
+    @property
+    def keys(self) -> KeySet:
+        return self.config.configuration.current.keys
 
     @property
     def is_ready(self) -> bool:
@@ -91,6 +96,7 @@ class Replica:
         """Catch up, then take part in rounds until cancelled or halted."""
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._configuration_follower.run(lambda: self.is_ready))
                 tasks.create_task(self.member.run())
                 await self.member.wait_until_ready()
                 tasks.create_task(self.metadata.run())

@@ -9,14 +9,18 @@ from urllib.parse import quote
 
 import msgspec
 
+from fedspectra.pki.authority import Authority
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.configuration import Configuration, SignedConfiguration
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.keys import KeyInventory, ReplicaFiles
 from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
 from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
+    AuditAction,
     AuditRecord,
+    ConfigurationChange,
     EnrollmentChange,
     PolicyChange,
     RenewalReport,
@@ -45,6 +49,7 @@ class OperatorClient:
         self.kit = read_kit(kit_directory, "operator", "observer")
         self.kit_directory = kit_directory
         self._transport = Transport(kit_directory, replica_url)
+        self.configuration = self._transport.configuration
         self._timeout = timeout
         self._verifier = HeaderVerifier(kit_directory)
 
@@ -176,6 +181,39 @@ class OperatorClient:
         """Publish a version with `policy`, unless the latest has it; return that version."""
         change = PolicyChange(operation_id=secrets.token_hex(16), policy=policy)
         return await self._request_json("PUT", "/v1/policy", int, change)
+
+    async def get_configuration(self) -> Configuration:
+        """Return the latest configuration, with the replicas' peer addresses."""
+        signed = await self._request_json("GET", "/v1/latest-configuration", SignedConfiguration)
+        self.configuration.adopt_record(signed)
+        if self.configuration.signed.signature:
+            return self.configuration.current
+        return decode_reply(signed.configuration, Configuration)
+
+    def sign_configuration(self, configuration: Configuration) -> SignedConfiguration:
+        """Return `configuration` with the signature of the authority in the operator's kit."""
+        content = msgspec.json.encode(configuration)
+        signature = Authority.load(self.kit_directory).sign_content(content)
+        return SignedConfiguration(configuration=content.decode(), signature=signature)
+
+    async def publish_configuration(
+        self, changed: Configuration, action: AuditAction, subject: str, detail: str
+    ) -> Configuration:
+        """Publish `changed` under the next sequence number, with an audit record, and return it.
+
+        `changed` has the sequence number of the configuration from which it was derived. If that
+        is no longer the latest, `RejectedError` is raised with the code `conflict`.
+        """
+        configuration = msgspec.structs.replace(changed, sequence=changed.sequence + 1)
+        change = ConfigurationChange(
+            operation_id=secrets.token_hex(16),
+            signed=self.sign_configuration(configuration),
+            action=action,
+            subject=subject,
+            detail=detail,
+        )
+        await self._request_json("PUT", "/v1/latest-configuration", int, change)
+        return configuration
 
     async def report_renewal(self, certificate: bytes) -> None:
         """Record the renewed PEM `certificate` in the audit log."""

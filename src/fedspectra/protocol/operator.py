@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.policy import Policy
@@ -23,6 +24,9 @@ AuditAction = Literal[
     "set-policy",
     "acknowledge",
     "revoke-observer",
+    "add-replica",
+    "remove-replica",
+    "move-replica",
 ]
 OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 """Chosen by the caller, so that a repeated request is recorded once."""
@@ -58,6 +62,16 @@ class PolicyChange(Message, frozen=True, kw_only=True):
 
     operation_id: OperationId
     policy: Policy
+
+
+class ConfigurationChange(Message, frozen=True, kw_only=True):
+    """Publishes `signed`, unless its sequence number is taken. The rest is for the audit log."""
+
+    operation_id: OperationId
+    signed: SignedConfiguration
+    action: AuditAction
+    subject: str
+    detail: str
 
 
 class RenewalReport(Message, frozen=True, kw_only=True):

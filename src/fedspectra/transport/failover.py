@@ -11,6 +11,7 @@ from typing import NamedTuple, Self
 
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import Digest
+from fedspectra.protocol.configuration import CONFIGURATION_HEADER
 from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
@@ -21,6 +22,7 @@ from fedspectra.protocol.wire import (
     decode_reply,
     read_inactivity_timeout,
 )
+from fedspectra.transport.configuration import ConfigurationStore
 from fedspectra.transport.pool import ConnectionPool, Response
 from fedspectra.transport.proxy import find_proxy
 
@@ -62,25 +64,31 @@ class Transport:
     Every request of the protocol is idempotent, so repeating one is safe.
     """
 
-    def __init__(self, kit_directory: Path, replica_url: str | None = None) -> None:
-        """`replica_url` restricts the requests to one of the kit's replicas."""
+    def __init__(
+        self,
+        kit_directory: Path,
+        replica_url: str | None = None,
+        state_directory: Path | None = None,
+    ) -> None:
+        """`replica_url` restricts the requests to one replica. Changes of the replicas are saved
+        in `state_directory`, or else in the kit."""
         self.kit = read_kit(kit_directory)
-        replicas = [each for each in self.kit.replicas if replica_url in (None, each.url)]
-        if not replicas:
-            urls = ", ".join(each.url for each in self.kit.replicas)
+        self.configuration = ConfigurationStore(kit_directory, state_directory)
+        self._replica_url = replica_url
+        self._context = create_client_context(kit_directory)
+        self._pools: list[ConnectionPool] = []
+        self._pools_by_url: dict[str, ConnectionPool] = {}
+        self._select_pools()
+        if not self._pools:
+            urls = ", ".join(each.url for each in self.configuration.current.replicas)
             raise InputError(
                 f"{replica_url} is not a replica of {kit_directory}. Use one of {urls}."
             )
-        context = create_client_context(kit_directory)
-        self._pools = [
-            ConnectionPool(address.host, address.port, context, find_proxy(address.host))
-            for address in order_replicas(replicas, self.kit.name)
-        ]
         self.last_contact_at: float | None = None
         """Unix time of the latest reply of any replica."""
         self._advised_timeout = INACTIVITY_TIMEOUT
-        self._pool_index = 0
         self._probe: asyncio.Task[None] | None = None
+        self._discovery: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -90,10 +98,10 @@ class Transport:
 
     async def close(self) -> None:
         """Close the connections."""
-        if self._probe:
-            self._probe.cancel()
-            await asyncio.wait([self._probe])
-        await asyncio.gather(*(pool.close() for pool in self._pools))
+        for task in filter(None, (self._probe, self._discovery)):
+            task.cancel()
+            await asyncio.wait([task])
+        await asyncio.gather(*(pool.close() for pool in self._pools_by_url.values()))
 
     async def request(
         self,
@@ -140,6 +148,29 @@ class Transport:
             raise RejectedError(reply.code, reply.message, reply.round)
         return response
 
+    def _select_pools(self) -> None:
+        """Use the current replicas. Requests in progress at a former one run to their end."""
+        self._applied_configuration = self.configuration.current
+        pools = []
+        for each in order_replicas(self.configuration.current.replicas, self.kit.name):
+            if self._replica_url in (None, each.url):
+                pool = ConnectionPool(each.host, each.port, self._context, find_proxy(each.host))
+                pools.append(self._pools_by_url.setdefault(each.url, pool))
+        self._pools, self._pool_index = pools or self._pools, 0
+
+    def _apply_configuration(self) -> None:
+        if self.configuration.current is not self._applied_configuration:
+            self._select_pools()
+            try:
+                self.configuration.write_file()
+            except OSError as error:
+                logger.warning("the consortium's new configuration was not saved: %s", error)
+
+    async def _discover_replicas(self) -> None:
+        await self.configuration.search_record()
+        self._apply_configuration()
+        await asyncio.sleep(_PROBE_INTERVAL)
+
     async def _request_until_answered(
         self,
         description: str,
@@ -147,7 +178,7 @@ class Transport:
         failures: dict[str, str],
     ) -> Response:
         inactivity_timeout, backoff = self._advised_timeout, _MIN_BACKOFF
-        warned_at = time.monotonic()
+        started_at = warned_at = time.monotonic()
         failure_count = timeout_count = 0
         while True:
             pool_index = self._pool_index
@@ -161,6 +192,10 @@ class Transport:
                 self.last_contact_at = time.time()
                 self._advised_timeout = read_inactivity_timeout(response.headers)
                 inactivity_timeout = max(inactivity_timeout, self._advised_timeout)
+                sequence = int(response.headers.get(CONFIGURATION_HEADER, 0))
+                if sequence > self.configuration.current.sequence:
+                    await self.configuration.fetch_record(pool)
+                    self._apply_configuration()
                 if response.status == 429:
                     await asyncio.sleep(random.uniform(0.5, 1))
                     continue
@@ -172,6 +207,9 @@ class Transport:
             self._select_next_replica(pool_index)
             failure_count += 1
             if failure_count % len(self._pools) == 0:
+                is_discovering = self._discovery and not self._discovery.done()
+                if time.monotonic() - started_at > _PROBE_INTERVAL and not is_discovering:
+                    self._discovery = asyncio.create_task(self._discover_replicas())
                 if time.monotonic() - warned_at > _WARNING_INTERVAL:
                     logger.warning("no replica answers %s: %s", description, failures)
                     warned_at = time.monotonic()

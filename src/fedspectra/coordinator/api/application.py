@@ -6,6 +6,7 @@ from functools import partial
 
 from fedspectra.coordinator import audit
 from fedspectra.coordinator.api import (
+    configuration,
     incidents,
     keys,
     metrics,
@@ -25,6 +26,7 @@ from fedspectra.coordinator.http.messages import Request, Response, create_error
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.upgrade import check_upgraded
 from fedspectra.pki.identity import Identity
+from fedspectra.protocol.configuration import CONFIGURATION_HEADER, CONFIGURATION_PATH
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
 from fedspectra.protocol.wire import INSTANCE_HEADER, TIMEOUT_HEADER, RejectedError
@@ -41,12 +43,13 @@ _ROUTES: list[Route] = [
         metrics,
         operator,
         keys,
+        configuration,
         dashboard,
     )
     for route in module.ROUTES
 ]
 
-_PATHS_BEFORE_CATCH_UP = ("/etcd/", "/peer/", "/healthz", "/readyz")
+_PATHS_BEFORE_CATCH_UP = ("/etcd/", "/peer/", "/healthz", "/readyz", CONFIGURATION_PATH)
 _PATHS_WITHOUT_MAJORITY = (*_PATHS_BEFORE_CATCH_UP, "/v1/status", "/metrics", "/dashboard/")
 _RATE_LIMIT_DELAY = 0.5
 
@@ -76,6 +79,8 @@ class Application:
             response = create_error_response(RejectedError("unavailable", str(error)))
         if request.identity.role == "bank":
             response.headers[TIMEOUT_HEADER] = f"{self._replica.load.get_inactivity_timeout():.3g}"
+        if sequence := self._replica.config.configuration.current.sequence:
+            response.headers[CONFIGURATION_HEADER] = str(sequence)
         self._context.response_counts[response.status] += 1
         return response
 

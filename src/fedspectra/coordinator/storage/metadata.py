@@ -40,6 +40,7 @@ from fedspectra.coordinator.rounds.records import (
 )
 from fedspectra.coordinator.rounds.state import RoundState, apply_head, apply_records
 from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.wire import RELEASE
@@ -50,6 +51,7 @@ _STATE_PREFIX = "/fedspectra/state/"
 _HEAD_KEY = _STATE_PREFIX + "head"
 _ENROLLMENT_KEY = _STATE_PREFIX + "enrollment"
 _INCARNATION_KEY = _STATE_PREFIX + "incarnation"
+_CONFIGURATION_KEY = _STATE_PREFIX + "configuration"
 _RECORD_PREFIX = _STATE_PREFIX + "batches/"
 _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
@@ -94,7 +96,10 @@ class MetadataStore:
     view: StateView
     """Set once `is_initialized`."""
 
-    def __init__(self, gateway: EtcdGateway) -> None:
+    def __init__(
+        self, gateway: EtcdGateway, adopt_configuration: Callable[[SignedConfiguration], None]
+    ) -> None:
+        """`adopt_configuration` receives each configuration before the view reaches its write."""
         self.is_initialized = False
         self.changed = Signal()
         self.follows_records = True
@@ -104,6 +109,7 @@ class MetadataStore:
         self.write_barrier = CoalescedCall(self._write_barrier)
         """Returns once the view has every write that was confirmed before the call."""
         self._gateway = gateway
+        self._adopt_configuration = adopt_configuration
         self._revision = 0
         self._incarnation_revision = 0
         self._apply_lock = asyncio.Lock()
@@ -154,6 +160,18 @@ class MetadataStore:
         operations: list[Operation] = [_put_json(_HEAD_KEY, head), *audit_operations]
         if head.header.round != basis.state.head.header.round:
             operations.append(Delete(_RECORD_PREFIX, prefix=True))
+        await self._transact(basis.compare_guards(_HEAD_KEY, _INCARNATION_KEY), operations)
+
+    async def publish_configuration(
+        self, basis: StateView, signed: SignedConfiguration, audit_entry: Put
+    ) -> None:
+        """Write `signed` if `basis` is current, and fail the writes that are still replicating
+        their files under the previous configuration."""
+        operations = [
+            _put_json(_CONFIGURATION_KEY, signed),
+            Put(_INCARNATION_KEY, b""),
+            audit_entry,
+        ]
         await self._transact(basis.compare_guards(_HEAD_KEY, _INCARNATION_KEY), operations)
 
     async def change_enrollment(
@@ -259,6 +277,8 @@ class MetadataStore:
             if revision <= self._revision:
                 return
             changes = {item.key: item for item in items if item.mod_revision > self._revision}
+            if item := changes.get(_CONFIGURATION_KEY):
+                self._adopt_configuration(msgspec.json.decode(item.value, type=SignedConfiguration))
             if changes and (self.is_initialized or _HEAD_KEY in changes):
                 self.view = await self._create_view(revision, changes)
                 self.is_initialized = True

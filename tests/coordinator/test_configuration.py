@@ -1,0 +1,38 @@
+"""The signed configuration: its publication, and how replicas and banks learn it."""
+
+import msgspec
+import pytest
+
+from fedspectra.operator import OperatorClient
+from fedspectra.protocol.configuration import SignedConfiguration
+from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.wire import RejectedError
+from fedspectra.transport.configuration import ConfigurationStore
+from tests.coordinator.cluster import run_cluster
+from tests.polling import TIMEOUT, wait_until
+
+
+async def test_absent_replica_and_bank_learn_and_save_a_published_configuration(tmp_path):
+    async with (
+        run_cluster(tmp_path, {"a": 1}, 3) as cluster,
+        OperatorClient(cluster.get_kit_directory("operator"), TIMEOUT) as operator,
+    ):
+        await cluster.stop_replicas(2)
+        initial = await operator.get_configuration()
+        published = await operator.publish_configuration(initial, "renew", "subject", "detail")
+        with pytest.raises(RejectedError, match="another command has published configuration 1"):
+            await operator.publish_configuration(initial, "renew", "subject", "other")
+        assert [each.detail for each in await operator.get_audit_log()] == [
+            "detail, after version 0"
+        ]
+        await cluster.start_replicas(2)
+        await wait_until(lambda: cluster.load_config(2).configuration.current == published)
+        await cluster.run_round(0, "a")
+        store = ConfigurationStore(cluster.get_kit_directory("a"))
+        assert store.current == published
+
+    altered = msgspec.json.encode(msgspec.structs.replace(published, sequence=2)).decode()
+    with pytest.raises(ProtocolError, match="not signed"):
+        store.adopt_record(
+            SignedConfiguration(configuration=altered, signature=store.signed.signature)
+        )
