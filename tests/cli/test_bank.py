@@ -9,7 +9,7 @@ import psutil
 import pytest
 import typer
 
-from fedspectra.cli import bank
+from fedspectra.cli import scores
 from fedspectra.client import prediction
 from fedspectra.client.health import Health
 from fedspectra.client.inspection import inspect_source
@@ -44,10 +44,10 @@ def config_path(tmp_path, files):
 @pytest.fixture
 def run_predict(tmp_path, config_path, monkeypatch):
     monkeypatch.setattr(prediction, "_FETCH_TIMEOUT", 0.05)
-    monkeypatch.setattr(bank, "unwind_on_signal", lambda: None)
+    monkeypatch.setattr(scores, "unwind_on_signal", lambda: None)
 
     def predict_scores(version=None):
-        bank.predict_accounts(config_path, tmp_path / "scores.parquet", version)
+        scores.predict_accounts(config_path, tmp_path / "scores.parquet", version)
         return pl.read_parquet(tmp_path / "scores.parquet")
 
     return predict_scores
@@ -99,7 +99,7 @@ def test_predict_fails_beside_a_client_whose_ingest_hangs(tmp_path, run_predict,
     with try_lock_state(tmp_path / "state"), pytest.raises(typer.Exit) as raised:
         run_predict()
 
-    assert raised.value.exit_code == bank.STALE_DATA_EXIT_STATUS
+    assert raised.value.exit_code == scores.STALE_DATA_EXIT_STATUS
     assert "ingest is overdue" in caplog.text
 
 

@@ -1,4 +1,3 @@
-import contextlib
 import dataclasses
 import threading
 import urllib.error
@@ -7,59 +6,15 @@ import urllib.request
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.client import bank, health, scored_graphs, updates
+from fedspectra.client import health, scored_graphs, updates
 from fedspectra.client.bank import Client
-from fedspectra.client.config import ClientConfig
 from fedspectra.client.model_cache import save_model_version
-from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
+from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError, InputError
 from fedspectra.protocol.policy import RoundPolicy
-from tests.client.bank_files import DUPLICATE_DIAGNOSIS, BankFiles
+from tests.client.bank_files import DUPLICATE_DIAGNOSIS
 from tests.file_limits import limit_file_size
 from tests.polling import wait_until
-
-
-@pytest.fixture
-def files(tmp_path):
-    return BankFiles(tmp_path / "input")
-
-
-@pytest.fixture
-def client(tmp_path, files):
-    create_consortium(tmp_path, files.policy, {}, allocate_local_addresses(1), {"bank": 400})
-    client = Client(
-        ClientConfig(
-            kit_directory=tmp_path / "banks" / "bank",
-            state_directory=tmp_path / "state",
-            source=files.source,
-        )
-    )
-    client.poll_interval = None
-    return client
-
-
-@pytest.fixture
-def run_rounds(client, monkeypatch):
-    """Run `client` with the coroutine function `script` in place of the round protocol."""
-
-    class ScriptFinishedError(Exception):
-        pass
-
-    async def run(script):
-        async def run_script(self, produce_update, observe_version):
-            async def run_round(model_version):
-                observe_version(model_version)
-                return await produce_update(model_version)
-
-            async with self:
-                await script(run_round)
-            raise ScriptFinishedError
-
-        monkeypatch.setattr(bank.Participant, "run", run_script)
-        with contextlib.suppress(ScriptFinishedError):
-            await client.run()
-
-    return run
 
 
 def get_metric(client, name, **labels):

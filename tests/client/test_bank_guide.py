@@ -46,5 +46,9 @@ def test_commands_take_a_bank_from_its_files_to_scores(tmp_path):
     scores = pl.read_parquet(tmp_path / "scores.parquet")
     assert scores["account_id"].to_list() == [f"{id:022}" for id in files.accounts["account_id"]]
     assert scores["score"].is_between(0, 1).all()
-    assert scores.equals(pl.read_csv(tmp_path / "scores.csv", schema=scores.schema))
-    assert scores.equals(pl.read_parquet(tmp_path / "stopped.parquet"))
+    assert scores.columns == ["account_id", "score", "model_version", "scored_at"]
+    for other in (
+        pl.read_csv(tmp_path / "scores.csv", schema=scores.schema),
+        pl.read_parquet(tmp_path / "stopped.parquet"),
+    ):
+        assert other.drop("scored_at").equals(scores.drop("scored_at"))

@@ -1,6 +1,7 @@
 import numpy as np
 import polars as pl
 import pytest
+import torch
 from msgspec.structs import replace
 from sklearn.metrics import roc_auc_score
 
@@ -11,6 +12,9 @@ from fedspectra.learning import (
     predict_scores,
     register_architecture,
 )
+from fedspectra.learning.inference import Predictor
+from fedspectra.learning.inputs.subgraphs import apply_network, sample_subgraph
+from fedspectra.learning.layerwise import compute_network_logits
 from fedspectra.learning.network import DefaultNetwork
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.model import ModelSpec
@@ -29,19 +33,26 @@ def parameters():
     return train_federated([create_graph(0)], round_count=2)
 
 
-def test_whole_graph_inference_matches_mini_batch_inference(parameters):
+class TwoHopNetwork(DefaultNetwork):
+    hop_count = 2
+
+    def propagate(self, hop, sources, targets, block):
+        hidden = super().propagate(hop, sources, targets, block)
+        return hidden if hop else torch.cat([self.projection(hidden), hidden], dim=1)
+
+
+@pytest.mark.parametrize("architecture", ["default", "two_hops"])
+@pytest.mark.parametrize("row_count", [1, 40, 3000])
+def test_chosen_accounts_get_the_scores_of_a_pass_over_all(parameters, architecture, row_count):
+    register_architecture("two_hops", TwoHopNetwork)
+    model = replace(MODEL, architecture=architecture)
     accounts, transfers = create_frames(1, account_count=5000)
     graph = build_graph(accounts, pl.concat([transfers, transfers.with_columns(pl.col("src") % 3)]))
-    rows = np.random.default_rng(0).permutation(5000)
-    np.testing.assert_allclose(
-        compute_log_odds(predict_scores(graph, parameters, MODEL)[rows]),
-        compute_log_odds(predict_accounts(graph, parameters, MODEL, rows)),
-        atol=0.02,
-    )
-
-
-class UnfusedNetwork(DefaultNetwork):
-    """Inference calls the methods of a subclass."""
+    rows = np.random.default_rng(0).integers(5000, size=row_count)
+    expected = predict_scores(graph, parameters, model)[rows]
+    predictor = Predictor(graph, parameters, model)
+    for _ in range(2):  # Only the first call includes the intercept's sample.
+        np.testing.assert_allclose(predictor.predict_probabilities(rows), expected, rtol=1e-5)
 
 
 @pytest.mark.parametrize(
@@ -54,7 +65,7 @@ class UnfusedNetwork(DefaultNetwork):
         (130, 200, 40, ("amount", "timestamp")),
     ],
 )
-def test_fused_kernels_compute_the_default_network(
+def test_inference_computes_the_function_that_is_trained(
     feature_count, hidden_size, class_count, columns
 ):
     generator = np.random.default_rng(feature_count)
@@ -67,12 +78,10 @@ def test_fused_kernels_compute_the_default_network(
         feature_names=tuple(features), hidden_size=hidden_size, class_count=class_count
     )
     parameters = create_initial_parameters(model, seed=0)
-    register_architecture("unfused", UnfusedNetwork)
-    fused = predict_scores(graph, parameters, model)
-    unfused = predict_scores(graph, parameters, replace(model, architecture="unfused"))
-    np.testing.assert_allclose(fused, unfused, rtol=2e-3)
-    batch_scores = predict_accounts(graph, parameters, model, np.arange(600))
-    np.testing.assert_allclose(compute_log_odds(fused), compute_log_odds(batch_scores), atol=0.02)
+    predictor, rows = Predictor(graph, parameters, model), np.arange(600)
+    logits = compute_network_logits(predictor.network, predictor.builder, graph.account_nodes, None)
+    expected = apply_network(predictor.network, sample_subgraph(predictor.builder, rows, 1))
+    np.testing.assert_allclose(logits, expected.detach(), atol=0.01)
 
 
 @pytest.mark.parametrize(
@@ -92,18 +101,31 @@ def test_no_rows_of_a_large_bank_give_no_scores(parameters, monkeypatch):
     assert predict_accounts(create_graph(1), parameters, MODEL, np.arange(0)).shape == (0, 2)
 
 
-@pytest.mark.parametrize("byte_count", [0, 30_000], ids=["transfer table", "states"])
-def test_full_temporary_directory_is_reported(parameters, tmp_path, byte_count):
+@pytest.fixture
+def predict_with_file(parameters, monkeypatch):
+    """Score a graph as a large bank does, with a temporary file in the given directory."""
     graph = create_graph(1)
-    predict_scores(graph, parameters, MODEL, tmp_path)  # Compiling a kernel writes its cache.
-    with pytest.raises(StorageError, match="free space") as raised, limit_file_size(byte_count):
-        predict_scores(graph, parameters, MODEL, tmp_path)
+    expected = predict_scores(graph, parameters, MODEL)
+    monkeypatch.setattr("fedspectra.learning.hop_states._MAX_MEMORY_TARGET_COUNT", 0)
+
+    def predict_and_compare(directory):
+        predictor = Predictor(graph, parameters, MODEL, temporary_directory=directory)
+        scores = predictor.predict_probabilities(np.arange(graph.account_count))
+        np.testing.assert_array_equal(scores, expected)
+
+    return predict_and_compare
+
+
+def test_full_temporary_directory_is_reported(predict_with_file, tmp_path):
+    predict_with_file(tmp_path)
+    with pytest.raises(StorageError, match="free space") as raised, limit_file_size(30_000):
+        predict_with_file(tmp_path)
     assert str(tmp_path) in str(raised.value)
 
 
-def test_missing_temporary_directory_is_reported(parameters, tmp_path):
+def test_missing_temporary_directory_is_reported(predict_with_file, tmp_path):
     with pytest.raises(StorageError, match="missing: cannot use the temporary files"):
-        predict_scores(create_graph(1), parameters, MODEL, tmp_path / "missing")
+        predict_with_file(tmp_path / "missing")
 
 
 @pytest.mark.parametrize("row", range(4))

@@ -5,7 +5,7 @@ from scipy.special import softmax
 
 from fedspectra.graph.build import build_graph
 from fedspectra.learning.bank_labels import read_bank_labels
-from fedspectra.learning.intercept import estimate_intercept, fit_intercept
+from fedspectra.learning.intercept import draw_intercept_sample, estimate_intercept, fit_intercept
 from tests.learning.small_banks import create_frames
 
 
@@ -13,7 +13,8 @@ def fit_shift(account_count, labelled_count):
     """Return the fitted log-odds shift of a bank with 20% fraud whose logits say 2%."""
     logits = np.tile(np.log([0.98, 0.02], dtype=np.float32), (account_count, 1))
     counts = labelled_count * np.array([0.8, 0.2])
-    return np.diff(fit_intercept(logits, np.arange(labelled_count), counts)[0])[0]
+    weights = (np.arange(account_count) < labelled_count).astype(float)
+    return np.diff(fit_intercept(logits, weights, counts)[0])[0]
 
 
 def test_many_labels_correct_the_rate_fully():
@@ -35,7 +36,10 @@ def compute_unlabelled_scores(training_score, held_out_score, unlabelled_score):
         [graph.labels < 0, is_held_out], [unlabelled_score, held_out_score], training_score
     )
     logits = np.log(np.stack([1 - scores, scores], axis=1), dtype=np.float32)
-    intercept = estimate_intercept(graph, logits, read_bank_labels(graph, 2))
+    labels = read_bank_labels(graph, 2)
+    sample = draw_intercept_sample(graph, labels)
+    assert len(sample.rows) < 25_000
+    intercept = estimate_intercept(sample, logits[sample.rows], labels)
     return softmax(logits + intercept, axis=1)[graph.labels < 0, 1]
 
 

@@ -1,8 +1,6 @@
 """The commands that a bank runs."""
 
 import itertools
-import logging
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -13,14 +11,10 @@ from fedspectra.cli import table_options
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
 from fedspectra.cli.signals import exit_immediately_on_signal, unwind_on_signal
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.system.allocator import freeze_imported_objects, share_malloc_arena
+from fedspectra.system.allocator import share_malloc_arena
 
 if TYPE_CHECKING:
     from fedspectra.client.inspection import Inspection
-
-logger = logging.getLogger(__name__)
-
-STALE_DATA_EXIT_STATUS = 3
 
 ConfigArgument = Annotated[
     Path, typer.Argument(help="The bank's TOML file.", exists=True, dir_okay=False)
@@ -84,48 +78,6 @@ def confirm_input(config: ConfigArgument) -> None:
     if not tables:
         raise ConfigurationError(f"{directory}: no table is waiting for a confirmation.")
     print(f"The next ingest accepts the smaller {' and '.join(tables)} table.")
-
-
-def predict_accounts(
-    config: ConfigArgument,
-    output: Annotated[Path, typer.Option(help="File to write: NAME.parquet or NAME.csv.")],
-    version: Annotated[
-        int | None, typer.Option(min=0, help="Model version. Default: the latest.")
-    ] = None,
-) -> None:
-    """Write a fraud score for each of the bank's accounts."""
-    requested_at = time.time()
-    with freeze_imported_objects():
-        from fedspectra.client import current_state, prediction
-        from fedspectra.client.config import load_client_config
-        from fedspectra.client.health import format_age
-        from fedspectra.system.locks import keep_state_owner
-
-    configure_logging(LogFormat.TEXT)
-    prediction.check_output_path(output)
-    client_config = load_client_config(config)
-    client_config.check_outside_input(output, "--output")
-    unwind_on_signal()
-    with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        model_version = current_state.select_model(client_config, version)
-        current, health = current_state.load_current_graph(
-            client_config, model_version, requested_at
-        )
-        is_stale = health.is_overdue("ingest")
-        for problem in health.list_problems():
-            logger.warning("%s", problem)
-        scores = prediction.score_accounts(
-            current.graph, model_version, client_config.state_directory
-        )
-    prediction.write_scores(scores, output)
-    print(
-        f"Wrote {scores.height:,} scores to {output} "
-        f"(model version {model_version.version}, snapshot {current.graph.snapshot})."
-    )
-    if health.delivery_times:
-        print(f"The newest transfer file is {format_age(health.delivery_times[-1])} old.")
-    if is_stale:
-        raise typer.Exit(STALE_DATA_EXIT_STATUS)
 
 
 def _format_inspection(inspection: "Inspection") -> str:

@@ -22,6 +22,7 @@ from fedspectra.cli import (
     incidents,
     operator,
     reconciliation,
+    scores,
     simulation,
     status,
     upload,
@@ -38,7 +39,7 @@ app.command("demo")(simulation.run_demo)
 app.command("simulate")(simulation.simulate_dataset)
 app.command("inspect")(bank.inspect_files)
 app.command("client")(bank.start_client)
-app.command("predict")(bank.predict_accounts)
+app.command("predict")(scores.predict_accounts)
 app.command("confirm-input")(bank.confirm_input)
 app.command("erase")(erasure.erase_accounts)
 app.command("disagreements")(reconciliation.print_disagreements)

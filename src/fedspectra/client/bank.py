@@ -18,8 +18,10 @@ from fedspectra.client.notifier import Notifier
 from fedspectra.client.participant import Participant
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.scoring.publisher import ScorePublisher
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
+from fedspectra.client.watcher import PartWatcher
 from fedspectra.detection.explanation import get_advice, summarize_fault
 from fedspectra.detection.incident_reports import create_reports, format_report
 from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
@@ -45,13 +47,15 @@ _MAX_RETRY_DELAY = 60.0
 _MAX_COMPACTION_INTERVAL = 600.0
 """Garbage collection also erases closed accounts, so it runs even if nothing has changed."""
 _WARNING_INTERVAL = 300.0
+_SCORING_CHECK_INTERVAL = 0.02
+_SCORING_RETRY_DELAY = 2.0
 
 
 class Client:
     """One bank in the consortium.
 
     Ingest waits for neither a round nor a quorum, so several snapshots can pass between two
-    updates. Ingest, repair and compaction run in threads.
+    updates. Ingest, repair, compaction and scoring run in threads.
     """
 
     poll_interval: float | None = 5.0
@@ -98,6 +102,9 @@ class Client:
                     if self.poll_interval:
                         tasks.create_task(self._poll_files(self.poll_interval))
                         tasks.create_task(self._report_health(self.poll_interval))
+                    if directory := self.config.scores_directory:
+                        scores = ScorePublisher(self.graphs, self.config.state_directory, directory)
+                        tasks.create_task(self._publish_scores(scores))
                     if self.config.webhook_url:
                         tasks.create_task(self._notifier.run(self.config.webhook_url))
                     await participant.run(self.produce_update, self.observe_version)
@@ -153,8 +160,9 @@ class Client:
 
     async def _poll_files(self, interval: float) -> NoReturn:
         """Ingest whatever has changed, under the latest version that the bank has received."""
-        compacted_at = time.monotonic()
+        compacted_at, watcher = time.monotonic(), PartWatcher(self.config.source)
         while True:
+            await self._steps.wait_for_step("ingest")  # A round's ingest may predate the new part.
             before, started_at = self.graphs.current, time.monotonic()
             if self._model_version:
                 self._start_ingest(self._model_version)
@@ -166,9 +174,24 @@ class Client:
                 compacted_at = started_at
             # A large invalid file must not keep the machine busy with retries.
             wasted_seconds = 0 if is_changed else time.monotonic() - started_at
-            await asyncio.sleep(
-                interval + min(_RETRY_DELAY_FACTOR * wasted_seconds, _MAX_RETRY_DELAY)
-            )
+            delay = interval + min(_RETRY_DELAY_FACTOR * wasted_seconds, _MAX_RETRY_DELAY)
+            if self.config.scores_directory:
+                await watcher.wait_for_part(
+                    self.graphs.current.graph if self.graphs.current else None, delay
+                )
+            else:
+                await asyncio.sleep(delay)
+
+    async def _publish_scores(self, publisher: ScorePublisher) -> NoReturn:
+        """Keep the scores current, under the latest version that the bank has received."""
+        while True:
+            if self._model_version and publisher.is_due(self._model_version):
+                publish_scores = partial(publisher.publish_scores, self._model_version)
+                await self._steps.run_step("scoring", publish_scores)
+                if "scoring" in self.health.step_errors:
+                    await asyncio.sleep(_SCORING_RETRY_DELAY)
+            else:
+                await asyncio.sleep(_SCORING_CHECK_INTERVAL)
 
     async def _report_health(self, interval: float) -> NoReturn:
         """Log what is overdue, and publish the health for `predict`, even while a step hangs."""

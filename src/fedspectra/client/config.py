@@ -28,19 +28,28 @@ class ClientConfig:
     webhook_url: URL | None = None
     """Receives the bank's incidents, stalled rounds and unreachable replicas."""
     examples: ExampleSettings = field(default_factory=ExampleSettings)
+    scores_directory: Path | None = None
+    """Where the running client publishes scores; None publishes none."""
 
     def __post_init__(self) -> None:
         self.check_outside_input(self.state_directory, "state_directory")
+        if self.scores_directory:
+            self.check_outside_input(self.scores_directory, "output.scores")
+            other_paths = [self.state_directory, *(p.parent for p in self.source.list_paths())]
+            if self.scores_directory.resolve() in map(Path.resolve, other_paths):
+                raise ConfigurationError(
+                    f"output.scores {self.scores_directory} also holds the input tables or the "
+                    "state, which a query would read as scores. Choose a directory of its own."
+                )
 
     def check_outside_input(self, path: Path, description: str) -> None:
         """Raise `ConfigurationError` if writing `path` would change the input tables."""
-        for location in (self.source.accounts, self.source.transfers, self.source.labels or ()):
-            for input_path in location if isinstance(location, tuple) else (location,):
-                if path.resolve().is_relative_to(input_path.resolve()):
-                    raise ConfigurationError(
-                        f"{description} {path} would change the input table {input_path}. "
-                        "Choose a path outside the input tables."
-                    )
+        for input_path in self.source.list_paths():
+            if path.resolve().is_relative_to(input_path.resolve()):
+                raise ConfigurationError(
+                    f"{description} {path} would change the input table {input_path}. "
+                    "Choose a path outside the input tables."
+                )
 
 
 class _InputSection(TableOptions, frozen=True, kw_only=True):
@@ -49,8 +58,13 @@ class _InputSection(TableOptions, frozen=True, kw_only=True):
     labels: str | None = None
 
 
+class _OutputSection(Message, frozen=True, kw_only=True):
+    scores: str | None = None
+
+
 class _ConfigFile(Message, frozen=True, kw_only=True):
     input: _InputSection
+    output: _OutputSection = _OutputSection()
     examples: ExampleSettings = ExampleSettings()
     kit_directory: str = "kit"
     state_directory: str = "state"
@@ -86,4 +100,5 @@ def load_client_config(path: Path | str) -> ClientConfig:
         if (url := config.webhook_url)
         else None,
         examples=config.examples,
+        scores_directory=resolve_path(config.output.scores) if config.output.scores else None,
     )

@@ -18,7 +18,7 @@ from fedspectra.pki.layout import CERTIFICATE
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.update import ModelVersion
 
-_MONITORED_STEPS = ("ingest", "training", "repair", "compaction")
+_MONITORED_STEPS = ("ingest", "training", "repair", "compaction", "scoring")
 
 
 class _SilentRequestHandler(WSGIRequestHandler):

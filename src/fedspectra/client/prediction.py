@@ -1,16 +1,17 @@
 """Fraud scores for a bank's accounts."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import nullcontext
 from pathlib import Path
 
 import polars as pl
 
 from fedspectra.client.config import ClientConfig
-from fedspectra.client.examples import exclude_incidents, open_example_store
+from fedspectra.client.examples import open_example_store
 from fedspectra.client.participant import Participant
+from fedspectra.client.scoring.scorer import AccountScorer, resolve_account_ids
 from fedspectra.graph.version import Graph
-from fedspectra.learning import adapt_parameters, predict_scores
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import replace_atomically
@@ -33,27 +34,38 @@ def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersio
     return asyncio.run(fetch_version())
 
 
-def score_accounts(
-    graph: Graph, model_version: ModelVersion, state_directory: Path | None = None
-) -> pl.DataFrame:
-    """Return `account_id` and `score`, the probability of any class but 0, for every account.
+def create_scorer(
+    graph: Graph, model_version: ModelVersion, state_directory: Path | None
+) -> AccountScorer:
+    """Return the scorer of `graph`, which adapts to the examples in `state_directory` too."""
+    examples = open_example_store(state_directory).load_examples() if state_directory else None
+    return AccountScorer(graph, model_version, examples, state_directory)
 
-    With more than two classes, `predicted_label` is the most probable one. Given the bank's
-    `state_directory`, it adapts to the examples stored there, waits for a running repair, and
-    keeps its temporary files there.
+
+def score_accounts(
+    graph: Graph,
+    model_version: ModelVersion,
+    state_directory: Path | None = None,
+    account_ids: Iterable[str | int] | None = None,
+) -> pl.DataFrame:
+    """Return `account_id` and `score` for each of `account_ids`, by default for every account.
+
+    `score` is the probability of any class but 0. With more than two classes, `predicted_label` is
+    the most probable one. Given the bank's `state_directory`, it adapts to the examples stored
+    there, and keeps its temporary files there.
     """
-    model, training = model_version.policy.model, model_version.policy.training
+    scorer = create_scorer(graph, model_version, state_directory)
+    return compute_scores(scorer, state_directory, account_ids).drop("model_version", "scored_at")
+
+
+def compute_scores(
+    scorer: AccountScorer, state_directory: Path | None, account_ids: Iterable[str | int] | None
+) -> pl.DataFrame:
+    """Return the scores of `account_ids`. None selects all, and waits for a running repair."""
+    if account_ids is not None:
+        return scorer.score_rows(resolve_account_ids(scorer.graph, account_ids))
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
-        stored = open_example_store(state_directory).load_examples() if state_directory else None
-        examples = exclude_incidents(stored, model_version)
-        shared = model_version.averaged_parameters or model_version.parameters
-        parameters = adapt_parameters(graph, shared, model, training, examples)
-        probabilities = predict_scores(graph, parameters, model, state_directory, examples)
-    scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
-    columns = {"account_id": graph.read_account_ids(), "score": pl.Series(scores)}
-    if probabilities.shape[1] > 2:
-        columns["predicted_label"] = pl.Series(probabilities.argmax(axis=1))
-    return pl.DataFrame(columns)
+        return scorer.score_rows()
 
 
 def check_output_path(path: Path) -> None:

@@ -133,9 +133,9 @@ class Graph:
     def in_degree(self) -> NDArray[np.uint32]:
         return self._get_adjacency("incoming").count_degrees(self.node_count)
 
-    def read_account_ids(self) -> pl.Series:
-        """Return `account_id` by account row, with the type that it had in the input."""
-        return self.storage.read_account_ids()
+    def read_account_ids(self, rows: NDArray[np.int64] | None = None) -> pl.Series:
+        """Return the `account_id` of `rows`, by default all, with its type in the input."""
+        return self.storage.account_ids.read_ids(rows)
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1 if there is none."""

@@ -18,9 +18,9 @@ def sync_directory(directory: Path) -> None:
 
 
 @contextmanager
-def replace_atomically(path: Path) -> Iterator[Path]:
+def replace_atomically(path: Path, prefix: str = ".") -> Iterator[Path]:
     """Yield a file to write. It replaces `path` durably, so a crash leaves the old or the new."""
-    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".tmp")
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=prefix, suffix=".tmp")
     os.close(descriptor)
     temporary_path = Path(temporary_name)
     try:

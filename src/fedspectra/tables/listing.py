@@ -54,6 +54,12 @@ def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
     return parts
 
 
+def is_ignored_name(name: str) -> bool:
+    """Return whether a file called `name` is temporary or auxiliary, and so is no part."""
+    classified = _classify_name(name)
+    return classified.is_skipped or classified.is_auxiliary
+
+
 def _walk_directory(directory: str, partition: Partition) -> Iterator[Part]:
     with os.scandir(directory) as entries:
         items = sorted((_classify_name(entry.name), entry) for entry in entries)

@@ -116,6 +116,13 @@ class BankSource(TableOptions, frozen=True, kw_only=True):
     is_final: bool = False
     """The files will not be corrected: an invalid part is an error, and a table may shrink."""
 
+    def list_paths(self) -> list[Path]:
+        """Return the files and directories of all tables."""
+        locations = (self.accounts, self.transfers, self.labels or ())
+        return [
+            path for each in locations for path in (each if isinstance(each, tuple) else [each])
+        ]
+
 
 def encode_options(options: TableOptions) -> str:
     """Return the JSON of `options`, without the fields of a subclass."""

@@ -16,6 +16,7 @@ from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.ingest.account_updates import apply_updates
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBatch
 from fedspectra.graph.row_summary import RowSummary
+from fedspectra.graph.storage.account_ids import view_id_batch
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import (
     READER_VERSION,
@@ -90,7 +91,7 @@ class SnapshotBuilder:
         ends = np.append(0, self._storage.load_array(self.accounts.id_batch_ends))
         index = np.diff(ends).argmax()
         content = self._storage.load_array(self.accounts.ids)[ends[index] : ends[index + 1]]
-        ids = pa.ipc.open_file(pa.py_buffer(content)).get_batch(0).column(0)
+        ids = view_id_batch(content)
         return pl.concat([pl.Series(ids[: count // 2]), pl.Series(ids[-count // 2 :])])
 
     def expire_parts(self, names: Collection[str]) -> None:

@@ -5,13 +5,13 @@ from functools import cached_property
 from typing import Any
 
 import numpy as np
-import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
+from fedspectra.graph.storage.account_ids import AccountIds
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.labels import LabelRows, Labels, apply_label_rows
 from fedspectra.graph.storage.layout import IndexLayout, SnapshotLayout, iter_references
@@ -90,11 +90,10 @@ class LoadedSnapshot:
         rows[rows >= 0] = self.account_rows[rows[rows >= 0]]
         return rows
 
-    def read_account_ids(self) -> pl.Series:
+    @cached_property
+    def account_ids(self) -> AccountIds:
         accounts = self.layout.accounts
-        batches = np.split(self.arrays[accounts.ids], self.arrays[accounts.id_batch_ends][:-1])
-        frames = [pl.read_ipc(batch.tobytes()) for batch in batches]
-        return pl.concat(frames, how="vertical_relaxed").to_series()
+        return AccountIds(self.arrays[accounts.ids], self.arrays[accounts.id_batch_ends])
 
     def build_adjacency(self, direction: Direction) -> Adjacency:
         transfers = self.layout.transfers

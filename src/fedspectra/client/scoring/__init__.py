@@ -1,0 +1,1 @@
+"""Account scores: on request, continuously, and with their explanation."""

@@ -1,0 +1,78 @@
+"""The directory of published scores.
+
+The sweep visits the accounts in the order of their shard, the leading bits of their node key. Its
+position is the number of shards that it has ever completed. A file is named SEQUENCE-POSITION, so
+the names alone tell a restarted client where to continue, and which files a later pass supersedes.
+"""
+
+import re
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+import polars as pl
+
+from fedspectra.system.files import replace_atomically
+from fedspectra.tables.write_errors import translate_write_errors
+
+SHARD_BIT_COUNT = 16
+SHARD_COUNT = 1 << SHARD_BIT_COUNT
+_DELETION_SHARD_COUNT = SHARD_COUNT // 4
+"""Files are deleted at most four times per pass, so that a reader rarely has to start again."""
+_FILE_NAME = re.compile(r"scores-(\d{16})-(\d+)\.parquet")
+_TEMPORARY_PREFIX = ".scores-"
+_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+class _ScoreFile(NamedTuple):
+    sequence: int
+    """The `scored_at` of its rows, in Unix microseconds."""
+    position: int
+    path: Path
+
+
+class ScoreDirectory:
+    """Publishes files under new names, and deletes those whose every row is superseded."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        path.mkdir(parents=True, exist_ok=True)
+        for temporary_path in path.glob(f"{_TEMPORARY_PREFIX}*.tmp"):
+            temporary_path.unlink()
+        self._files = sorted(
+            _ScoreFile(int(match[1]), int(match[2]), each)
+            for each in path.iterdir()
+            if (match := _FILE_NAME.fullmatch(each.name))
+        )
+
+    @property
+    def position(self) -> int:
+        """The sweep's position as of the latest file."""
+        return self._files[-1].position if self._files else 0
+
+    def publish_scores(self, scores: pl.DataFrame, shard_count: int = 0) -> None:
+        """Add a file of `scores`, which include the sweep's next `shard_count` shards."""
+        sequence = (datetime.now(UTC) - _EPOCH) // timedelta(microseconds=1)
+        # Readers order by `scored_at`, so it must increase even if the clock is set back.
+        sequence = max(sequence, self._files[-1].sequence + 1 if self._files else 0)
+        scores = scores.with_columns(scored_at=pl.lit(_EPOCH + timedelta(microseconds=sequence)))
+        position = self.position + shard_count
+        path = self._path / f"scores-{sequence:016}-{position}.parquet"
+        self._path.mkdir(parents=True, exist_ok=True)
+        with (
+            translate_write_errors(path, "the scores"),
+            replace_atomically(path, _TEMPORARY_PREFIX) as temporary_path,
+            temporary_path.open("wb") as file,
+        ):
+            scores.write_parquet(file, metadata={"format_version": "1"})
+            # Whoever may list the directory may read its files.
+            temporary_path.chmod(0o600 | self._path.stat().st_mode & 0o044)
+        self._files.append(_ScoreFile(sequence, position, path))
+
+    def delete_superseded_files(self, *, is_forced: bool) -> None:
+        """Delete the files that a whole pass has followed, if many are due or `is_forced`."""
+        limit = self.position - SHARD_COUNT
+        if is_forced or self._files[0].position <= limit - _DELETION_SHARD_COUNT:
+            while self._files[0].position <= limit:
+                self._files[0].path.unlink(missing_ok=True)
+                del self._files[0]

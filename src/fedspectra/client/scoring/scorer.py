@@ -1,0 +1,70 @@
+"""The one definition of an account's score, for `predict`, live scores and `explain`."""
+
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+from fedspectra.client.examples import exclude_incidents
+from fedspectra.graph.version import Graph
+from fedspectra.learning import adapt_parameters
+from fedspectra.learning.examples import Examples
+from fedspectra.learning.inference import Predictor
+from fedspectra.learning.label_log import find_account_rows
+from fedspectra.learning.labels import AccountRows
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.tables.keys import compute_node_keys
+
+_MAX_LISTED_ID_COUNT = 5
+
+
+class AccountScorer:
+    """`model_version`, adapted to `graph` and its `examples`. Scores depend on nothing else."""
+
+    def __init__(
+        self,
+        graph: Graph,
+        model_version: ModelVersion,
+        examples: Examples | None,
+        temporary_directory: Path | None = None,
+    ) -> None:
+        self.graph, self.model_version = graph, model_version
+        model, training = model_version.policy.model, model_version.policy.training
+        examples = exclude_incidents(examples, model_version)
+        shared = model_version.averaged_parameters or model_version.parameters
+        parameters = adapt_parameters(graph, shared, model, training, examples)
+        self.predictor = Predictor(graph, parameters, model, examples, temporary_directory)
+
+    def score_rows(self, rows: AccountRows | None = None) -> pl.DataFrame:
+        """Return `account_id`, `score`, `model_version` and `scored_at` of `rows`, by default all.
+
+        `score` is the probability of any class but 0. With more than two classes, `predicted_label`
+        follows it, which is the most probable one.
+        """
+        probabilities = self.predictor.predict_probabilities(
+            np.arange(self.graph.account_count) if rows is None else rows
+        )
+        scores = probabilities[:, 1:].sum(axis=1).clip(max=1)
+        columns = {"account_id": self.graph.read_account_ids(rows), "score": pl.Series(scores)}
+        if probabilities.shape[1] > 2:
+            columns["predicted_label"] = pl.Series(probabilities.argmax(axis=1))
+        return pl.DataFrame(columns).with_columns(
+            model_version=pl.lit(self.model_version.version, pl.Int64),
+            scored_at=pl.lit(datetime.now(UTC)),
+        )
+
+
+def resolve_account_ids(graph: Graph, account_ids: Iterable[str | int]) -> AccountRows:
+    """Return the account row of each of `account_ids`, or raise `InputError` for an unknown one."""
+    ids = pl.Series([str(each).strip() for each in account_ids], dtype=pl.String)
+    rows = find_account_rows(graph, compute_node_keys(ids))
+    if len(unknown_ids := ids.filter(rows < 0)):
+        raise InputError(
+            f"snapshot {graph.snapshot} of the accounts table lacks {len(unknown_ids)} of the "
+            f"requested ids: {', '.join(map(repr, unknown_ids[:_MAX_LISTED_ID_COUNT]))}. A "
+            "counterparty at another bank has no score."
+        )
+    return rows

@@ -1,0 +1,149 @@
+"""Runs a network one hop at a time, over the nodes that some accounts depend on.
+
+Each node's state is computed once per hop and kept at one byte per value. An account's logits do
+not depend on which other accounts are computed with it.
+"""
+
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from fedspectra.arrays import Float32Array, UInt32Array
+from fedspectra.graph.progress import ProgressLog
+from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.learning.hop_states import HopStates
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.sampling import FANOUT, merge_partners
+from fedspectra.learning.network import Network
+from fedspectra.learning.node_set import NodeSet
+from fedspectra.protocol.errors import ConfigurationError
+
+_CHUNK_VALUE_COUNT = 6_000_000
+"""Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
+_MIN_WHOLE_GRAPH_SHARE = 0.2
+"""This share of a graph's nodes has most of the others as partners."""
+
+
+def compute_network_logits(
+    network: Network, builder: InputBuilder, nodes: UInt32Array, directory: Path | None
+) -> Float32Array:
+    """Return the [node, class] logits of `network` for `nodes`.
+
+    The states of millions of `nodes` go to an unnamed file in `directory`, by default the system's
+    temporary directory.
+    """
+    node_sets = [NodeSet.from_arrays([nodes], builder.graph.node_count)]
+    for _ in range(network.hop_count):
+        node_sets.insert(0, add_partners(builder, node_sets[0]))
+    accounts = node_sets[-1]
+    logits = np.empty((len(accounts), builder.shape.class_count), np.float32)
+    with ExitStack() as files:
+        create_states = partial(HopStates, network.source_size, files, directory)
+        states = create_states(*node_sets[:2])
+        _encode_nodes(network, builder, states)
+        for hop in range(network.hop_count - 1):
+            previous, states = states, create_states(*node_sets[hop + 1 : hop + 3])
+            visit = partial(_write_next_states, network, builder, hop, previous, states)
+            _visit_nodes("Propagating states", visit, builder, states.sources)
+        visit = partial(_write_logits, network, builder, states, logits)
+        _visit_nodes("Scoring accounts", visit, builder, accounts)
+    return logits.take(accounts.find_indices(nodes), axis=0)
+
+
+def add_partners(builder: InputBuilder, targets: NodeSet) -> NodeSet:
+    """Return a superset of `targets` and their sampled partners."""
+    node_count = builder.graph.node_count
+    if len(targets) > _MIN_WHOLE_GRAPH_SHARE * node_count:
+        return NodeSet.from_count(node_count)
+
+    def sample_partners(start: int, stop: int) -> UInt32Array:
+        nodes = targets.list_nodes(start, stop)
+        return np.concatenate([nodes, builder.sample_transfers(nodes).partners])
+
+    arrays = run_in_parallel(sample_partners, len(targets), chunk_size=_get_chunk_size(builder))
+    return NodeSet.from_arrays(arrays, node_count)
+
+
+def _encode_nodes(network: Network, builder: InputBuilder, states: HopStates) -> None:
+    if len(states.sources) > _MIN_WHOLE_GRAPH_SHARE * builder.graph.node_count:
+        builder = builder.with_partner_table(builder.create_partner_table())
+
+    def write_states(start: int, nodes: UInt32Array) -> None:
+        inputs, label_sets = builder.build_node_inputs(nodes)
+        states.write_states(start, nodes, network.encode(torch.from_numpy(inputs)), label_sets)
+
+    _visit_nodes("Encoding nodes", write_states, builder, states.sources)
+
+
+def _write_next_states(
+    network: Network,
+    builder: InputBuilder,
+    hop: int,
+    states: HopStates,
+    next_states: HopStates,
+    start: int,
+    nodes: UInt32Array,
+) -> None:
+    values = _propagate_states(network, builder, hop, states, start, nodes)
+    next_states.write_states(start, nodes, values, states.read_label_sets(nodes))
+
+
+def _write_logits(
+    network: Network,
+    builder: InputBuilder,
+    states: HopStates,
+    logits: Float32Array,
+    start: int,
+    nodes: UInt32Array,
+) -> None:
+    hop, output = network.hop_count - 1, logits[start : start + len(nodes)]
+    values = network.classify(_propagate_states(network, builder, hop, states, start, nodes))
+    if values.shape != output.shape:
+        raise ConfigurationError(
+            f"{type(network).__name__}.classify returned shape {tuple(values.shape)}, "
+            f"but must return [account, class_count], which is {output.shape}."
+        )
+    output[...] = values.numpy()
+
+
+def _propagate_states(
+    network: Network,
+    builder: InputBuilder,
+    hop: int,
+    states: HopStates,
+    start: int,
+    nodes: UInt32Array,
+) -> Tensor:
+    """Return the states after `hop` of `nodes`, which are its targets from index `start`."""
+    sample = builder.sample_transfers(nodes)
+    edges = merge_partners(sample)
+    indices = states.sources.find_indices(edges.partners)
+    sources = states.read_source_states(indices)
+    labels = (states.source_records, indices) if hop == network.hop_count - 1 else None
+    block = builder.build_block(nodes, sample, edges, np.arange(len(indices)), labels)
+    targets = states.read_target_states(start, start + len(nodes))
+    return network.propagate(hop, sources, targets, block)
+
+
+def _visit_nodes(
+    step: str, visit: Callable[[int, UInt32Array], None], builder: InputBuilder, nodes: NodeSet
+) -> None:
+    """Call `visit(first_index, chunk)` in parallel for the ascending chunks of `nodes`."""
+    progress = ProgressLog(step, len(nodes))
+
+    @torch.inference_mode()
+    def visit_chunk(start: int, stop: int) -> None:
+        visit(start, nodes.list_nodes(start, stop))
+        progress.add_items(stop - start)
+
+    run_in_parallel(visit_chunk, len(nodes), chunk_size=_get_chunk_size(builder))
+
+
+def _get_chunk_size(builder: InputBuilder) -> int:
+    shape = builder.shape
+    return _CHUNK_VALUE_COUNT // (shape.node_input_size + 2 * FANOUT * shape.edge_input_size)

@@ -1,0 +1,66 @@
+import dataclasses
+
+import pytest
+
+from fedspectra.client.bank import Client
+from fedspectra.client.model_cache import load_model_version
+from fedspectra.client.prediction import score_accounts
+from tests.client.scoring.published import has_scores, read_latest_scores
+from tests.polling import wait_until
+
+
+@pytest.fixture
+def create_client(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.client.scoring.publisher._MIN_FILE_INTERVAL", 0)
+    monkeypatch.setattr("fedspectra.client.bank._SCORING_RETRY_DELAY", 0.01)
+    # No regular poll falls within a test, so only the watcher can notice a part.
+    monkeypatch.setattr(Client, "poll_interval", 3600)
+    return lambda: Client(dataclasses.replace(client.config, scores_directory=tmp_path / "scores"))
+
+
+async def wait_for_scores(client, files, version):
+    graphs, config = client.graphs, client.config
+    await wait_until(lambda: graphs.current and graphs.current.graph.row_count == files.row_count)
+    model_version = files.create_version(version)
+    expected = score_accounts(graphs.current.graph, model_version, config.state_directory)
+    await wait_until(lambda: has_scores(config.scores_directory, expected))
+    assert set(read_latest_scores(config.scores_directory)["model_version"]) == {version}
+
+
+async def test_parts_are_scored_between_rounds_and_after_a_restart_without_a_coordinator(
+    files, create_client, run_rounds
+):
+    first, second = create_client(), create_client()
+
+    async def run_first_client(run_round):
+        await run_round(files.create_version(4))
+        await wait_for_scores(first, files, 4)
+        files.append_part()
+        await wait_for_scores(first, files, 4)
+        await wait_until(lambda: load_model_version(first.config.state_directory))
+
+    async def run_second_client(run_round):
+        await wait_for_scores(second, files, 4)
+        files.append_part()
+        await wait_for_scores(second, files, 4)
+
+    await run_rounds(run_first_client, first)
+    files.append_part()
+    await run_rounds(run_second_client, second)
+
+
+async def test_unwritable_output_is_reported_and_retried_while_rounds_continue(
+    files, create_client, run_rounds, tmp_path
+):
+    client = create_client()
+    (tmp_path / "scores").touch()
+
+    async def script(run_round):
+        await run_round(files.create_version(0))
+        await wait_until(lambda: "scoring failed" in str(client.health.list_problems()))
+        await run_round(files.create_version(1))
+        (tmp_path / "scores").unlink()
+        await wait_until(lambda: any((tmp_path / "scores").glob("*.parquet")))
+        await wait_until(lambda: not client.health.list_problems())
+
+    await run_rounds(script, client)
