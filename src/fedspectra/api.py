@@ -11,7 +11,8 @@ import polars as pl
 from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.client.bank import Client, run_client
 from fedspectra.client.config import ClientConfig, load_client_config
-from fedspectra.client.prediction import fetch_model, score_accounts
+from fedspectra.client.prediction import explain_account, fetch_model, score_accounts
+from fedspectra.client.scoring.explanation import Explanation
 from fedspectra.graph.build import build_graph as build_canonical_graph
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture
@@ -32,6 +33,7 @@ __all__ = [
     "Block",
     "Client",
     "ClientConfig",
+    "Explanation",
     "FedspectraError",
     "Graph",
     "Manifest",
@@ -42,6 +44,7 @@ __all__ = [
     "build_graph",
     "build_graph_from_pyg",
     "compute_signature",
+    "explain_account",
     "fetch_model",
     "load_client_config",
     "load_model",

@@ -1,3 +1,4 @@
+import json
 import os
 import signal
 import subprocess
@@ -46,8 +47,8 @@ def run_predict(tmp_path, config_path, monkeypatch):
     monkeypatch.setattr(prediction, "_FETCH_TIMEOUT", 0.05)
     monkeypatch.setattr(scores, "unwind_on_signal", lambda: None)
 
-    def predict_scores(version=None):
-        scores.predict_accounts(config_path, tmp_path / "scores.parquet", version)
+    def predict_scores(version=None, **options):
+        scores.predict_accounts(config_path, tmp_path / "scores.parquet", version, **options)
         return pl.read_parquet(tmp_path / "scores.parquet")
 
     return predict_scores
@@ -61,6 +62,54 @@ def test_predict_uses_the_saved_model_when_no_coordinator_answers(files, run_pre
     assert "The newest transfer file is 0:" in output
     with pytest.raises(UnavailableError):
         run_predict(version=6)
+
+
+def test_predict_scores_chosen_accounts(files, run_predict, tmp_path):
+    expected = run_predict()[[9, 2, 5]]
+    first_id, *other_ids = map(str, expected["account_id"])
+    (tmp_path / "ids.txt").write_text("\r\n".join([*other_ids, "", ""]))
+
+    chosen = run_predict(account_ids=[first_id], accounts_file=tmp_path / "ids.txt")
+
+    assert chosen["account_id", "model_version"].equals(expected["account_id", "model_version"])
+    assert chosen["score"].to_list() == pytest.approx(expected["score"].to_list(), rel=1e-5)
+
+
+def test_explain_names_transfers_and_counterparties_by_their_text_ids(
+    files, run_predict, config_path, capsys, monkeypatch
+):
+    monkeypatch.setattr("fedspectra.client.scoring.explanation._MIN_EFFECT", -99)
+    part_path = files.source.transfers / "0.parquet"
+    as_text = ("id-" + pl.col("^(account_id|src|dst|transfer_id)$").cast(pl.String)).name.keep()
+    (transfers := pl.read_parquet(part_path).with_columns(as_text)).write_parquet(part_path)
+    files.accounts.with_columns(as_text).write_parquet(files.source.accounts)
+    predicted = dict(run_predict()["account_id", "score"].rows())
+    to_others = transfers.filter(
+        pl.col("src").is_in([*predicted]), ~pl.col("dst").is_in([*predicted])
+    )
+    account_id = to_others["src"].mode().min()
+    capsys.readouterr()
+
+    scores.explain_account(config_path, account_id, count=64, as_json=True)
+
+    explanation = json.loads(capsys.readouterr().out)
+    assert explanation["score"] == pytest.approx(predicted[account_id], rel=1e-5)
+    for transfer in explanation["transfers"]:
+        row = transfers.row(transfer["part_row"] - 1, named=True)
+        assert all(transfer[name] == row[name] for name in ("transfer_id", "src", "dst"))
+    external_ids = {c["counterparty_id"] for c in explanation["counterparties"] if c["is_external"]}
+    assert set() < external_ids <= {*transfers["src"], *transfers["dst"]} - predicted.keys()
+    scores.explain_account(config_path, account_id)
+    assert f"{part_path}:{explanation['transfers'][0]['part_row']}" in capsys.readouterr().out
+
+
+def test_compare_prints_both_models(files, run_predict, config_path, capsys):
+    files.accounts.with_columns(label=pl.row_index() % 2).write_parquet(files.source.accounts)
+
+    scores.compare_with_own_model(config_path, alert_count=50)
+
+    output = capsys.readouterr().out
+    assert all(text in output for text in ("Shared (version 7)", "Trained alone", "the top 50"))
 
 
 def test_predict_warns_of_a_part_that_was_set_aside_earlier(files, run_predict, caplog):

@@ -20,6 +20,8 @@ ConfigArgument = Annotated[
     Path, typer.Argument(help="The bank's TOML file.", exists=True, dir_okay=False)
 ]
 
+JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
+
 
 @table_options.add_table_options
 def inspect_files(
@@ -30,7 +32,7 @@ def inspect_files(
     config: Annotated[
         Path | None, typer.Option(help="Take the tables and their options from this TOML file.")
     ] = None,
-    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+    as_json: JsonOption = False,
     *,
     options: dict[str, Any],
 ) -> None:

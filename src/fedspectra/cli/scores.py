@@ -7,19 +7,19 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
-from fedspectra.cli.bank import ConfigArgument
+from fedspectra.cli.bank import ConfigArgument, JsonOption
 from fedspectra.cli.logs import LogFormat, configure_logging
 from fedspectra.cli.signals import unwind_on_signal
 from fedspectra.system.allocator import freeze_imported_objects
-from fedspectra.system.locks import keep_state_owner
+from fedspectra.system.locks import keep_state_owner, lock_whole_graph_work
 
 if TYPE_CHECKING:
     from fedspectra.client.config import ClientConfig
     from fedspectra.client.health import Health
-    from fedspectra.client.scored_graphs import ScoredGraph
-    from fedspectra.protocol.update import ModelVersion
+    from fedspectra.client.scoring.scorer import AccountScorer
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +48,6 @@ def predict_accounts(
         from fedspectra.client import prediction
         from fedspectra.client.config import load_client_config
         from fedspectra.client.health import format_age
-        from fedspectra.client.scoring.scorer import AccountScorer
 
     prediction.check_output_path(output)
     client_config = load_client_config(config)
@@ -57,14 +56,13 @@ def predict_accounts(
         lines = accounts_file.read_text("utf-8-sig", errors="replace").splitlines()
         account_ids = [*(account_ids or ()), *filter(str.strip, lines)]
     directory = client_config.state_directory
-    with _open_bank(client_config, version, requested_at) as (current, model_version, health):
+    with _open_scorer(client_config, version, requested_at) as (scorer, health):
         is_stale = health.is_overdue("ingest")
-        scorer = AccountScorer(current.graph, model_version, current.derived.examples, directory)
         scores = prediction.compute_scores(scorer, directory, account_ids)
     prediction.write_scores(scores, output)
     print(
         f"Wrote {scores.height:,} scores to {output} "
-        f"(model version {model_version.version}, snapshot {current.graph.snapshot})."
+        f"(model version {scorer.model_version.version}, snapshot {scorer.graph.snapshot})."
     )
     if health.delivery_times:
         print(f"The newest transfer file is {format_age(health.delivery_times[-1])} old.")
@@ -72,18 +70,62 @@ def predict_accounts(
         raise typer.Exit(STALE_DATA_EXIT_STATUS)
 
 
+def explain_account(
+    config: ConfigArgument,
+    account_id: Annotated[str, typer.Argument(help="An id as in the accounts table.")],
+    count: Annotated[int, typer.Option("--top", min=1, help="Reasons of each kind.")] = 5,
+    version: VersionOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the transfers, counterparties and features that raise an account's score most."""
+    with freeze_imported_objects():
+        from fedspectra.cli.score_reports import format_explanation
+        from fedspectra.client.config import load_client_config
+        from fedspectra.client.scoring.explanation import explain_score
+
+    client_config = load_client_config(config)
+    with _open_scorer(client_config, version, requested_at=None) as (scorer, _):
+        explanation = explain_score(scorer, account_id, count, client_config.source)
+    print(msgspec.json.encode(explanation).decode() if as_json else format_explanation(explanation))
+
+
+def compare_with_own_model(
+    config: ConfigArgument,
+    day_count: Annotated[
+        int | None,
+        typer.Option("--days", min=1, help="Test on the labels of these last days. Default: 14."),
+    ] = None,
+    alert_count: Annotated[
+        int | None, typer.Option("--alerts", min=1, help="Top alerts. Default: 1% of the accounts.")
+    ] = None,
+    version: VersionOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show what joining is worth: the shared model against one trained on this bank alone."""
+    from fedspectra.cli.score_reports import format_comparison
+    from fedspectra.client.config import load_client_config
+    from fedspectra.client.scoring.comparison import compare_models
+
+    directory = (client_config := load_client_config(config)).state_directory
+    with (
+        _open_scorer(client_config, version, requested_at=None) as (scorer, _),
+        lock_whole_graph_work(directory),
+    ):
+        comparison = compare_models(scorer, day_count, alert_count, directory)
+    print(msgspec.json.encode(comparison).decode() if as_json else format_comparison(comparison))
+
+
 @contextmanager
-def _open_bank(
-    config: "ClientConfig", version: int | None, requested_at: float
-) -> Iterator[tuple["ScoredGraph", "ModelVersion", "Health"]]:
-    """Yield the graph of the files delivered before `requested_at`, `version` and the health."""
-    from fedspectra.client import current_state
+def _open_scorer(
+    config: "ClientConfig", version: int | None, requested_at: float | None
+) -> Iterator[tuple["AccountScorer", "Health"]]:
+    """Yield the result of `load_scorer`, after logging the problems of its health."""
+    from fedspectra.client.current_state import load_scorer
 
     configure_logging(LogFormat.TEXT)
     unwind_on_signal()
     with keep_state_owner(config.state_directory, config.kit_directory):
-        model_version = current_state.select_model(config, version)
-        current, health = current_state.load_current_graph(config, model_version, requested_at)
+        scorer, health = load_scorer(config, version, requested_at)
         for problem in health.list_problems():
             logger.warning("%s", problem)
-        yield current, model_version, health
+        yield scorer, health

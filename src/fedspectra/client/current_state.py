@@ -9,6 +9,7 @@ from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.prediction import fetch_model
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
+from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.locks import try_lock_state
@@ -17,6 +18,25 @@ logger = logging.getLogger(__name__)
 
 INGEST_TIMEOUT = 20.0
 _POLL_INTERVAL = 0.1
+
+
+def load_scorer(
+    config: ClientConfig, version: int | None, requested_at: float | None
+) -> tuple[AccountScorer, Health]:
+    """Return the scorer of `version`, by default the latest, and the health of its graph.
+
+    The graph has the files delivered before the Unix time `requested_at`. If that is None, a
+    running client's present graph and model are used without waiting for any file or coordinator.
+    """
+    directory = config.state_directory
+    with try_lock_state(directory) as is_owner:
+        is_immediate = requested_at is None and not is_owner
+    model_version = load_model_version(directory) if is_immediate else None
+    if model_version is None or version not in (None, model_version.version):
+        model_version = select_model(config, version)
+    requested_at = 0 if is_immediate else requested_at or time.time()
+    current, health = load_current_graph(config, model_version, requested_at)
+    return AccountScorer(current.graph, model_version, current.derived.examples, directory), health
 
 
 def select_model(config: ClientConfig, version: int | None = None) -> ModelVersion:

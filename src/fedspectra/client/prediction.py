@@ -10,12 +10,14 @@ import polars as pl
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.examples import open_example_store
 from fedspectra.client.participant import Participant
+from fedspectra.client.scoring.explanation import Explanation, explain_score
 from fedspectra.client.scoring.scorer import AccountScorer, resolve_account_ids
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import lock_whole_graph_work
+from fedspectra.tables import TableOptions
 from fedspectra.tables.write_errors import translate_write_errors
 
 _FETCH_TIMEOUT = 20.0
@@ -34,7 +36,7 @@ def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersio
     return asyncio.run(fetch_version())
 
 
-def create_scorer(
+def _create_scorer(
     graph: Graph, model_version: ModelVersion, state_directory: Path | None
 ) -> AccountScorer:
     """Return the scorer of `graph`, which adapts to the examples in `state_directory` too."""
@@ -54,8 +56,23 @@ def score_accounts(
     the most probable one. Given the bank's `state_directory`, it adapts to the examples stored
     there, and keeps its temporary files there.
     """
-    scorer = create_scorer(graph, model_version, state_directory)
+    scorer = _create_scorer(graph, model_version, state_directory)
     return compute_scores(scorer, state_directory, account_ids).drop("model_version", "scored_at")
+
+
+def explain_account(
+    graph: Graph,
+    model_version: ModelVersion,
+    account_id: str | int,
+    state_directory: Path | None = None,
+    count: int = 5,
+) -> Explanation:
+    """Return the `count` transfers, counterparties and features that raise a score most.
+
+    The score is that of `score_accounts` for `account_id`, with the same other arguments.
+    """
+    scorer = _create_scorer(graph, model_version, state_directory)
+    return explain_score(scorer, account_id, count, TableOptions())
 
 
 def compute_scores(

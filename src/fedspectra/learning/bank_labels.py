@@ -65,6 +65,20 @@ def read_bank_labels(graph: Graph, class_count: int, log: LabelLog | None = None
     return BankLabels(inputs, targets, counts - hidden_counts, pending_counts)
 
 
+def hide_later_labels(
+    graph: Graph, labels: BankLabels, log: LabelLog, cutoff: float, generator: np.random.Generator
+) -> Labels:
+    """Return `labels.inputs`, where fraud that `log` dates after `cutoff` looks legitimate."""
+    inputs = labels.inputs
+    rows = find_account_rows(graph, log.entries["key"][log.entries["time"] > cutoff])
+    rows = rows[(rows >= 0) & (inputs[rows] > 0)]
+    if len(rows):
+        coverage = labels.target_counts[0] / max(np.count_nonzero(inputs <= 0), 1)
+        inputs = inputs.copy()
+        inputs[rows] = np.where(generator.random(len(rows)) < coverage, 0, -1)
+    return inputs
+
+
 def compute_implied_share(legitimate_count: int, fraud_count: int, unlabelled_count: int) -> float:
     """Return the share of a two-class bank's unlabelled accounts that count as legitimate.
 

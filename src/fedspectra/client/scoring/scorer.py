@@ -33,9 +33,9 @@ class AccountScorer:
     ) -> None:
         self.graph, self.model_version = graph, model_version
         model, training = model_version.policy.model, model_version.policy.training
-        examples = exclude_incidents(examples, model_version)
+        self.examples = examples = exclude_incidents(examples, model_version)
         shared = model_version.averaged_parameters or model_version.parameters
-        parameters = adapt_parameters(graph, shared, model, training, examples)
+        self.parameters = parameters = adapt_parameters(graph, shared, model, training, examples)
         self.predictor = Predictor(graph, parameters, model, examples, temporary_directory)
 
     def score_rows(self, rows: AccountRows | None = None) -> pl.DataFrame:

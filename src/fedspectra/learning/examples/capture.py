@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt32Array, UInt64Array
 from fedspectra.graph.version import Graph
-from fedspectra.learning.bank_labels import BankLabels, Labels
+from fedspectra.learning.bank_labels import BankLabels, hide_later_labels
 from fedspectra.learning.examples.segment import (
     ACTIVITY_BIT_COUNT,
     EVIDENCE_DTYPE,
@@ -61,7 +61,7 @@ class ExampleSource:
             graph,
             self.model,
             int(generator.integers(2**31)),
-            self._hide_later_labels(cutoff, generator),
+            hide_later_labels(graph, self.labels, self.log, cutoff, generator),
             cutoff if cutoff < self.window.end else None,
         )
         hop_count = construct_model(self.model, seed=0).network.hop_count
@@ -72,17 +72,6 @@ class ExampleSource:
         examples["activity"] = _encode_activity(graph, nodes, Window(self.window.start, cutoff))
         subgraph = sample_subgraph(builder, rows, hop_count).convert_inputs(quantize_inputs)
         return Segment(examples, _list_evidence(builder, nodes), subgraph)
-
-    def _hide_later_labels(self, cutoff: float, generator: np.random.Generator) -> Labels:
-        """Return the input labels in which fraud labelled after `cutoff` looks like any account."""
-        entries, labels = self.log.entries, self.labels.inputs
-        rows = find_account_rows(self.graph, entries["key"][entries["time"] > cutoff])
-        rows = rows[(rows >= 0) & (labels[rows] > 0)]
-        if len(rows):
-            coverage = self.labels.target_counts[0] / max(np.count_nonzero(labels <= 0), 1)
-            labels = labels.copy()
-            labels[rows] = np.where(generator.random(len(rows)) < coverage, 0, -1)
-        return labels
 
 
 def _limit_rows(
