@@ -1,14 +1,15 @@
 """Three real coordinator replicas with one enrolled bank."""
 
 import asyncio
-import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from benchmarks.bank_scale.dataset import FEATURE_NAMES, Dataset
+from msgspec.structs import replace
+
+from benchmarks.bank_scale.dataset import FEATURE_NAMES, OTHER_BANK_CODES, OWN_BANK_CODE, Dataset
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
@@ -16,32 +17,45 @@ from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy
 
-POLICY = Policy(model=ModelSpec(feature_names=FEATURE_NAMES), rounds=RoundPolicy(round_interval=0))
+POLICY = Policy(model=ModelSpec(feature_names=FEATURE_NAMES))
 
 
 @contextmanager
-def run_cluster(dataset: Dataset) -> Iterator[Path]:
-    """Yield the path of the bank's configuration file once the replicas answer."""
+def run_cluster(
+    dataset: Dataset, client_settings: str = "repair = false", round_interval: float = 0
+) -> Iterator[Path]:
+    """Yield the path of the bank's TOML file, with `client_settings`, once the replicas answer.
+
+    The consortium is in the dataset's directory `run`, and continues if that exists.
+    """
     directory = dataset.directory / "run"
-    addresses = allocate_local_addresses(3)
-    parameters = create_initial_parameters(POLICY.model, seed=0)
-    create_consortium(directory, POLICY, parameters, addresses, {"bank": dataset.account_count})
+    if not directory.exists():
+        _create_consortium(dataset, directory, round_interval)
     config_path = directory / "client.toml"
     config_path.write_text(
-        'kit_directory = "banks/bank"\nrepair = false\n[input]\naccounts = "../accounts"\n'
+        f'kit_directory = "banks/bank"\n{client_settings}\n[input]\naccounts = "../accounts"\n'
         'transfers = "../transfers"\nlabels = "../labels"\n'
+        + 'columns = {src_bank = "src_bank", dst_bank = "dst_bank"}\n'
+        * dataset.has_bank_codes
     )
     with ExitStack() as stack:
-        stack.callback(shutil.rmtree, directory)
         log = stack.enter_context((directory / "replicas.log").open("w"))
-        for address in addresses:
-            command = [sys.executable, "-m", "fedspectra", "coordinator"]
-            command += [directory / "replicas" / address.name]
+        for replica_directory in (directory / "replicas").iterdir():
+            command = [sys.executable, "-m", "fedspectra", "coordinator", replica_directory]
             command += ["--etcd-binary", find_etcd_binary(allow_install=True)]
             process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
             stack.callback(process.terminate)
         asyncio.run(_wait_until_ready(directory))
         yield config_path
+
+
+def _create_consortium(dataset: Dataset, directory: Path, round_interval: float) -> None:
+    """Enroll the bank, and its counterparties as small members that never report."""
+    policy = replace(POLICY, rounds=RoundPolicy(round_interval=round_interval, min_contributors=1))
+    sizes = dict.fromkeys(OTHER_BANK_CODES if dataset.has_bank_codes else (), 100)
+    sizes[OWN_BANK_CODE] = dataset.account_count
+    parameters = create_initial_parameters(policy.model, seed=0)
+    create_consortium(directory, policy, parameters, allocate_local_addresses(3), sizes)
 
 
 async def _wait_until_ready(directory: Path) -> None:

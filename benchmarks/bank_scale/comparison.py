@@ -3,6 +3,7 @@
 import asyncio
 import math
 import os
+import shutil
 import statistics
 from pathlib import Path
 from unittest import mock
@@ -45,6 +46,7 @@ def compare_with_peer(dataset: Dataset) -> dict:
         for _ in range(_REPEAT_COUNT):
             with run_cluster(dataset) as config_path:
                 own = measure_rounds(dataset, CLIENT_MODULE, config_path, ROUND_COUNT)
+            shutil.rmtree(config_path.parent)
             with mock.patch.dict(os.environ, THP_MEM_ALLOC_ENABLE="1"):
                 command = ("benchmarks.bank_scale.peer", dataset.directory, *peer_arguments)
                 peer = measure_rounds(dataset, *command, python=peer_python)

@@ -15,6 +15,8 @@ import polars as pl
 FEATURE_NAMES = tuple(f"feature_{index:02}" for index in range(32))
 TRANSFERS_PER_ACCOUNT = 15
 APPEND_SHARE = 0.001
+OWN_BANK_CODE = "bank"
+OTHER_BANK_CODES = tuple(f"other{index:03}" for index in range(399))
 
 _PART_COUNT = 120
 _COMMUNITY_COUNT = 64
@@ -32,13 +34,9 @@ class Dataset:
 
     directory: Path
     account_count: int
-    has_text_ids: bool = False
-    is_csv: bool = False
-    is_single_file: bool = False
-    """Whether the initial window is one file per table."""
-    hub_transfer_count: int = 0
-    phantom_share: float = 0.0
-    """The share of transfers whose payee is replaced by a uniformly random account."""
+    part_row_count: int | None = None
+    """Transfers per part file of the initial window. By default it has at most 120 parts."""
+    has_bank_codes: bool = False
     has_late_labels: bool = False
     """Whether only fraud is labelled, with `labelled_at` in the accounts table."""
     seed: int = 0
@@ -55,17 +53,20 @@ class Dataset:
         """Write the initial part files."""
         for table in ("accounts", "transfers", "labels"):
             (self.directory / table).mkdir(parents=True)
-        part_count = 1 if self.is_single_file else self.part_count
+        row_count = self.part_row_count or -(-self.transfer_count // self.part_count)
 
-        def write_parts(part: int) -> None:
-            start, stop = (self.account_count * index // part_count for index in (part, part + 1))
+        def write_accounts(part: int) -> None:
+            start, stop = (self.account_count * i // self.part_count for i in (part, part + 1))
             ranks = np.arange(start, stop) * _SHUFFLE_PRIME % self.account_count
             self._write_part("accounts", part, self._create_accounts(ranks, part))
-            rows = (start * TRANSFERS_PER_ACCOUNT, stop * TRANSFERS_PER_ACCOUNT)
-            self._write_part("transfers", part, self.create_transfers(*rows))
+
+        def write_transfers(start: int) -> None:
+            transfers = self.create_transfers(start, min(start + row_count, self.transfer_count))
+            self._write_part("transfers", start // row_count, transfers)
 
         with ThreadPoolExecutor(thread_count) as pool:
-            list(pool.map(write_parts, range(part_count)))
+            list(pool.map(write_accounts, range(self.part_count)))
+            list(pool.map(write_transfers, range(0, self.transfer_count, row_count)))
         self._write_part("labels", 0, self._create_labels(0))
 
     def write_append(self, step: int, destination: Path, share: float = APPEND_SHARE) -> list[Path]:
@@ -132,14 +133,10 @@ class Dataset:
         is_external = percent >= 100 - _EXTERNAL_PERCENT
         payees[is_external] = -1 - payees[is_external] // 10
 
-        chance = generator.random(count)
-        payees[chance > 1 - self.hub_transfer_count / self.transfer_count] = 0
-        is_phantom = chance < self.phantom_share
-        payees[is_phantom] = generator.integers(account_count, size=np.count_nonzero(is_phantom))
         log_amounts = 2 + (pairs >> 8 & 0xFF) / 64 + 0.5 * generator.standard_normal(count)
         times = (np.arange(start, stop) + generator.random(count)) / self.transfer_count
         microseconds = _WINDOW_START_MICROSECONDS + (times * _WINDOW_MICROSECONDS).astype(np.int64)
-        return pl.DataFrame(
+        transfers = pl.DataFrame(
             {
                 "src": self._create_ids(payers),
                 "dst": self._create_ids(payees),
@@ -147,26 +144,21 @@ class Dataset:
                 "timestamp": pl.Series(microseconds).cast(pl.Datetime("us")),
             }
         )
+        if not self.has_bank_codes:
+            return transfers
+        codes = pl.Series([OWN_BANK_CODE, *OTHER_BANK_CODES])
+        indices = is_external * (1 + payees % len(OTHER_BANK_CODES))
+        return transfers.with_columns(src_bank=pl.lit(OWN_BANK_CODE), dst_bank=codes[indices])
 
     def _create_ids(self, ranks: np.ndarray) -> pl.Series:
-        ids = pl.Series(_hash_values(ranks, 0).view(np.int64))
-        # 22 characters, like an IBAN.
-        return (
-            "DE" + ids.reinterpret(signed=False).cast(pl.String).str.zfill(20)
-            if self.has_text_ids
-            else ids
-        )
+        return pl.Series(_hash_values(ranks, 0).view(np.int64))
 
     def _write_part(
         self, table: str, part: int, frame: pl.DataFrame, destination: Path | None = None
     ) -> Path:
-        suffix = "csv" if self.is_csv else "parquet"
-        path = (destination or self.directory) / table / f"part-{part:05}.{suffix}"
+        path = (destination or self.directory) / table / f"part-{part:05}.parquet"
         path.parent.mkdir(parents=True, exist_ok=True)
-        if self.is_csv:
-            frame.write_csv(path)
-        else:
-            frame.write_parquet(path, compression="zstd", compression_level=1)
+        frame.write_parquet(path, compression="zstd", compression_level=1)
         return path
 
 

@@ -19,7 +19,6 @@ from benchmarks.bank_scale.processes import emit_event
 from fedspectra.client.bank import Client
 from fedspectra.client.config import load_client_config
 from fedspectra.learning import predict_accounts
-from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.tables.keys import compute_node_keys
 
@@ -66,7 +65,7 @@ class MeasuredClient(Client):
 
 
 def run_rounds(config_path: Path, round_count: int) -> None:
-    """Run the rounds, then write the last model and its scores of the test accounts."""
+    """Run the rounds, then write the last model's scores of the test accounts."""
     emit_event("imported")
     client = MeasuredClient(config_path, round_count)
     with contextlib.suppress(asyncio.CancelledError):
@@ -77,6 +76,5 @@ def run_rounds(config_path: Path, round_count: int) -> None:
     rows = graph.account_rows[graph.find_nodes(compute_node_keys(ids))]
     scores = predict_accounts(graph, version.parameters, version.policy.model, rows)[:, 1]
     pl.DataFrame({"score": scores}).write_parquet(client.dataset_directory / "scores.parquet")
-    (config_path.parent / "model.safetensors").write_bytes(encode_tensors(version.parameters))
     degree_laplacian = client.graphs.current.report.scores["degree_laplacian"]
     emit_event("graph", transfer_count=graph.transfer_count, degree_laplacian=degree_laplacian)

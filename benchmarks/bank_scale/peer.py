@@ -36,12 +36,18 @@ class PeerGraph:
     def append_files(self, paths: dict[str, Path]) -> None:
         accounts = pl.read_parquet(paths["accounts"])
         self._add_nodes(accounts["account_id"])
-        features = accounts.drop("account_id", "label").to_torch()
+        features = accounts.select("^feature_.*$").to_torch()
         self.features = torch.cat([self.features, features]) if len(self.features) else features
         self.labels = torch.cat([self.labels, accounts["label"].fill_null(-1).to_torch()])
         del accounts, features
+        self.append_transfers(paths["transfers"])
+        labels = pl.scan_parquet(paths["labels"])
+        nodes = self._assign_nodes(labels.select(id="account_id"))
+        self.labels[nodes] = labels.select("label").collect().to_series().to_torch()
 
-        transfers = pl.scan_parquet(paths["transfers"])
+    def append_transfers(self, path: Path) -> list[torch.Tensor]:
+        """Add the transfers at `path`, and return their payers and their payees."""
+        transfers, start = pl.scan_parquet(path), len(self.endpoints[0])
         endpoints = [self._assign_nodes(transfers.select(id=name)) for name in ("src", "dst")]
         external_count = len(self.ids) - len(self.features)
         self.features = torch.nn.functional.pad(self.features, (0, 0, 0, external_count))
@@ -55,13 +61,11 @@ class PeerGraph:
             for index, column in enumerate(values.iter_columns(), 1):
                 self.sums[direction, index].index_add_(0, nodes, column.to_torch())
         del values
-        labels = pl.scan_parquet(paths["labels"])
-        nodes = self._assign_nodes(labels.select(id="account_id"))
-        self.labels[nodes] = labels.select("label").collect().to_series().to_torch()
 
         self.endpoints = [torch.cat(pair) for pair in zip(self.endpoints, endpoints, strict=True)]
         del endpoints
         self._build_adjacency()
+        return [nodes[start:] for nodes in self.endpoints]
 
     def compute_degree_laplacian(self) -> float:
         degrees = self.sums[:, 0].sum(0)

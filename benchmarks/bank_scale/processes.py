@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -51,6 +52,18 @@ def evict_files(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def read_anonymous_gib(process_id: int) -> float:
+    """Return the resident anonymous memory of a child process, or 0 once it has exited."""
+    match = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())
+    return int(match[1]) / 2**20 if match else 0.0
+
+
+def print_result(result: dict) -> None:
+    """Print `result` as one line of JSON, with three significant digits."""
+    rounded = json.loads(json.dumps(result), parse_float=lambda text: float(f"{float(text):.3g}"))
+    print(json.dumps(rounded))
+
+
 def select_events(events: list[dict], name: str) -> list[dict]:
     return [event for event in events if event["name"] == name]
 
@@ -59,20 +72,18 @@ def run_measured(*arguments: object, python: Path | str = sys.executable) -> lis
     """Run Python and return its events, with `elapsed_s` and `peak_anonymous_gib` up to each."""
     started_at = time.monotonic()
     command = [str(python), *map(str, arguments)]
-    peak_kib = 0
+    peak_gib = 0.0
     events = []
 
     def measure_usage() -> dict[str, float]:
-        return {"elapsed_s": time.monotonic() - started_at, "peak_anonymous_gib": peak_kib / 2**20}
+        return {"elapsed_s": time.monotonic() - started_at, "peak_anonymous_gib": peak_gib}
 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
 
         def sample_memory() -> None:
-            nonlocal peak_kib
+            nonlocal peak_gib
             while not is_finished.wait(_SAMPLE_SECONDS):
-                for line in Path(f"/proc/{process.pid}/status").read_text().splitlines():
-                    if line.startswith("RssAnon"):
-                        peak_kib = max(peak_kib, int(line.split()[1]))
+                peak_gib = max(peak_gib, read_anonymous_gib(process.pid))
 
         is_finished = threading.Event()
         sampler = threading.Thread(target=sample_memory)

@@ -1,8 +1,7 @@
-"""Every figure of one bank size, and the figures of other kinds of input."""
+"""Rounds, restarts and expiry at one bank size."""
 
 import math
 import shutil
-from dataclasses import replace
 from pathlib import Path
 
 from benchmarks.bank_scale.cluster import run_cluster
@@ -15,19 +14,16 @@ from benchmarks.bank_scale.rounds import (
     measure_rounds,
     prepare_dataset,
 )
-from benchmarks.bank_scale.stages import PHANTOM_SHARE
 
-_STAGES_MODULE = "benchmarks.bank_scale.stages"
 _MIN_SLIDING_PART_COUNT = 5
 
 
-def measure_size(dataset: Dataset, include_rooflines: bool) -> dict:
-    """Run rounds, restart, infer and repair, then slide the window.
+def measure_size(dataset: Dataset) -> dict:
+    """Run rounds, restart, then slide the window.
 
     The last append of the rounds is ten times as large.
     """
     shares = [APPEND_SHARE] * STEADY_ROUND_COUNT + [10 * APPEND_SHARE]
-    dataset = replace(dataset, phantom_share=PHANTOM_SHARE)
     with prepare_dataset(dataset, shares), run_cluster(dataset) as config_path:
         figures = measure_rounds(dataset, CLIENT_MODULE, config_path, ROUND_COUNT)
         figures["store_gb"] = _measure_store_gb(config_path)
@@ -35,14 +31,6 @@ def measure_size(dataset: Dataset, include_rooflines: bool) -> dict:
         figures["restart"] = _measure_restart(config_path)
         evict_files(config_path.parent / "state")
         figures["restart_without_page_cache"] = _measure_restart(config_path)
-        *stages, exit_event = run_measured("-m", _STAGES_MODULE, config_path, "background")
-        seconds = {event["name"]: event["seconds"] for event in stages if "seconds" in event}
-        figures |= {f"{name}_s": value for name, value in seconds.items()}
-        figures["background_peak_anonymous_gib"] = exit_event["peak_anonymous_gib"]
-        if include_rooflines:
-            rooflines = run_measured("-m", _STAGES_MODULE, config_path, "rooflines")[-2]
-            figures |= {name: rooflines[name] for name in ("machine", "bound_s")}
-            figures["measured_s"] = rooflines["measured_s"] | seconds
         if dataset.part_count >= _MIN_SLIDING_PART_COUNT:
             figures |= _measure_sliding_window(dataset, config_path, first_step=len(shares))
     return figures
@@ -79,33 +67,3 @@ def _measure_sliding_window(dataset: Dataset, config_path: Path, first_step: int
 
 def _measure_store_gb(config_path: Path) -> float:
     return sum(path.stat().st_size for path in (config_path.parent / "state").rglob("*")) / 1e9
-
-
-def measure_inputs(dataset: Dataset) -> dict:
-    """Time rounds, `inspect` and `predict` for each kind of input."""
-    variants = {
-        "parquet": dataset,
-        "text_ids": replace(dataset, has_text_ids=True),
-        "csv": replace(dataset, is_csv=True),
-        "single_parquet": replace(dataset, is_single_file=True),
-        "single_csv": replace(dataset, is_csv=True, is_single_file=True),
-        "hub": replace(dataset, hub_transfer_count=dataset.transfer_count // 6),
-    }
-    return {name: _measure_input(variant) for name, variant in variants.items()}
-
-
-def _measure_input(dataset: Dataset) -> dict:
-    with prepare_dataset(dataset), run_cluster(dataset) as config_path:
-        rounds = measure_rounds(dataset, CLIENT_MODULE, config_path, STEADY_ROUND_COUNT + 1)
-        figures = {
-            name: rounds[name]
-            for name in ("first_update_s", "steady_round_s", "peak_anonymous_gib")
-        }
-        commands = {
-            "inspect": ("--config", config_path),
-            "predict": (config_path, "--output", dataset.directory / "predictions.parquet"),
-        }
-        for name, arguments in commands.items():
-            (exit_event,) = run_measured("-m", "fedspectra", name, *arguments)
-            figures[f"{name}_s"] = exit_event["elapsed_s"]
-    return figures

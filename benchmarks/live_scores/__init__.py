@@ -1,0 +1,1 @@
+"""The time from a new part to its published scores, at a large bank."""

@@ -1,0 +1,42 @@
+"""`python -m benchmarks.live_scores [--quick] [--suite day|peer] [--accounts N] [--parts N]`"""
+
+import argparse
+import tempfile
+from pathlib import Path
+
+from benchmarks.bank_scale.processes import limit_cores, limit_memory, print_result, run_measured
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Live scores on 8 cores. Needs Linux.")
+    parser.add_argument("--quick", action="store_true", help="400,000 accounts and 8 parts")
+    parser.add_argument("--suite", choices=["day", "peer"], default="day")
+    parser.add_argument("--accounts", type=int, default=4_000_000)
+    parser.add_argument("--parts", type=int, default=24, help="0 only writes the window")
+    parser.add_argument(
+        "--directory", type=Path, help="day: keep the bank here; a later call adds to its figures"
+    )
+    parser.add_argument(
+        "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
+    )
+    arguments = parser.parse_args()
+    if arguments.quick:
+        arguments.accounts, arguments.parts = 400_000, 8
+    # Polars and Numba read their thread counts when they are imported.
+    limit_cores()
+    from benchmarks.live_scores.comparison import compare_with_peer
+    from benchmarks.live_scores.day import measure_day
+    from benchmarks.live_scores.feed import PartFeed
+
+    with tempfile.TemporaryDirectory() as name:
+        feed = PartFeed(arguments.directory or Path(name, "bank"), arguments.accounts)
+        if not feed.dataset.directory.exists():
+            run_measured("-m", "fedspectra.simulation.prepare")
+            feed.dataset.write_window()
+        measure_suite = measure_day if arguments.suite == "day" else compare_with_peer
+        with limit_memory(arguments.memory_gib):
+            print_result(measure_suite(feed, arguments.parts) if arguments.parts else {})
+
+
+if __name__ == "__main__":
+    main()

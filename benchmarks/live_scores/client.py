@@ -1,0 +1,73 @@
+"""`fedspectra client`, which also appends the duration of each stage to `stages.jsonl`."""
+
+import json
+import pkgutil
+import sys
+import time
+from pathlib import Path
+
+from fedspectra.cli.bank import start_client
+from fedspectra.system.allocator import share_malloc_arena
+
+_STAGES = {
+    "store_ingest": "graph.store.GraphStore.ingest",
+    "stream_signature": "signature.stream.store.StreamStore.record_snapshot",
+    "examples": "client.derived_data.record_examples",
+    "window_signature": "client.scored_graphs.create_snapshot_report",
+    "repaired_signature": "client.scored_graphs.compute_signature",
+    "repair_extension": "client.scored_graphs.extend_repair",
+    "repair_fit": "client.repairs.repair_stream",
+    "repair_report": "client.repairs.Repairer._write_reports",
+    "totals": "client.updates.create_totals",
+    "training": "client.updates.train_update",
+    "compaction": "client.scored_graphs.ScoredGraphs.compact_store",
+    "adaptation": "client.scoring.scorer.adapt_parameters",
+    "part_inference": "client.scoring.publisher.ScorePublisher._publish_nodes",
+}
+
+
+def instrument_client(path: Path) -> None:
+    """Time `_STAGES`, and each round until the version that counts its update has arrived."""
+    from fedspectra.client.bank import Client
+
+    def record_duration(stage: str, started_at: float) -> None:
+        with path.open("a") as file:
+            event = {"stage": stage, "at": started_at, "seconds": time.monotonic() - started_at}
+            file.write(json.dumps(event) + "\n")
+
+    def wrap_function(stage: str, function):
+        def call_function(*arguments, **options):
+            started_at = time.monotonic()
+            result = function(*arguments, **options)
+            is_idle_poll = stage == "store_ingest" and result is None
+            record_duration("listing" if is_idle_poll else stage, started_at)
+            return result
+
+        return call_function
+
+    for stage, name in _STAGES.items():
+        owner_name, _, attribute = name.rpartition(".")
+        owner = pkgutil.resolve_name(f"fedspectra.{owner_name}")
+        setattr(owner, attribute, wrap_function(stage, getattr(owner, attribute)))
+
+    produce_update, observe_version, start_times = Client.produce_update, Client.observe_version, []
+
+    def start_round(client, model_version):
+        start_times.append(time.monotonic())
+        return produce_update(client, model_version)
+
+    def finish_round(client, model_version):
+        if start_times:
+            record_duration(
+                "round" if model_version.version > 1 else "first_round", start_times[-1]
+            )
+        observe_version(client, model_version)
+
+    Client.produce_update, Client.observe_version = start_round, finish_round
+
+
+if __name__ == "__main__":
+    share_malloc_arena()
+    config_path = Path(sys.argv[1])
+    instrument_client(config_path.parent / "stages.jsonl")
+    start_client(config_path)

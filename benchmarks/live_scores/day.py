@@ -1,0 +1,68 @@
+"""Parts in quick succession, beside rounds, the sweep, a repair and once a `predict`.
+
+From the third part on, 30% of the rows are copies. The real detector flags that, and the client
+repairs it.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import polars as pl
+
+from benchmarks.bank_scale.cluster import run_cluster
+from benchmarks.live_scores.feed import PartFeed
+from benchmarks.live_scores.roofline import compute_roofline
+from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, RunningBank, run_bank
+from fedspectra.client.scoring.directory import SHARD_COUNT
+
+_ROUND_INTERVAL = 10.0
+_PAUSE_SECONDS = 1.5
+"""From the publication of one part's scores to the next part."""
+_HEALTHY_PART_COUNT = 2
+_PREDICT_PART_INDEX = 20
+
+
+def measure_day(feed: PartFeed, part_count: int) -> dict:
+    """Deliver `part_count` more parts, and return the figures of all parts so far."""
+    first_index = feed.count_delivered_parts()
+    with (
+        run_cluster(feed.dataset, CLIENT_SETTINGS, _ROUND_INTERVAL) as config_path,
+        run_bank(feed, config_path) as bank,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        started_at, start_position, prediction = time.monotonic(), _read_position(bank), None
+        for index in range(first_index, first_index + part_count):
+            time.sleep(_PAUSE_SECONDS)
+            if index == _PREDICT_PART_INDEX:
+                output = ("--output", bank.directory / "all.parquet")
+                prediction = pool.submit(bank.time_command, "predict_all", "predict", *output)
+            scores = bank.time_part("part", has_duplicates=index >= _HEALTHY_PART_COUNT)
+        shard_rate = (_read_position(bank) - start_position) / (time.monotonic() - started_at)
+        if prediction:
+            prediction.result()
+        difference = bank.compare_with_predict(scores)
+        bank.time_command("explain", "explain", "--", scores.top_k(1, by="score")["account_id"][0])
+    return {
+        "count_median_p99_max_s": _summarize_durations(bank.read_durations()),
+        "sweep_minutes": SHARD_COUNT / shard_rate / 60 if shard_rate else None,
+        "difference_from_predict": difference,
+        "peak_anonymous_gib": bank.peak_anonymous_gib,
+        **compute_roofline(config_path.parent / "state", scores["account_id"]),
+    }
+
+
+def _read_position(bank: RunningBank) -> int:
+    return int(max(bank.list_score_files()).removesuffix(".parquet").rpartition("-")[2])
+
+
+def _summarize_durations(durations: pl.DataFrame) -> dict[str, list[float]]:
+    """Summarize each stage, and also the parts and the rounds that did not overlap `predict`."""
+    for start, length in durations.filter(stage="predict_all").select("at", "seconds").rows():
+        is_apart = (pl.col("at") > start + length) | (pl.col("at") + pl.col("seconds") < start)
+        apart = durations.filter(is_apart, pl.col("stage").is_in(["part", "round"]))
+        durations = pl.concat([durations, apart.with_columns(pl.col("stage") + "_without_predict")])
+    seconds = pl.col("seconds")
+    figures = [pl.len(), seconds.median(), seconds.quantile(0.99, "higher"), seconds.max()]
+    return dict(
+        durations.group_by("stage").agg(figures=pl.concat_list(figures)).sort("stage").rows()
+    )

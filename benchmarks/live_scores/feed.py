@@ -1,0 +1,48 @@
+"""A window of 75,000-row parts that slides by one part at a time."""
+
+import time
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+from benchmarks.bank_scale.dataset import OWN_BANK_CODE, Dataset
+from benchmarks.repair.cases import CASES
+
+PART_ROW_COUNT = 75_000
+
+
+class PartFeed:
+    """Its state is the names of the part files, so a later process continues it."""
+
+    def __init__(self, directory: Path, account_count: int) -> None:
+        self.dataset = Dataset(
+            directory.absolute(),
+            account_count,
+            has_late_labels=True,
+            has_bank_codes=True,
+            part_row_count=PART_ROW_COUNT,
+        )
+        self._directory = self.dataset.directory / "transfers"
+
+    def count_delivered_parts(self) -> int:
+        """Return the number of parts since the initial window. Each has expired another."""
+        return int(min(path.stem for path in self._directory.glob("part-*")).removeprefix("part-"))
+
+    def create_part(self, index: int) -> pl.DataFrame:
+        """Return the rows of part `index` after the initial window."""
+        start = self.dataset.transfer_count + index * PART_ROW_COUNT
+        return self.dataset.create_transfers(start, start + PART_ROW_COUNT)
+
+    def deliver_part(self, *, has_duplicates: bool) -> tuple[pl.Series, float]:
+        """Slide the window. Return the new part's accounts and the monotonic time of its rename."""
+        index = self.count_delivered_parts()
+        rows = self.create_part(index)
+        if has_duplicates:
+            rows = CASES["duplicate"].corrupt_rows(rows, np.random.default_rng(index))
+        account_ids = pl.concat([rows["src"], rows.filter(dst_bank=OWN_BANK_CODE)["dst"]]).unique()
+        rows.write_parquet(temporary_path := self._directory / ".next")
+        number = -(-self.dataset.transfer_count // PART_ROW_COUNT) + index
+        (self._directory / f"part-{index:05}.parquet").unlink()
+        temporary_path.rename(self._directory / f"part-{number:05}.parquet")
+        return account_ids, time.monotonic()
