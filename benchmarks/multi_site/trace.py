@@ -1,6 +1,6 @@
 """`fedspectra coordinator` that prints its load ten times a second, to find a round's bottleneck.
 
-Run `python -m benchmarks.multi_site.trace coordinator KIT ...`. Rates are in MB/s, delays in ms.
+Run `python -m benchmarks.multi_site.trace coordinator KIT ...`. Sizes are in KB, delays in ms.
 """
 
 import asyncio
@@ -31,14 +31,17 @@ class TracingReplica(Replica):
             f"{time.time():.1f} v{state.version} n{len(state.updates)}",
             "S" * bool(state.head.seal) + "L" * self.member.is_leader + "X" * (not self.is_ready),
             *(
-                f"{name}{pacer.rate / 1e6:.1f}/{pacer.queued_bytes / 1e6:.0f}"
-                for name, pacer in (("up", load.uploads), ("dn", load.downloads))
+                f"{name}{each.active_bytes >> 10}/{int(each.limit) >> 10}+{len(each.waiters)}"
+                for name, each in (("up", load.uploads), ("dn", load.downloads))
             ),
             f"lag{1000 * load.get_loop_lag():.0f}",
             *(
-                f"{1000 * link.estimate_round_trip():.0f}{'!' * link.is_congested}"
+                f"{1000 * link.estimate_round_trip():.0f}"
+                + "i" * link.get_measured_state("inbound")
+                + "o" * link.get_measured_state("outbound")
                 for link in load.links.values()
             ),
+            f"full{load.saturation.duration:.1f}/{load.saturation.get_longest_duration():.1f}",
             "D" * load.is_disk_bound(),
             load.slowness.cause,
         ]

@@ -64,7 +64,7 @@ class Replica:
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
-        self.acceptor = Acceptor(self.metadata, self.store, self.chain, self.load.is_disk_bound)
+        self.acceptor = Acceptor(self.metadata, self.store, self.chain, self.load)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
         self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
@@ -206,12 +206,11 @@ class Replica:
     def create_load_report(self) -> LoadReport:
         """Return the reply to a peer's probe."""
         return LoadReport(
+            sent_at=time.monotonic(),
             loop_lag=self.load.get_loop_lag(),
             peak_delays=self.load.slowness.get_peak_delays(),
-            download_time=self.load.estimate_download_time(),
-            download_rate=self.load.downloads.rate,
-            upload_rate=self.load.uploads.rate,
-            queued_upload_bytes=self.load.uploads.queued_bytes,
+            saturated_time=self.load.saturation.get_longest_duration(),
+            is_transferring=self.load.is_transferring(),
             has_slow_disk=self.load.slowness.has_slow_disk,
             slow_cause=self.load.slowness.cause,
             is_committing=self.health.is_committing(),
@@ -239,7 +238,7 @@ class Replica:
             await _retry_until_done(
                 "loading a version", lambda: self.chain.advance(self.state.head)
             )
-            self.load.set_round_size(len(self.state.account_counts), len(self.chain.latest.model))
+            self.load.start_round()
             await self.metadata.changed.wait_until(
                 lambda: self.state.version > self.chain.versions[-1]
             )

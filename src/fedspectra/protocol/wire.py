@@ -31,6 +31,7 @@ FIRST_RELEASE = "0.1.0"
 USER_AGENT = f"fedspectra/{RELEASE}"
 
 ADMISSION_HEADER = "Fedspectra-Admission"
+CONFIRMATION_PATH = "/v1/download-confirmation"
 DUPLICATE_HEADER = "Fedspectra-Duplicate-Client"
 INSTANCE_HEADER = "Fedspectra-Instance"
 KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"

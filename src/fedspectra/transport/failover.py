@@ -1,6 +1,7 @@
 """Requests to the coordinator, with failover between its replicas."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
@@ -16,6 +17,8 @@ from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableErr
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import (
+    ADMISSION_HEADER,
+    CONFIRMATION_PATH,
     TIMEOUT_HEADER,
     ErrorReply,
     RejectedError,
@@ -131,7 +134,11 @@ class Transport:
                     "%s: uploading %d bytes with SHA-256 %s to %s",
                     *(self.kit.name, len(body), upload.digest, pool.url + path),
                 )
-            return await send_request(method, path, [body], all_headers)
+            response = await send_request(method, path, [body], all_headers)
+            if ADMISSION_HEADER in response.headers:
+                with contextlib.suppress(OSError):
+                    await send_request("GET", CONFIRMATION_PATH)
+            return response
 
         try:
             async with asyncio.timeout(timeout):

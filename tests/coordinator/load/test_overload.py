@@ -10,6 +10,7 @@ import numpy as np
 
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
 from fedspectra.coordinator.storage import disk
 from tests.coordinator.cluster import create_update, run_cluster
 from tests.coordinator.links import run_linked_cluster
@@ -50,18 +51,19 @@ async def test_burst_on_slow_links_is_spread_out_and_commits(tmp_path, caplog):
     assert upload_times[len(banks) - 1] - upload_times[0] > 1
 
 
-async def test_no_body_is_sent_while_the_link_has_no_room(tmp_path, caplog):
+async def test_no_body_is_sent_while_the_window_is_full(tmp_path, caplog):
     caplog.set_level(logging.INFO, "fedspectra.transport")
     banks = dict.fromkeys("abcdef", 1)
-    async with run_cluster(tmp_path, banks, 3) as cluster:
-        pacers = [replica.load.uploads for replica in cluster.replicas.values()]
-        for pacer in pacers:
-            pacer._credit = -float("inf")
+    async with run_linked_cluster(tmp_path, banks) as cluster:
+        windows = [replica.load.uploads for replica in cluster.replicas.values()]
+        transfers = [(window, f"x{i}") for window in windows for i in range(MIN_TRANSFER_COUNT)]
+        for window, client_id in transfers:
+            await window.start_transfer(client_id, 1 << 40, timeout=3600)
         async with run_first_round(cluster, banks):
-            await wait_until(lambda: sum(len(pacer._waiters) for pacer in pacers) >= len(banks))
+            await wait_until(lambda: sum(len(each.waiters) for each in windows) >= len(banks))
             assert "uploading" not in caplog.text
-            for pacer in pacers:
-                pacer._credit = 0.0
+            for window, client_id in transfers:
+                window.finish_transfer(client_id)
             assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
 
 

@@ -11,14 +11,13 @@ from tests.polling import wait_until
 HEALTHY_DELAYS = {"network": 0.05, "bandwidth": 0.0, "disk": 0.0, "CPU": 0.0}
 
 
-def create_report(slow_cause=None, download_time=0.0, **delays):
+def create_report(slow_cause=None, saturated_time=0.0, **delays):
     return LoadReport(
+        sent_at=0.0,
         loop_lag=0.0,
         peak_delays=HEALTHY_DELAYS | delays,
-        download_time=download_time,
-        download_rate=1e6,
-        upload_rate=1e6,
-        queued_upload_bytes=0,
+        saturated_time=saturated_time,
+        is_transferring=False,
         has_slow_disk=False,
         slow_cause=slow_cause,
         is_committing=True,
@@ -47,7 +46,7 @@ def test_only_a_lasting_delay_makes_a_replica_slow(name):
     [
         [create_report(disk=3.0), create_report()],
         [create_report("network"), create_report()],
-        [create_report(download_time=10.0)] * 2,
+        [create_report(saturated_time=10.0)] * 2,
         [None, None],
     ],
 )

@@ -29,7 +29,12 @@ from fedspectra.pki.identity import Identity
 from fedspectra.protocol.configuration import CONFIGURATION_HEADER, CONFIGURATION_PATH
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
-from fedspectra.protocol.wire import INSTANCE_HEADER, TIMEOUT_HEADER, RejectedError
+from fedspectra.protocol.wire import (
+    CONFIRMATION_PATH,
+    INSTANCE_HEADER,
+    TIMEOUT_HEADER,
+    RejectedError,
+)
 
 _ROUTES: list[Route] = [
     route
@@ -50,7 +55,13 @@ _ROUTES: list[Route] = [
 ]
 
 _PATHS_BEFORE_CATCH_UP = ("/etcd/", "/peer/", "/healthz", "/readyz", CONFIGURATION_PATH)
-_PATHS_WITHOUT_MAJORITY = (*_PATHS_BEFORE_CATCH_UP, "/v1/status", "/metrics", "/dashboard/")
+_PATHS_WITHOUT_MAJORITY = (
+    *_PATHS_BEFORE_CATCH_UP,
+    CONFIRMATION_PATH,
+    "/v1/status",
+    "/metrics",
+    "/dashboard/",
+)
 _RATE_LIMIT_DELAY = 0.5
 
 

@@ -10,8 +10,9 @@ from fedspectra.protocol.limits import (
     REQUEST_BURST,
     REQUEST_RATE,
 )
+from fedspectra.protocol.wire import CONFIRMATION_PATH
 
-_ROUND_PATHS = ("/v1/updates", "/v1/versions/next/")
+_ROUND_PATHS = ("/v1/updates", "/v1/versions/next/", CONFIRMATION_PATH)
 
 
 @dataclass(slots=True)

@@ -48,13 +48,12 @@ class _ReplicaCollector(Collector):
         head, current, policy = status.head, status.round, self._replica.chain.latest.policy.rounds
         free_bytes = shutil.disk_usage(self._replica.config.data_directory).free
         certificate = read_certificate(self._replica.config.kit_directory / layout.CERTIFICATE)
-        load = self._replica.load
+        saturated_time = self._replica.load.saturation.get_longest_duration()
         expiry = certificate.not_valid_after_utc.timestamp()
         return [
             ("certificate_expiry_timestamp_seconds", "Of this replica's certificate.", expiry),
             ("has_majority", "1 if this replica can reach a majority.", status.has_majority),
-            ("upload_rate_bytes", "Per second, at which uploads start.", load.uploads.rate),
-            ("download_rate_bytes", "The same for downloads.", load.downloads.rate),
+            ("link_saturated_seconds", "Longest recent period of a full link.", saturated_time),
             ("disk_free_bytes", "Free space for this replica's data.", free_bytes),
             ("version", "Number of the latest model version.", head.version),
             ("version_timestamp_seconds", "Unix time of its commit.", head.committed_at),

@@ -34,7 +34,6 @@ async def put_blob(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
-    context.replica.load.uploads.record_transfer(request.content_length)
     return await receive_file(context, request, context.replica.store.disk.write_segment)
 
 

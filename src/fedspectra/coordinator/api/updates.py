@@ -28,9 +28,12 @@ async def get_admission(context: ApiContext, request: Request) -> Response:
     key = UpdateKey(request.identity.name, int(parameters["base_version"]), parameters["digest"])
     await check_known_version(replica, request)
     if not await replica.acceptor.find_receipt(key):
-        await replica.load.uploads.admit_transfer(_get_announced_length(context, request))
-    receipt = await replica.acceptor.find_receipt(key)
-    return create_json_response(receipt) if receipt else Response(status=204)
+        length = _get_announced_length(context, request)
+        await replica.load.uploads.start_transfer(key.client_id, length)
+    if receipt := await replica.acceptor.find_receipt(key):
+        replica.load.uploads.finish_transfer(key.client_id)
+        return create_json_response(receipt)
+    return Response(status=204)
 
 
 @ROUTES.add_route("POST", "/v1/updates", "bank")
@@ -39,12 +42,13 @@ async def post_update(context: ApiContext, request: Request) -> Response:
     layout, length = replica.chain.latest.layout, request.content_length
     max_bytes = _get_max_length(context)
     request.check_length(max_bytes)
-    replica.load.uploads.record_transfer(length)
-    replica.load.downloads.yield_to_transfer(length)  # Its copy leaves with the downloads.
     await check_known_version(replica, request)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
-        parts = await request.read_parts(max_bytes)
+        try:
+            parts = await request.read_parts(max_bytes)
+        finally:
+            replica.load.uploads.finish_transfer(client_id)
 
         def validate_parts() -> validation.ValidatedUpdate:
             body, parts[:] = b"".join(parts), []

@@ -20,6 +20,7 @@ from fedspectra.protocol.policy import encode_bank_policy
 from fedspectra.protocol.released_entry import convert_to_released_entry
 from fedspectra.protocol.wire import (
     ADMISSION_HEADER,
+    CONFIRMATION_PATH,
     DUPLICATE_HEADER,
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
@@ -65,8 +66,12 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     if (version := await _resolve_version(replica, request)) is None:
         return Response(status=204)
     chain, load = replica.chain, replica.load
-    await load.downloads.admit_transfer(len(chain.latest.model))
-    load.downloads.record_transfer(len(chain.latest.model))
+    needs_admission = load.needs_admission()
+    if needs_admission and request.release and request.identity.role == "bank":
+        await load.downloads.start_transfer(client_id, len(chain.latest.model))
+    else:  # No confirmation will end the transfer.
+        duration = load.estimate_round_trip() if needs_admission else 0.0
+        await load.downloads.start_transfer(client_id, len(chain.latest.model), duration)
     if not request.path_parameters["version"].isdecimal():
         version = chain.versions[-1]
     is_latest = version == chain.versions[-1]
@@ -92,11 +97,18 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     if request.release:
         notice["members_digest"] = context.encode_members()[1]
     headers = {MODEL_LENGTH_HEADER: str(len(model))}
-    if load.is_link_limited():
+    if needs_admission:
         headers[ADMISSION_HEADER] = "required"
     if client_id in replica.find_duplicate_clients():
         headers[DUPLICATE_HEADER] = "true"
     return Response([model, msgspec.json.encode(notice)], headers=headers)
+
+
+@ROUTES.add_route("GET", CONFIRMATION_PATH, "bank")
+async def confirm_download(context: ApiContext, request: Request) -> Response:
+    """Note that the bank has received its bundle, so that the next download may start."""
+    context.replica.load.downloads.finish_transfer(request.identity.name)
+    return Response(status=204)
 
 
 @ROUTES.add_route("GET", f"/v1/blobs/(?P<digest>{DIGEST_PATTERN})", *ALL_ROLES)

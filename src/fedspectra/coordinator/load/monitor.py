@@ -1,27 +1,27 @@
-"""Sampling this replica's links, disk and CPU, for its pacers and its `SlownessTracker`."""
+"""Sampling this replica's links, disk and CPU, for its windows and its `SlownessTracker`."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
-from fedspectra.coordinator.load.links import LoadReport, PeerLink
-from fedspectra.coordinator.load.pacing import Pacer
+from fedspectra.coordinator.load.links import Direction, LoadReport, PeerLink
+from fedspectra.coordinator.load.saturation import LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
-from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, PROGRESS_INTERVAL
+from fedspectra.coordinator.load.window import LinkState, TransferWindow
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
 from fedspectra.transport import ConnectionPool
 
 logger = logging.getLogger(__name__)
 
 _LAG_SAMPLE_COUNT = 6
 _IDLE_PERIOD = 1.0
-_STALL_MEMORY = 3.0
-_INTERIM_REPLY_BYTES = 150
-_INTERIM_REPLY_SHARE = 0.04
-_UNPACED_RATE = 50e6
-"""Bytes per second at which a round's uploads pass within etcd's election timeout."""
+_TIMEOUT_ROUND_TRIP_COUNT = 3
+_TIMEOUT_SHARE = 0.2
+"""The banks' timeout grows by this share of the time for which a link is saturated."""
 
 
 class LoadMonitor:
@@ -30,17 +30,15 @@ class LoadMonitor:
     def __init__(
         self, pools: Mapping[str, ConnectionPool], get_disk_delay: Callable[[], float]
     ) -> None:
-        self.uploads = Pacer()
-        self.downloads = Pacer()
+        self.uploads = TransferWindow()
+        self.downloads = TransferWindow()
+        self.saturation = LinkSaturation()
         self.slowness = SlownessTracker()
         self.links = {
             name: PeerLink(pool, self.get_loop_lag, self._is_idle) for name, pool in pools.items()
         }
-        self.replicated_at = -math.inf
-        """When a file last moved to or from a peer, on the clock of `time.monotonic`."""
+        self._copy_count, self._copied_at = 0, -math.inf
         self._pools = pools
-        self._is_aggregator = self._has_peer_rate = False
-        self._bank_count = self._download_bytes = 0.0
         self._get_disk_delay = get_disk_delay
         self._sampled_at = time.monotonic()
         self._cpu_time = time.process_time()
@@ -51,25 +49,64 @@ class LoadMonitor:
         """Return the longest recent delay of a timer in this process."""
         return max(time.monotonic() - self._sampled_at - SAMPLE_INTERVAL, 0.0, *self._loop_lags)
 
-    def is_link_limited(self) -> bool:
-        """Return whether admission and compression are worth their round trip and CPU time."""
-        return bool(self.links) and min(self.uploads.rate, self.downloads.rate) < _UNPACED_RATE
+    def needs_admission(self) -> bool:
+        """Return whether admission and compression are worth their round trips and CPU time.
 
-    def set_round_size(self, bank_count: int, model_bytes: int) -> None:
-        """Note the size of the consortium and of its model."""
-        self._bank_count = bank_count / (len(self.links) + 1)
-        self._download_bytes = self._bank_count * model_bytes
+        They are not within one site whose links carry the rounds, where the CPU is the limit.
+        """
+        links = [link for link in self.links.values() if link.report]
+        return any(not (link.is_local() and self.saturation.is_sufficient()) for link in links)
 
-    def estimate_download_time(self) -> float:
-        """Return the seconds that a round's downloads take, or 0 if the link was never full."""
-        return self._download_bytes / self.downloads.rate if self.downloads.was_lowered() else 0.0
+    def start_round(self) -> None:
+        """Note that a version has committed."""
+        self.saturation.start_round()
+        self.slowness.start_round()
+
+    def get_saturated_time(self) -> float:
+        """Return the longest recent period, in seconds, in which any replica's link was full."""
+        reported = (each.saturated_time for each in self.list_reports() if not each.slow_cause)
+        return max([self.saturation.get_longest_duration(), *reported])
 
     def get_inactivity_timeout(self) -> float:
-        """Return the timeout at which the interim replies to the banks fill 4% of the link."""
-        rates = [each.rate for each in (self.uploads, self.downloads) if each.was_lowered()]
-        byte_count = _INTERIM_REPLY_BYTES * self._bank_count
-        interval = byte_count / (_INTERIM_REPLY_SHARE * min(rates, default=math.inf))
-        return max(INACTIVITY_TIMEOUT * interval / PROGRESS_INTERVAL, INACTIVITY_TIMEOUT)
+        """Return the banks' timeout. A full link loses interim replies, and is loaded by them."""
+        margin = _TIMEOUT_SHARE * self.get_saturated_time()
+        if self.saturation.duration:
+            margin += _TIMEOUT_ROUND_TRIP_COUNT * self.estimate_round_trip()
+        return min(INACTIVITY_TIMEOUT + margin, MAX_INACTIVITY_TIMEOUT)
+
+    def estimate_round_trip(self) -> float:
+        """Return the recent round trip to the nearest peer, or 0 if none answers."""
+        links = self.links.values()
+        return min((each.estimate_round_trip() for each in links if each.report), default=0.0)
+
+    @contextlib.contextmanager
+    def track_copy(self) -> Iterator[None]:
+        """Note that a file moves to or from a peer during the block."""
+        self._copy_count += 1
+        try:
+            yield
+        finally:
+            self._copy_count, self._copied_at = self._copy_count - 1, time.monotonic()
+
+    def is_transferring(self) -> bool:
+        """Return whether this replica has recently moved an update or a version, or has to."""
+        is_replicating = self._copy_count > 0 or time.monotonic() - self._copied_at < _IDLE_PERIOD
+        return is_replicating or not (self.uploads.is_idle() and self.downloads.is_idle())
+
+    def is_busy(self) -> bool:
+        """Return whether background copies would compete with a round's transfers."""
+        is_limited = self.saturation.is_limited() or self.is_disk_bound()
+        return is_limited and (
+            self.is_transferring() or any(each.is_transferring for each in self.list_reports())
+        )
+
+    def has_congested_link(self) -> bool:
+        """Return whether what this replica sends to a peer that is not slow meets a full queue."""
+        return any(
+            link.get_measured_state("outbound") is LinkState.CONGESTED
+            for link in self.links.values()
+            if link.report and not link.report.slow_cause
+        )
 
     def list_reports(self) -> list[LoadReport]:
         """Return the latest report of each peer that answers."""
@@ -77,14 +114,12 @@ class LoadMonitor:
 
     def is_disk_bound(self) -> bool:
         """Return whether every majority of the live replicas includes a slow disk."""
-        are_slow = [
-            self.slowness.has_slow_disk,
-            *(each.has_slow_disk for each in self.list_reports()),
-        ]
+        reports = (link.report for link in self.links.values() if not link.is_silent(_IDLE_PERIOD))
+        are_slow = [self.slowness.has_slow_disk, *(each.has_slow_disk for each in reports if each)]
         return any(are_slow) and are_slow.count(False) <= len(self.links) // 2
 
-    async def run(self, get_aggregator: Callable[[], str]) -> None:
-        """Run until cancelled. `get_aggregator` names the replica that receives every update."""
+    async def run(self) -> None:
+        """Probe the peers and take samples, until cancelled."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 for link in self.links.values():
@@ -92,14 +127,17 @@ class LoadMonitor:
                 while True:
                     await asyncio.sleep(SAMPLE_INTERVAL)
                     self._sample_event_loop()
-                    self._adjust_rates(self.links.get(get_aggregator()))
+                    self._sample_link()
                     self._compare_delays()
         finally:
             await asyncio.gather(*(pool.close() for pool in self._pools.values()))
 
+    def is_silent(self, name: str, grace_period: float = 0.0) -> bool:
+        """Return whether the peer `name` has missed its probes, for `grace_period` s more."""
+        return name not in self.links or self.links[name].is_silent(grace_period)
+
     def _is_idle(self) -> bool:
-        is_replicating = time.monotonic() - self.replicated_at < _IDLE_PERIOD
-        return self.uploads.is_idle() and self.downloads.is_idle() and not is_replicating
+        return not self.is_transferring()
 
     def _sample_event_loop(self) -> None:
         now, cpu_time = time.monotonic(), time.process_time()
@@ -107,48 +145,31 @@ class LoadMonitor:
         self._cpu_waits.append(max(lag - (cpu_time - self._cpu_time), 0.0))
         self._sampled_at, self._cpu_time = now, cpu_time
 
-    def _adjust_rates(self, aggregator_link: PeerLink | None) -> None:
+    def _sample_link(self) -> None:
         # This replica's own link is at fault if the paths to all of its live peers are slow.
-        own_links, now = [link for link in self.links.values() if link.report], time.monotonic()
-        self._adopt_peer_rate()
-        self._share_upload_rate(aggregator_link, now - self.downloads.restarted_at < _STALL_MEMORY)
-        is_stalled = bool(own_links) and all(link.is_stalled() for link in own_links)
-        upload_links = [aggregator_link] if aggregator_link else own_links
-        for pacer, links in ((self.uploads, upload_links), (self.downloads, own_links)):
-            is_slow = bool(links) and all(each.is_congested or each.is_overdue() for each in links)
-            is_congested = is_slow and any(each.is_congested for each in links)
-            if is_stalled:
-                is_slow = is_congested = True
-                pacer.restart()
-            pacer.adjust_rate(SAMPLE_INTERVAL, is_slow, is_congested)
-
-    def _adopt_peer_rate(self) -> None:
-        """Start at half of the peers' rate, so that a restarted replica delays no round."""
-        if not self._has_peer_rate and (reports := self.list_reports()):
-            self._has_peer_rate = True
-            for pacer in (self.uploads, self.downloads):
-                pacer.rate = max(pacer.rate, min(each.download_rate for each in reports) / 2)
-
-    def _share_upload_rate(self, aggregator_link: PeerLink | None, has_stalled: bool) -> None:
-        """Every upload crosses the aggregator's link, so the aggregator sets the rate for all."""
-        uploads = self.uploads
-        if aggregator_link and (report := aggregator_link.report):
-            uploads.rate = min(uploads.rate if has_stalled else math.inf, report.upload_rate)
-        elif not (aggregator_link or self._is_aggregator):
-            uploads.rate = self.downloads.rate
-        self._is_aggregator = aggregator_link is None
-        reports = (link.report for link in self.links.values() if not link.is_silent())
-        uploads.peer_queued_bytes = sum(each.queued_upload_bytes for each in reports if each)
+        links = [link for link in self.links.values() if link.report]
+        windows: dict[Direction, TransferWindow] = {
+            "inbound": self.uploads,
+            "outbound": self.downloads,
+        }
+        is_congested = False
+        for direction, window in windows.items():
+            state = min((each.estimate_state(direction) for each in links), default=LinkState.CLEAR)
+            window.observe_link(state, self.saturation.is_limited())
+            # Probes in progress are also late if the peers' event loops are.
+            is_measured = any(each.get_measured_state(direction) for each in links)
+            is_congested |= is_measured and state is LinkState.CONGESTED
+        self.saturation.observe_link(
+            time.monotonic(),
+            is_congested and self.is_transferring(),
+            any(window.waiters for window in windows.values()),
+        )
 
     def _compare_delays(self) -> None:
         links, previous_cause = self.links.values(), self.slowness.cause
-        pacers = [self.downloads, self.uploads] if self._is_aggregator else [self.downloads]
-        rate = min((each.rate for each in pacers if each.is_limited()), default=math.inf)
         delays = {
-            "network": min(
-                (each.estimate_round_trip() for each in links if each.report), default=0
-            ),
-            "bandwidth": self._download_bytes / rate,
+            "network": self.estimate_round_trip(),
+            "bandwidth": self.saturation.duration,
             "disk": self._get_disk_delay(),
             # Without the longest wait, a single pause of the process does not count.
             "CPU": sum(self._cpu_waits) - max(self._cpu_waits),

@@ -9,14 +9,15 @@ from fedspectra.coordinator.load.links import LoadReport
 
 SAMPLE_INTERVAL = 0.05
 
-_TOLERANCES = {"network": 0.1, "bandwidth": 2.0, "disk": 0.25, "CPU": 0.05}
+_TOLERANCES = {"network": 0.1, "bandwidth": 0.8, "disk": 0.25, "CPU": 0.05}
 """Seconds by which each delay may exceed twice that of the peers."""
-_HEALTHY_DOWNLOAD_TIME = 0.7
+_HEALTHY_SATURATED_TIME = 0.3
 _RECENT_SAMPLE_COUNT = 20
 _PEAK_SAMPLE_COUNT = 100
 _HOLD_PERIODS = (15.0, 120.0, 1200.0)
 """A replica without work shows no delay, so it tries again after these periods in turn."""
-_RELAPSE_PERIOD = 1200.0
+_RELAPSE_ROUND_COUNT = 5
+"""A delay within so many rounds after a hold period is the same fault. A later one is new."""
 _SLOW_DISK_PERIOD = 10.0
 _DRAIN_PERIOD = 4.0
 
@@ -37,6 +38,11 @@ class SlownessTracker:
         }
         self._slow_until = -math.inf
         self._relapse_count = 0
+        self._served_round_count = _RELAPSE_ROUND_COUNT
+
+    def start_round(self) -> None:
+        """Note that a version has committed."""
+        self._served_round_count += not self.cause
 
     def get_peak_delays(self) -> dict[str, float]:
         """Return the maximum of each delay in the last 5 s."""
@@ -60,11 +66,11 @@ class SlownessTracker:
             self.cause = None
         elif cause := self._find_cause(available):
             if not self.cause and now > self._slow_until:
-                is_relapse = now - self._slow_until < _RELAPSE_PERIOD
+                is_relapse = self._served_round_count < _RELAPSE_ROUND_COUNT
                 self._relapse_count = self._relapse_count + 1 if is_relapse else 0
             self._slow_since = self._slow_since if self.cause else now
             self.is_lasting = cause in ("disk", "CPU") or now - self._slow_since > _DRAIN_PERIOD
-            self.cause = cause
+            self.cause, self._served_round_count = cause, 0
             self._slow_until = now + _HOLD_PERIODS[min(self._relapse_count, len(_HOLD_PERIODS) - 1)]
         elif now > self._slow_until:
             self.cause = None
@@ -75,8 +81,8 @@ class SlownessTracker:
     def _find_cause(self, reports: Sequence[LoadReport]) -> str | None:
         """Return a delay that was too long for half of the last second."""
         # Peers whose own links are full would not serve this replica's banks any sooner.
-        peer_time = statistics.median_high(each.download_time for each in reports)
-        excess_time = max(peer_time - _HEALTHY_DOWNLOAD_TIME, 0.0)
+        peer_time = statistics.median_high(each.saturated_time for each in reports)
+        excess_time = max(peer_time - _HEALTHY_SATURATED_TIME, 0.0)
         for name, tolerance in _TOLERANCES.items():
             peer_delay = statistics.median_high(each.peak_delays.get(name, 0.0) for each in reports)
             if self._get_recent_delay(name) > 2 * peer_delay + tolerance + 2 * excess_time:

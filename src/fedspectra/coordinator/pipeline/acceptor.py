@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import itertools
+import time
 from collections import deque
-from collections.abc import Callable
 from typing import NamedTuple
 
 from fedspectra.coordinator.concurrency import Signal
+from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
@@ -22,9 +23,16 @@ from fedspectra.protocol.wire import Receipt, RejectedError
 _WORKER_COUNT = 10
 _MAX_PARTIAL_BATCH_COUNT = 3
 """Further batches start only if they are full, so that small updates share a transaction."""
-_MAX_BATCH_BYTES = 8 << 20
-_MAX_DISK_BOUND_BATCH_BYTES = 56 << 20
+_MAX_BATCH_BYTES = 2 << 20
+"""A larger batch can take seconds on a connection that has carried only small ones."""
+_MIN_FULL_BATCH_LENGTH = 8
+_MAX_SEGMENT_BYTES = 56 << 20
 """On a slow disk, one large batch at a time needs the fewest syncs."""
+_MAX_DISK_BOUND_DELAY = 3.0
+_DISK_BOUND_QUIET_PERIOD = 0.15
+_MIN_DISK_BOUND_SHARE = 0.1
+"""It starts when arrivals pause, with this share of the missing updates or after the delay."""
+_POLL_INTERVAL = 0.05
 _MAX_BATCH_LENGTH = 512
 _REJECTION_RECORD_TIMEOUT = 1.0
 
@@ -32,6 +40,7 @@ _REJECTION_RECORD_TIMEOUT = 1.0
 class _Submission(NamedTuple):
     update: ValidatedUpdate
     attempted: asyncio.Future[None]
+    queued_at: float
 
 
 class Acceptor:
@@ -42,12 +51,12 @@ class Acceptor:
         metadata: MetadataStore,
         store: ReplicatedStore,
         chain: VersionChain,
-        is_disk_bound: Callable[[], bool],
+        load: LoadMonitor,
     ) -> None:
         self._metadata = metadata
         self._store = store
         self._chain = chain
-        self._is_disk_bound = is_disk_bound
+        self._load = load
         self._active_batch_count = 0
         self._batch_may_start = Signal()
         self._queue: deque[_Submission] = deque()
@@ -72,7 +81,7 @@ class Acceptor:
                 case Admission.REJECT_STALE:
                     raise await self._reject_stale(update.key)
             attempted = asyncio.get_running_loop().create_future()
-            self._queue.append(_Submission(update, attempted))
+            self._queue.append(_Submission(update, attempted, time.monotonic()))
             self._queued.set()
             if self._active_batch_count and self._can_start_batch():
                 self._batch_may_start.notify()
@@ -121,7 +130,7 @@ class Acceptor:
             await self._queued.wait()
             basis = await self._get_open_view()
             if not self._can_start_batch():
-                await self._batch_may_start.wait()
+                await self._batch_may_start.wait(_POLL_INTERVAL)
                 continue
             if not (submissions := self._take_submissions(basis)):
                 continue
@@ -133,7 +142,7 @@ class Acceptor:
                 failure = f"the update was not stored: {error}"
             self._active_batch_count -= 1
             self._batch_may_start.notify()
-            for _, attempted in submissions:
+            for _, attempted, _ in submissions:
                 if attempted.done():
                     continue
                 if failure:
@@ -142,18 +151,34 @@ class Acceptor:
                     attempted.set_result(None)
 
     def _can_start_batch(self) -> bool:
-        if self._is_disk_bound():
-            return not self._active_batch_count
-        queued_bytes = len(self._queue) * len(self._queue[0].update.body) if self._queue else 0
-        is_full = queued_bytes >= _MAX_BATCH_BYTES
+        if not self._queue:
+            return True
+        if self._load.is_disk_bound():
+            return not self._active_batch_count and self._is_worth_a_slow_sync()
+        if self._active_batch_count > 1 and self._load.has_congested_link():
+            return False
+        is_full = len(self._queue) >= self._get_batch_length()
         return is_full or self._active_batch_count < _MAX_PARTIAL_BATCH_COUNT
+
+    def _is_worth_a_slow_sync(self) -> bool:
+        state, now = self._metadata.view.state, time.monotonic()
+        missing_count = len(state.account_counts) - len(state.updates)
+        return now - self._queue[0].queued_at > _MAX_DISK_BOUND_DELAY or (
+            now - self._queue[-1].queued_at > _DISK_BOUND_QUIET_PERIOD
+            and len(self._queue) >= _MIN_DISK_BOUND_SHARE * missing_count
+        )
+
+    def _get_batch_length(self) -> int:
+        """Return how many updates of the first queued one's size fill a batch."""
+        max_bytes = _MAX_SEGMENT_BYTES if self._load.is_disk_bound() else _MAX_BATCH_BYTES
+        update_bytes = len(self._queue[0].update.body) if self._queue else 1
+        return min(max(max_bytes // update_bytes, _MIN_FULL_BATCH_LENGTH), _MAX_BATCH_LENGTH)
 
     def _take_submissions(self, basis: StateView) -> list[_Submission]:
         """Remove the next batch from the queue: updates that `basis` allows to be recorded."""
         submissions: list[_Submission] = []
-        byte_count = 0
-        max_bytes = _MAX_DISK_BOUND_BATCH_BYTES if self._is_disk_bound() else _MAX_BATCH_BYTES
-        while self._queue and byte_count < max_bytes and len(submissions) < _MAX_BATCH_LENGTH:
+        byte_count, length = 0, self._get_batch_length()
+        while self._queue and byte_count < _MAX_SEGMENT_BYTES and len(submissions) < length:
             submission = self._queue.popleft()
             if submission.attempted.cancelled():
                 continue

@@ -20,13 +20,10 @@ logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
 
 _HEDGE_DELAY = 0.4
-_MAX_HEDGE_BYTES_PER_SECOND = 8 << 20
-_LINK_SHARE = 0.25
-"""A transfer is not late while it gets this share of the link. A hedge would only slow it down."""
+_HEDGE_BYTES_PER_SECOND = 8 << 20
 _POLL_INTERVAL = 0.02
 _DEMOTION_PERIOD = 2.0
 _MAX_PENDING_REQUESTS = 16
-_PEER_TIMEOUT = 2 * INACTIVITY_TIMEOUT
 
 
 class BlobNotFoundError(StorageError):
@@ -51,7 +48,7 @@ class PeerFiles:
         limited. The rest fetch them later, so that requests do not pile up.
         """
         load, compressed = self._health.load, {}
-        if is_version and load.is_link_limited():
+        if is_version and load.needs_admission():
             compressed = await asyncio.to_thread(_compress_files, files)
 
         async def send_to_peer(peer: str) -> bool | None:
@@ -96,9 +93,9 @@ class PeerFiles:
     def expect_file(self, path: str, sender: str) -> Iterator[None]:
         """Note that the peer `sender` is sending the file at `path` during the block."""
         self._senders[path] = sender
-        self._health.load.replicated_at = time.monotonic()
         try:
-            yield
+            with self._health.load.track_copy():
+                yield
         finally:
             self._senders.pop(path, None)
 
@@ -128,14 +125,14 @@ class PeerFiles:
         transfer of `byte_count` bytes. Surplus requests run to their end.
         """
         load, spare_peers = self._health.load, self._order_peers()
-        rate = min(_LINK_SHARE * load.downloads.rate, _MAX_HEDGE_BYTES_PER_SECOND)
+        duration = _HEDGE_DELAY + byte_count / _HEDGE_BYTES_PER_SECOND
         pending: set[asyncio.Task[Result | None]] = set()
         unhedged: dict[asyncio.Task[Result | None], tuple[str, float]] = {}
         results: list[Result] = []
         while len(results) < required_count and (spare_peers or pending):
             while spare_peers and len(unhedged) + len(results) < initial_count:
                 task = asyncio.create_task(ask_peer(peer := spare_peers.pop(0)))
-                unhedged[task] = peer, time.monotonic() + _HEDGE_DELAY + byte_count / rate
+                unhedged[task] = peer, time.monotonic() + duration
                 pending.add(task)
                 self._tasks.add(task)
                 task.add_done_callback(self._tasks.discard)
@@ -143,9 +140,12 @@ class PeerFiles:
                 pending, timeout=_HEDGE_DELAY / 2, return_when=asyncio.FIRST_COMPLETED
             )
             results += [result for task in done if (result := task.result()) is not None]
+            # On a full link, a hedge would only slow the transfer down.
+            grace_period = load.get_saturated_time()
             for task, (peer, due) in list(unhedged.items()):
-                is_impaired = load.links[peer].is_silent() or self._health.get_slow_cause(peer)
-                if task in done or is_impaired or time.monotonic() > due:
+                is_silent = load.is_silent(peer, min(grace_period, INACTIVITY_TIMEOUT))
+                is_late = time.monotonic() > due + grace_period
+                if task in done or is_silent or is_late or self._health.get_slow_cause(peer):
                     del unhedged[task]
         return results
 
@@ -154,10 +154,10 @@ class PeerFiles:
     ) -> Response | None:
         """Return the reply, or None if the peer fails."""
         self._request_counts[peer] += 1
-        self._health.load.replicated_at = time.monotonic()
         try:
-            pool = self._pools[peer]
-            response = await pool.send_request(method, path, body, inactivity_timeout=_PEER_TIMEOUT)
+            pool, timeout = self._pools[peer], 2 * self._health.load.get_inactivity_timeout()
+            with self._health.load.track_copy():
+                response = await pool.send_request(method, path, body, inactivity_timeout=timeout)
             if response.status < 500:
                 return response
         except OSError as error:

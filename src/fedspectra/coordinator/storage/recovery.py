@@ -94,7 +94,7 @@ class Recovery:
             self._round, self._changed_at, self._segment_verified_at = state.round, now, {}
         if len(state.batches) != self._batch_count:
             self._batch_count, self._changed_at = len(state.batches), now
-        if self._health.load.uploads.queued_bytes or self._health.load.uploads.peer_queued_bytes:
+        if self._health.load.is_busy():
             return
         if self._health.is_degraded() or now - self._changed_at > _SEGMENT_COPY_DELAY:
             oldest = now - _SEGMENT_CHECK_INTERVAL

@@ -1,0 +1,110 @@
+"""Limiting the banks' transfers in progress to what a replica's link carries.
+
+Hundreds of TCP connections that start at once overflow any queue. Raft's packets are then lost with
+theirs, and etcd loses its leader. A transfer here starts when an earlier one has arrived, so the
+window follows a link that slows down without measuring its rate.
+"""
+
+import asyncio
+import math
+import time
+from collections import deque
+from enum import IntEnum
+
+from fedspectra.protocol.base import ClientId
+
+INITIAL_LIMIT = 512 << 10
+MIN_TRANSFER_COUNT = 2
+"""So many transfers may be in progress, whatever the limit."""
+
+_MIN_LIMIT = 64 << 10
+_MAX_LIMIT = 16 << 20
+_TRANSFER_TIMEOUT = 10.0
+_IDLE_PERIOD = 1.0
+_FAST_GAIN = 1.0
+_CAUTIOUS_GAIN = 0.2
+_BACKOFF_GAIN = 0.5
+"""The gains are the change of the limit per byte that arrives."""
+_SAMPLE_GROWTH = 1.05
+"""The limit also grows without arrivals, so that stalled banks cannot fill the window."""
+
+
+class LinkState(IntEnum):
+    """What the probes show of one direction of a link."""
+
+    CLEAR = 0
+    DELAYED = 1
+    """One probe was late, as in a short burst."""
+    CONGESTED = 2
+
+
+class TransferWindow:
+    """A queue of transfers in one direction, with up to `limit` bytes in progress."""
+
+    def __init__(self) -> None:
+        self.limit = float(INITIAL_LIMIT)
+        self.active_bytes = 0
+        self.waiters: deque[tuple[ClientId, int, float, asyncio.Future[None]]] = deque()
+        self._active: dict[ClientId, tuple[int, asyncio.Handle]] = {}
+        self._gain = _FAST_GAIN
+        self._used_at = -math.inf
+
+    def is_idle(self) -> bool:
+        """Return whether no transfer waits, and none has started or ended recently."""
+        return not self.waiters and time.monotonic() - self._used_at > _IDLE_PERIOD
+
+    async def start_transfer(
+        self, client_id: ClientId, byte_count: int, timeout: float = _TRANSFER_TIMEOUT
+    ) -> None:
+        """Return, in arrival order, when a transfer of `byte_count` bytes may start.
+
+        It is in progress until `finish_transfer(client_id)`, or for `timeout` seconds.
+        """
+        admitted = asyncio.get_running_loop().create_future()
+        self.waiters.append((client_id, byte_count, timeout, admitted))
+        self._admit_waiters()
+        await admitted
+
+    def finish_transfer(self, client_id: ClientId) -> None:
+        """End the transfer of `client_id`, if it has one in progress."""
+        byte_count = self._remove_transfer(client_id)
+        if byte_count and (self.waiters or self._gain < 0):
+            self._set_limit(self.limit + self._gain * byte_count)
+
+    def observe_link(self, state: LinkState, is_limited: bool) -> None:
+        """Apply one sample of the link. `is_limited` says that it has recently been saturated."""
+        clear_gain = _CAUTIOUS_GAIN if is_limited else _FAST_GAIN
+        self._gain = (clear_gain, 0.0, -_BACKOFF_GAIN)[state]
+        if not self.waiters:  # The link may slow down before the next burst.
+            self.limit = min(self.limit, max(INITIAL_LIMIT, 2 * self.active_bytes))
+        if state is LinkState.CLEAR and (self.waiters or not is_limited):
+            self._set_limit(_SAMPLE_GROWTH * self.limit)
+
+    def _set_limit(self, limit: float) -> None:
+        transfer_bytes = self.waiters[0][1] if self.waiters else 0
+        self.limit = min(max(limit, MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT), _MAX_LIMIT)
+        self._admit_waiters()
+
+    def _admit_waiters(self) -> None:
+        while self.waiters:
+            client_id, byte_count, timeout, admitted = self.waiters[0]
+            if not admitted.cancelled():
+                is_full = self.active_bytes + byte_count > self.limit
+                if is_full and len(self._active) >= MIN_TRANSFER_COUNT:
+                    return
+                self._remove_transfer(client_id)
+                timer = admitted.get_loop().call_later(timeout, self.finish_transfer, client_id)
+                self._active[client_id] = byte_count, timer
+                self.active_bytes += byte_count
+                admitted.set_result(None)
+            self.waiters.popleft()
+
+    def _remove_transfer(self, client_id: ClientId) -> int:
+        """Return the size of the removed transfer, or 0 if `client_id` has none."""
+        self._used_at = time.monotonic()
+        if client_id not in self._active:
+            return 0
+        byte_count, timer = self._active.pop(client_id)
+        timer.cancel()
+        self.active_bytes -= byte_count
+        return byte_count
