@@ -70,3 +70,21 @@ async def test_higher_staleness_limit_does_not_count_an_old_update_again(tmp_pat
 
         assert await cluster.submit("b", 0) == receipt
         assert (await cluster.get_status()).round.reported_clients == ()
+
+
+async def test_retry_gets_its_receipt_after_the_staleness_limit_is_lowered_again(tmp_path):
+    async with (
+        run_cluster(tmp_path, BANKS, staleness_limit=1, round_deadline=0.0) as cluster,
+        OperatorClient(cluster.get_kit_directory("operator")) as operator,
+    ):
+        policy = (await cluster.run_round(0, "a")).policy
+        await operator.set_policy(replace(policy, rounds=replace(policy.rounds, staleness_limit=9)))
+        for version in (2, 3, 4):
+            await cluster.run_round(version, "a")
+        receipt = await cluster.submit("b", 0)
+        await cluster.run_round(5, "a")
+        await operator.set_policy(policy)
+        await cluster.submit("b", 7)
+        await cluster.run_round(7, "a")
+
+        assert await cluster.submit("b", 0) == receipt

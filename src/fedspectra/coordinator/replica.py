@@ -25,6 +25,7 @@ from fedspectra.coordinator.status import describe_round
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.packing import Packer
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.recovery import Recovery
 from fedspectra.coordinator.storage.replication import ReplicatedStore
@@ -117,6 +118,7 @@ class Replica:
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._recovery.run())
+                tasks.create_task(self._pack_versions())
                 tasks.create_task(self.incidents.run())
                 tasks.create_task(self.certificates.run())
                 raise VerificationError(await self._halt_reasons.get())
@@ -231,6 +233,10 @@ class Replica:
     async def _drive_rounds(self) -> None:
         await complete_upgrade(self.metadata, [each.name for each in self.config.replicas])
         await self.driver.run()
+
+    async def _pack_versions(self) -> None:
+        await self.metadata.changed.wait_until(lambda: self.state.is_upgraded)
+        await Packer(self.store, self.chain).run()
 
     async def _follow_head(self) -> None:
         while True:

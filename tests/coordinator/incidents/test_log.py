@@ -65,6 +65,23 @@ async def test_every_replica_has_the_same_log_whatever_its_cache_holds(tmp_path,
         assert others == [first, first]
 
 
+async def test_replica_far_behind_takes_the_index_of_a_peer(tmp_path, monkeypatch):
+    monkeypatch.setattr(log, "_SAVE_INTERVAL", 1)
+    async with run_cluster(tmp_path, BANKS, replica_count=3) as cluster:
+        for version in range(3):
+            await run_round(cluster, version, is_faulty=version != 1)
+        peer_log = cluster.replicas[0].incidents
+        await wait_until(lambda: all(r.incidents.version == 3 for r in cluster.replicas.values()))
+        await cluster.stop_replicas(2)
+        (cluster.get_data_directory(2) / "incidents").unlink(missing_ok=True)
+        monkeypatch.setattr(log, "find_changed_reports", lambda *_: {})
+        await cluster.start_replicas(2)
+        await wait_until(lambda: cluster.replicas[2].incidents.version == 3)
+
+        assert len(peer_log.list_reports()) == 2
+        assert cluster.replicas[2].incidents.list_reports() == peer_log.list_reports()
+
+
 async def test_observer_can_monitor_but_not_change_or_read_totals(tmp_path):
     kit = tmp_path / "observer"
     async with run_cluster(tmp_path, BANKS) as cluster:

@@ -7,8 +7,9 @@ import zstandard
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.incidents.log import INDEX_PATH
 from fedspectra.coordinator.load.links import PROBE_PATH
-from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN
+from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN, read_file
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
 
@@ -51,6 +52,18 @@ async def get_headers(context: ApiContext, request: Request) -> Response:
     disk, count = context.replica.store.disk, int(request.path_parameters["count"])
     headers = await asyncio.to_thread(disk.read_headers, request.path_parameters["name"], count)
     return _create_file_response(request, b"\n".join(headers) or None)
+
+
+@ROUTES.add_route("GET", f"/peer/packs/(?P<name>{DIGEST_PATTERN})", "replica")
+async def get_pack(context: ApiContext, request: Request) -> Response:
+    path = context.replica.store.disk.packs.path / request.path_parameters["name"]
+    return _create_file_response(request, await asyncio.to_thread(read_file, path))
+
+
+@ROUTES.add_route("GET", INDEX_PATH, "replica")
+async def get_incident_index(context: ApiContext, request: Request) -> Response:
+    path = context.replica.incidents.path
+    return _create_file_response(request, await asyncio.to_thread(read_file, path))
 
 
 @ROUTES.add_route("GET", _SEGMENT_PATH, "replica")

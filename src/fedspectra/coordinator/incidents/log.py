@@ -24,6 +24,7 @@ from fedspectra.protocol.operator import AuditRecord
 
 logger = logging.getLogger(__name__)
 
+INDEX_PATH = "/peer/incidents"
 _SAVE_INTERVAL = 100
 """Versions between two writes of the index. A restart reads at most this many manifests again."""
 _RETRY_DELAY = 1.0
@@ -48,7 +49,7 @@ class IncidentLog:
 
     def __init__(self, path: Path, chain: VersionChain, store: ReplicatedStore) -> None:
         self.advanced = Signal()
-        self._path, self._chain, self._store = path, chain, store
+        self.path, self._chain, self._store = path, chain, store
         self._index = _Index()
 
     @property
@@ -71,7 +72,7 @@ class IncidentLog:
     async def wait_until_current(self) -> None:
         """Return once the log covers the chain. Raise `UnavailableError` if it is far behind."""
         versions = self._chain.versions
-        if len(versions) - bisect_right(versions, self.version) > 2 * _SAVE_INTERVAL:
+        if self._is_far_behind(self._index):
             raise UnavailableError(
                 f"the incident log has reached version {self.version} of {versions[-1]}"
             )
@@ -80,7 +81,7 @@ class IncidentLog:
 
     async def run(self) -> NoReturn:
         """Index each version of the chain, until cancelled."""
-        self._index = await asyncio.to_thread(self._load_index)
+        self._index = await self._load_index()
         self.advanced.notify()
         versions = self._chain.versions
         while True:
@@ -104,18 +105,34 @@ class IncidentLog:
             content = msgspec.msgpack.encode(index)
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(
-                    self._path.write_bytes, compute_digest(content).encode() + content
+                    self.path.write_bytes, compute_digest(content).encode() + content
                 )
 
-    def _load_index(self) -> _Index:
-        """Return the cached index if it is intact and on the chain, which a restore may change."""
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            content = self._path.read_bytes()
+    async def _load_index(self) -> _Index:
+        """Return the cached index. A peer's saves reading every manifest of a long history."""
+        index = _Index()
+        with contextlib.suppress(OSError):
+            index = self._decode_index(await asyncio.to_thread(self.path.read_bytes))
+        if self._is_far_behind(index):
+            with contextlib.suppress(StorageError, UnavailableError):
+                content = await self._store.peers.fetch_file(
+                    INDEX_PATH, 0, lambda each: self._decode_index(each).version > index.version
+                )
+                return self._decode_index(content)
+        return index
+
+    def _decode_index(self, content: bytes) -> _Index:
+        """Return the index if it is intact and on the chain, which a restore may change."""
+        with contextlib.suppress(msgspec.DecodeError):
             if content[:64] == compute_digest(content[64:]).encode():
                 index = msgspec.msgpack.decode(content[64:], type=_Index)
                 if self._chain.find_header_digest(index.version) == index.header_digest:
                     return index
         return _Index()
+
+    def _is_far_behind(self, index: _Index) -> bool:
+        versions = self._chain.versions
+        return len(versions) - bisect_right(versions, index.version) > 2 * _SAVE_INTERVAL
 
 
 def find_changed_reports(

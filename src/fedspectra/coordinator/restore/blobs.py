@@ -15,8 +15,8 @@ logger = logging.getLogger(__name__)
 class _IncompleteVersionError(BlobNotFoundError):
     def __init__(self, version: int, digest: Digest) -> None:
         super().__init__(
-            f"blob {digest} is missing or damaged. Copy it from the blobs directory of another "
-            "replica or backup into this replica's."
+            f"blob {digest} is missing or damaged. Copy the blobs and packs directories of "
+            "another replica or a backup into this replica's data directory."
         )
         self.version = version
         """Neither this version nor a later one can be restored."""

@@ -5,27 +5,26 @@ import bisect
 import math
 from array import array
 from collections import deque
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.rounds.admission import CountedUpdate
 from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
+from fedspectra.coordinator.storage.pack_format import DIGEST_BYTES, Link
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.detection.explanation import find_monitoring_limit
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import FeedStatus
-from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import TensorLayout
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
-
-_DIGEST_BYTES = 32
 
 
 class Entry(NamedTuple):
@@ -97,13 +96,14 @@ class VersionChain:
         self.advanced = Signal()
         self._rounds = array("q")
         self._header_digests = bytearray()
+        self._amended_policies: dict[int, RoundPolicy] = {}
         self._store = store
 
     async def advance(self, head: Head) -> None:
         """Extend the chain to `head`. Only one task may call this."""
         if self.versions and head.header.version <= self.versions[-1]:
             return
-        headers = await self._read_new_headers(head)
+        links = await self._read_new_links(head)
         header_content, model, (policy, latest_entries) = await asyncio.gather(
             self._store.read_blob(head.header_digest),
             self._store.read_blob(head.header.model_digest),
@@ -113,9 +113,10 @@ class VersionChain:
         limit = policy.rounds.staleness_limit
         if self.versions and limit > self.latest.policy.rounds.staleness_limit:
             # Otherwise an update that counted before `entries` begins could count again.
-            for version in self.versions[max(len(self.versions) + len(headers) - limit - 1, 0) :]:
+            for version in self.versions[max(len(self.versions) + len(links) - limit - 1, 0) :]:
                 entries |= (await self._read_outline(await self.read_header(version)))[1]
-        for _, header in headers[-limit - 1 : -1]:
+        for link in links[-limit - 1 : -1]:
+            header = decode_message(await self._store.read_blob(link.header_digest), VersionHeader)
             entries |= (await self._read_outline(header))[1]
         punctual_clients = frozenset(
             client_id
@@ -123,13 +124,13 @@ class VersionChain:
             if entry.version - 1 - entry.update.base_version <= PUNCTUAL_STALENESS
         )
         # Nothing below awaits, so other tasks see the chain advance in one step.
-        if len(headers) > limit + 1:
+        if len(links) > limit + 1:
             self.entries.clear()  # A version that was not read may have superseded any of them.
         self.entries |= entries | latest_entries
-        for digest, header in headers:
-            self.versions.append(header.version)
-            self._rounds.append(header.round)
-            self._header_digests += bytes.fromhex(digest)
+        for link in links:
+            self.versions.append(link.version)
+            self._rounds.append(link.round)
+            self._header_digests += bytes.fromhex(link.header_digest)
         self.latest = LatestVersion(
             head.header,
             header_content,
@@ -149,7 +150,11 @@ class VersionChain:
         index = bisect.bisect_left(self.versions, version)
         if index == len(self.versions) or self.versions[index] != version:
             return None
-        return self._header_digests[index * _DIGEST_BYTES : (index + 1) * _DIGEST_BYTES].hex()
+        return self.get_header_digest(index)
+
+    def get_header_digest(self, index: int) -> Digest:
+        """Return the digest of the header of `versions[index]`, for a non-negative `index`."""
+        return self._header_digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES].hex()
 
     def find_version_of_round(self, round_number: int) -> int:
         """Return the first version whose round is at least `round_number`, a committed round."""
@@ -189,8 +194,7 @@ class VersionChain:
         index = bisect.bisect_right(self.versions, base_version)
         if index == 0:
             return None
-        policies = await self.read_policy(self.versions[index - 1]), self.latest.policy
-        limit = max(policy.rounds.staleness_limit for policy in policies)
+        limit = await self._find_max_staleness_limit(index - 1)
         last_round = self._rounds[index - 1] + limit + 1
         for version in self.versions[index : bisect.bisect_right(self._rounds, last_round)]:
             entry = await self.read_entry(version, client_id)
@@ -198,23 +202,43 @@ class VersionChain:
                 return entry.update if entry.update.base_version == base_version else None
         return None
 
-    async def _read_new_headers(self, head: Head) -> Sequence[tuple[Digest, VersionHeader]]:
-        """Return the headers after the chain's end up to `head`, oldest first."""
+    async def _find_max_staleness_limit(self, first_index: int) -> int:
+        """Return the highest `staleness_limit` of the versions from `versions[first_index]`."""
+        limit = (await self.read_policy(self.versions[first_index])).rounds.staleness_limit
+        # Only a version that keeps its parent's round can have another policy.
+        for offset in np.flatnonzero(np.diff(self._rounds[first_index:]) == 0):
+            version = self.versions[first_index + offset + 1]
+            if version not in self._amended_policies:
+                self._amended_policies[version] = (await self.read_policy(version)).rounds
+            limit = max(limit, self._amended_policies[version].staleness_limit)
+        return limit
+
+    async def _read_new_links(self, head: Head) -> list[Link]:
+        """Return the versions after the chain's end up to `head`, oldest first."""
         end_digest = self.find_header_digest(self.versions[-1]) if self.versions else None
         end_version = self.versions[-1] if self.versions else -1
-        headers = [(head.header_digest, head.header)]
+        links = [Link(head.header.version, head.header.round, head.header_digest)]
+        digest, packs = head.header.parent_header_digest, self._store.disk.packs
         contents: deque[bytes] = deque()
-        while (digest := headers[-1][1].parent_header_digest) != end_digest:
+        while digest != end_digest:
             if digest is None:
                 raise VerificationError(
                     f"version {head.header.version} in etcd does not descend from committed "
                     f"version {self.versions[-1]}. Restore the cluster with a version floor."
                 )
+            is_pack_end = end_digest is None and digest in packs.intact_names
+            if is_pack_end and (index := await asyncio.to_thread(packs.read_index, digest)):
+                links += reversed(index.links)
+                digest = index.parent_header_digest
+                contents.clear()
+                continue
             if not contents:
-                max_count = max(headers[-1][1].version - end_version - 1, 1)
+                max_count = max(links[-1].version - end_version - 1, 1)
                 contents.extend(await self._store.read_headers(digest, max_count))
-            headers.append((digest, decode_message(contents.popleft(), VersionHeader)))
-        return headers[::-1]
+            header = decode_message(contents.popleft(), VersionHeader)
+            links.append(Link(header.version, header.round, digest))
+            digest = header.parent_header_digest
+        return links[::-1]
 
     async def _read_outline(self, header: VersionHeader) -> tuple[Policy, dict[ClientId, Entry]]:
         """Return a manifest's policy and entries, without decoding the scores."""

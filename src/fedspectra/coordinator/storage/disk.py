@@ -1,13 +1,14 @@
 """One replica's files. Every method blocks, and every read is verified.
 
-`blobs/` holds the versions, each file named by its SHA-256 digest. `segments/` holds the updates:
-each file is a concatenation of request bodies, whose offsets and checksums are in etcd.
-`totals/` holds the private files of reconciliation.
+`blobs/` holds the recent versions, each file named by its SHA-256 digest, and `packs/` the older
+ones. `segments/` holds the updates: each file is a concatenation of request bodies, whose offsets
+and checksums are in etcd. `totals/` holds the private files of reconciliation.
 """
 
 import contextlib
 import logging
 import os
+import re
 import shutil
 import time
 import uuid
@@ -18,6 +19,7 @@ import xxhash
 
 from fedspectra.coordinator.load.disk_timer import DiskTimer
 from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
+from fedspectra.coordinator.storage.packs import PackDirectory
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -87,6 +89,7 @@ class DiskStore:
             shutil.rmtree(self._staging_directory)
         for directory in (
             self._blob_directory,
+            data_directory / "packs",
             self.segment_directory,
             self.totals_directory,
             self._staging_directory,
@@ -94,10 +97,18 @@ class DiskStore:
             directory.mkdir(parents=True, exist_ok=True)
         sync_directory(data_directory)
         sync_directory(data_directory.parent)
+        # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
+        sync_directory(data_directory / "packs")
+        self.packs = PackDirectory(data_directory / "packs")
 
     def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
         self._write_file(self._blob_directory / digest, parts)
+
+    def write_pack(self, name: Digest, parts: Sequence[Buffer]) -> None:
+        """Store the concatenation of `parts` durably, and make its blobs readable."""
+        self._write_file(self.packs.path / name, parts)
+        self.packs.index_packs(name)
 
     def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
@@ -108,16 +119,17 @@ class DiskStore:
         self._write_file(self.totals_directory / name, parts)
 
     def has_blob(self, digest: Digest) -> bool:
-        """Return whether the blob's file exists, without verifying it."""
-        return (self._blob_directory / digest).exists()
+        """Return whether the blob exists, without verifying it."""
+        return (self._blob_directory / digest).exists() or self.packs.has_blob(digest)
 
     def read_blob(self, digest: Digest) -> bytes | None:
         """Return the blob, or None if it is missing or damaged."""
-        content = read_file(self._blob_directory / digest)
-        if content is not None and compute_digest(content) != digest:
+        # The single file comes first, because it is deleted only after its pack is readable.
+        if (content := read_file(self._blob_directory / digest)) is not None:
+            if compute_digest(content) == digest:
+                return content
             logger.warning("%s does not match its digest", self._blob_directory / digest)
-            return None
-        return content
+        return self.packs.read_blob(digest)
 
     def read_headers(self, digest: Digest, max_count: int) -> list[bytes]:
         """Return a version header and its ancestors, newest first, as far as they are intact."""
@@ -131,6 +143,19 @@ class DiskStore:
     def read_segment(self, name: str) -> bytes | None:
         """Return the segment unverified, or None if it is missing."""
         return read_file(self.segment_directory / name)
+
+    def delete_packed_blobs(self, digests: Iterable[Digest] | None = None) -> None:
+        """Delete the single files of `digests`, by default all, that a pack returns intact."""
+        self.packs.clear_cache()
+        try:
+            if digests is None:
+                names = (path.name for path in self._blob_directory.iterdir())
+                digests = filter(re.compile(DIGEST_PATTERN).fullmatch, names)
+            for digest in digests:
+                if self.packs.read_blob(digest) is not None:
+                    (self._blob_directory / digest).unlink(missing_ok=True)
+        except OSError as error:
+            raise StorageError(f"{self._blob_directory}: cannot delete: {error}") from error
 
     def delete_segments(self, last_round: int) -> None:
         """Delete the segments of the rounds up to `last_round`."""

@@ -1,15 +1,18 @@
 """Catching up after a start, background recovery, and the deletion of expired files."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable
+from itertools import filterfalse
 from typing import TypeVar
 
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.packing import list_pack_ranges
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.detection.reconciliation.records import RETAINED_VERSION_COUNT
 from fedspectra.protocol.base import Digest
@@ -23,10 +26,12 @@ Item = TypeVar("Item")
 _RECOVERY_INTERVAL = 0.5
 _CONCURRENCY = 16
 _CHECK_BATCH_SIZE = 256
-_STARTUP_VERIFICATION_BYTES = 1 << 30
+_STARTUP_VERIFICATION_BYTES = 256 << 20
 """Older blobs are checked only for existence at start-up, and verified by the scrub."""
 _MIN_READ_COST_BYTES = 16 << 10
 """Opening a file takes about as long as hashing this many bytes."""
+_MIN_MISSING_SHARE = 0.125
+"""From this share of missing versions, their pack is about as small as their single files."""
 _SCRUB_BYTES = 2 << 20
 _SCRUB_VERSION_COUNT = 4
 _SEGMENT_COPY_DELAY = 10.0
@@ -117,18 +122,43 @@ class Recovery:
                 raise
 
     async def _recover_new_versions(self) -> None:
-        versions = self._chain.versions[self._recovered_version_count :][::-1]
+        versions = self._chain.versions[self._recovered_version_count :]
+        if not versions:
+            return
+        packs = {
+            name: self._chain.versions[indices]
+            for name, indices in list_pack_ranges(self._chain).items()
+            if indices.stop > self._recovered_version_count
+        }
+
+        def select_unpacked(candidates: Iterable[int]) -> list[int]:
+            names = self._store.disk.packs.intact_names
+            packed = (packs[name] for name in packs if name in names)
+            return sorted(set(candidates).difference(*packed), reverse=True)
+
+        incomplete = await self._find_incomplete_versions(select_unpacked(versions))
+        missing_packs = [
+            name
+            for name in reversed(packs)
+            if len(incomplete.intersection(packs[name])) >= _MIN_MISSING_SHARE * len(packs[name])
+        ]
+        await _recover_all(self._recover_pack, missing_packs)
+        await _recover_all(self._recover_version, select_unpacked(incomplete))
+        self._recovered_version_count += len(versions)
+
+    async def _recover_pack(self, name: Digest) -> None:
+        # The peers that answer may have these versions as single files only.
+        with contextlib.suppress(BlobNotFoundError, UnavailableError):
+            await self._store.recover_pack(name)
+
+    async def _find_incomplete_versions(self, versions: list[int]) -> set[int]:
         self._verified_bytes = 0
-        incomplete_versions = []
+        incomplete: set[int] = set()
         # One thread call per batch: per file, the switch to the thread costs more than the check.
         for start in range(0, len(versions), _CHECK_BATCH_SIZE):
             batch = versions[start : start + _CHECK_BATCH_SIZE]
-            incomplete_versions += await asyncio.to_thread(self._find_incomplete_versions, batch)
-        await _recover_all(self._recover_version, incomplete_versions)
-        self._recovered_version_count += len(versions)
-
-    def _find_incomplete_versions(self, versions: Iterable[int]) -> list[int]:
-        return [version for version in versions if not self._has_version(version)]
+            await asyncio.to_thread(incomplete.update, filterfalse(self._has_version, batch))
+        return incomplete
 
     def _has_version(self, version: int) -> bool:
         header_digest = self._chain.find_header_digest(version)
@@ -149,6 +179,8 @@ class Recovery:
         for _ in range(min(_SCRUB_VERSION_COUNT, len(self._chain.versions))):
             if self._verified_bytes < _SCRUB_BYTES:
                 self._scrub_index = (self._scrub_index + 1) % len(self._chain.versions)
+                if self._scrub_index == 0:
+                    self._store.disk.packs.clear_cache()
                 await self._recover_version(self._chain.versions[self._scrub_index])
 
     async def _recover_version(self, version: int) -> None:

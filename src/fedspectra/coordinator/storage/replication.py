@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
+from fedspectra.coordinator.storage.pack_format import is_intact_pack
 from fedspectra.coordinator.storage.peers import BlobNotFoundError as BlobNotFoundError
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.totals import read_totals_file
@@ -19,6 +20,8 @@ from fedspectra.protocol.wire import VersionHeader, decode_message
 _MAX_HEADER_COUNT = 1000
 _TYPICAL_BLOB_BYTES = 2 << 20
 _CONCURRENT_SEGMENT_RECOVERIES = 6
+_CONCURRENT_PACK_RECOVERIES = 4
+_TYPICAL_PACK_BYTES = 64 << 20
 
 
 class ReplicatedStore:
@@ -29,6 +32,7 @@ class ReplicatedStore:
         self.peers = peers
         self._recovery_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._segment_recoveries = asyncio.Semaphore(_CONCURRENT_SEGMENT_RECOVERIES)
+        self._pack_recoveries = asyncio.Semaphore(_CONCURRENT_PACK_RECOVERIES)
 
     async def store_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Make a segment durable on this replica and on just enough peers for a majority.
@@ -88,6 +92,15 @@ class ReplicatedStore:
             write_copy=None,
         )
         return content.split(b"\n")
+
+    async def recover_pack(self, name: Digest) -> None:
+        """Copy the pack `name` from a peer to this replica."""
+        # The concurrent transfers share the link, so each takes as long as all of them together.
+        shared_bytes = _CONCURRENT_PACK_RECOVERIES * _TYPICAL_PACK_BYTES
+        async with self._pack_recoveries:
+            path, is_intact = f"/peer/packs/{name}", partial(is_intact_pack, name)
+            content = await self.peers.fetch_file(path, shared_bytes, is_intact)
+            await asyncio.to_thread(self.disk.write_pack, name, [content])
 
     async def recover_segment(self, batch: Batch) -> None:
         """Ensure that this replica has an intact copy of the segment of `batch`."""

@@ -1,8 +1,7 @@
 """Time from starting a replica's process to its readiness, after each kind of loss.
 
 Three `fedspectra coordinator` processes run on loopback while banks submit random updates back to
-back. Each trial sends SIGKILL, changes the disk, and starts the process again. The history's files
-are about 1 KB each, so the times show the cost per version and not that of copying bytes.
+back. Each trial sends SIGKILL, changes the disk, and starts the process again.
 """
 
 import argparse
@@ -20,30 +19,23 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from benchmarks.replicas import create_replica_command, set_restored_header, write_blobs
+from benchmarks.recovery.history import PARAMETER_COUNT, write_history
+from benchmarks.replicas import create_replica_command
 from fedspectra.client.participant import Participant
-from fedspectra.coordinator.config import read_genesis
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.coordinator.pipeline.publication import (
-    VersionContent,
-    create_publication,
-)
-from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.operator import OperatorClient
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.signature import ScoreReport
-from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.transport import ConnectionPool
-from fedspectra.weighting import create_initial_state
 
 BANK_COUNT = 20
-PARAMETER_COUNT = 256
-TRAINING_SECONDS = 0.02
+TRAINING_SECONDS = 1.0
 TRIAL_TIMEOUT = 3600
 VERSIONS_PER_MONTH = 8640
+VERSIONS_PER_YEAR = 105_120
 
 
 class ReplicaProcesses:
@@ -88,31 +80,6 @@ class ReplicaProcesses:
                 await asyncio.sleep(0.02)
 
 
-def write_history(replicas: ReplicaProcesses, version_count: int) -> None:
-    """Make the replicas start as a restore of `version_count` versions with distinct models."""
-    first_kit, *other_kits = map(replicas.get_kit_directory, range(3))
-    genesis = read_genesis(first_kit)
-    seal = Seal(account_counts={}, accepted_baselines=(), revoked_clients=())
-    detector_state, head = create_initial_state(), None
-    for version in range(version_count):
-        content = VersionContent(
-            version=version,
-            round=version,
-            origin="training",
-            policy=genesis.policy,
-            model=encode_tensors({"weight": np.full(PARAMETER_COUNT, version, np.float32)}),
-            detector_state=detector_state,
-            seal=seal,
-        )
-        publication = create_publication(content, head)
-        write_blobs(first_kit, publication.blobs)
-        head = Head(header=publication.header, header_digest=publication.header_digest)
-    for kit in (first_kit, *other_kits):
-        set_restored_header(kit, publication.header_digest)
-    for kit in other_kits:
-        shutil.copytree(first_kit / "data", kit / "data", copy_function=os.link)
-
-
 async def run_bank(directory: Path, client_id: str, seed: int) -> None:
     generator = np.random.default_rng(seed)
     scores = {"degree_laplacian": 1.0}
@@ -134,7 +101,8 @@ async def measure_trial(replicas: ReplicaProcesses, index: int) -> dict[str, flo
     saved_directory = replicas.directory / "old"
     seconds = {}
     replicas.kill_replicas(index)
-    shutil.copytree(data_directory / "blobs", saved_directory / "blobs", copy_function=os.link)
+    for name in ("blobs", "packs"):
+        shutil.copytree(data_directory / name, saved_directory / name, copy_function=os.link)
     shutil.copytree(data_directory / "etcd" / "current", saved_directory / "etcd" / "current")
     seconds["intact_disk"] = await replicas.start_replicas(index)
     replicas.kill_replicas(index)
@@ -149,13 +117,16 @@ async def measure_trial(replicas: ReplicaProcesses, index: int) -> dict[str, flo
     return seconds
 
 
-async def measure_recovery(directory: Path, version_count: int, trial_count: int) -> dict:
+async def measure_recovery(
+    directory: Path, version_count: int, full_size_count: int, trial_count: int
+) -> dict:
     replicas = ReplicaProcesses(directory)
     policy = Policy(model=ModelSpec(feature_names=("x",)), rounds=RoundPolicy(round_interval=0))
     banks = {f"bank-{index}": 1000 for index in range(BANK_COUNT)}
     parameters = {"weight": np.zeros(PARAMETER_COUNT, np.float32)}
     create_consortium(directory, policy, parameters, replicas.addresses, banks)
-    write_history(replicas, version_count)
+    kits = [replicas.get_kit_directory(index) for index in range(3)]
+    packed_bytes = write_history(kits, version_count, full_size_count)
     with contextlib.closing(replicas):
         await replicas.start_replicas(0, 1, 2)
         async with OperatorClient(directory / "operator") as operator, asyncio.TaskGroup() as group:
@@ -168,7 +139,12 @@ async def measure_recovery(directory: Path, version_count: int, trial_count: int
             final_version = (await operator.get_status()).head.version
             for task in tasks:
                 task.cancel()
-    result = {"versions": [version_count, final_version], "trial_count": trial_count}
+    result = {
+        "versions": [version_count, final_version],
+        "full_size_versions": full_size_count,
+        "packed_gigabytes": round(packed_bytes / 1e9, 2),
+        "trial_count": trial_count,
+    }
     for scenario in trials[0]:
         values = [trial[scenario] for trial in trials]
         result[f"{scenario}_seconds"] = {
@@ -180,13 +156,14 @@ async def measure_recovery(directory: Path, version_count: int, trial_count: int
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--quick", action="store_true", help="100 versions and one trial")
-    parser.add_argument("--versions", type=int, default=VERSIONS_PER_MONTH)
+    parser.add_argument("--quick", action="store_true", help="300 versions, 200 of full size")
+    parser.add_argument("--versions", type=int, default=VERSIONS_PER_YEAR)
+    parser.add_argument("--full-size-versions", type=int, default=VERSIONS_PER_MONTH)
     parser.add_argument("--trials", type=int, default=1)
     options = parser.parse_args()
-    version_count, trial_count = (100, 1) if options.quick else (options.versions, options.trials)
+    counts = (300, 200) if options.quick else (options.versions, options.full_size_versions)
     with tempfile.TemporaryDirectory() as directory:
-        print(json.dumps(uvloop.run(measure_recovery(Path(directory), version_count, trial_count))))
+        print(json.dumps(uvloop.run(measure_recovery(Path(directory), *counts, options.trials))))
 
 
 if __name__ == "__main__":

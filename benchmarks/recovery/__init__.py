@@ -1,0 +1,1 @@
+"""Restart and rejoin times with a long history."""
