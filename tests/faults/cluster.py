@@ -21,7 +21,7 @@ from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.tensors import Tensors, encode_tensors
 from tests.faults.checker import check_history
 from tests.faults.checker.record import Record, Violation
-from tests.faults.history import Genesis, HistoryWriter, Outage
+from tests.faults.history import Genesis, HistoryWriter, Outage, SigningKey
 from tests.faults.load import LoadProcess, Workload
 from tests.faults.network import Address, Network, find_socket_owner
 from tests.faults.observer import Observer, wait_until
@@ -73,6 +73,8 @@ def write_consortium(
     with contextlib.closing(HistoryWriter(directory / "history")) as history:
         model = history.write_content(encode_tensors(settings.parameters))
         history.write_event(Genesis(model, dict(settings.account_counts)))
+        key = (directory / "kits" / "operator" / "signing.pem").read_text().splitlines()[1]
+        history.write_event(SigningKey(key, -1, 0, 0))
 
 
 def write_remote_consortium(

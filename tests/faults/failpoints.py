@@ -31,6 +31,9 @@ COMMIT_STEPS = {
     "commit_version": _COORDINATOR + "storage.metadata:MetadataStore.commit_version",
     "delete_segments": _COORDINATOR + "storage.disk:DiskStore.delete_segments",
 }
+OPERATOR_STEPS = {
+    "publish_configuration": _COORDINATOR + "storage.metadata:MetadataStore.publish_configuration",
+}
 CLIENT_STEPS = {
     "save_update": "fedspectra.client.outbox:Outbox.save",
     "send_update": "fedspectra.client.participant:Participant._send_update",

@@ -90,6 +90,16 @@ class PolicyChange(Event):
     policy: dict
 
 
+class SigningKey(Event):
+    """A key that was published after `latest_version`, between `start` and `end`."""
+
+    verification_key: str
+    """Base64 of its SubjectPublicKeyInfo."""
+    latest_version: int
+    start: float
+    end: float
+
+
 class Restore(Event):
     """An operator restored `source_version` as `version` at `time`, with every replica stopped.
 
@@ -131,6 +141,7 @@ AnyEvent = (
     | EnrollmentChange
     | Rollback
     | PolicyChange
+    | SigningKey
     | Restore
     | Fault
     | Outage

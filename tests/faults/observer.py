@@ -53,7 +53,9 @@ class DirectClient:
             response = await send_recorded_request(
                 self.history, self.name, self.pools[replica], method, path, [body]
             )
-            if response.status < 500 and response.status != 429:
+            # A replica closes the connection of a replaced key; the next one has the kit's new key.
+            is_closed = response.status == 403 and response.headers.get("Connection") == "close"
+            if response.status < 500 and response.status != 429 and not is_closed:
                 return response
         return None
 

@@ -14,7 +14,13 @@ import uvloop
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdUnavailableError
 from fedspectra.coordinator.server import run_replica
-from tests.faults.failpoints import ACCEPT_STEPS, COMMIT_STEPS, Failpoints, replace_function
+from tests.faults.failpoints import (
+    ACCEPT_STEPS,
+    COMMIT_STEPS,
+    OPERATOR_STEPS,
+    Failpoints,
+    replace_function,
+)
 from tests.faults.processes import serve_commands
 from tests.faults.seeded_bugs import SEEDED_BUGS
 
@@ -98,7 +104,7 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
         )
     if seeded_bug:
         replace_function(*SEEDED_BUGS[seeded_bug])
-    failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS)
+    failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS | OPERATOR_STEPS)
     serve_commands(
         {
             "arm_failpoint": failpoints.arm_failpoint,

@@ -9,6 +9,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.pki.signing import create_signing_keys
 from tests.faults import history
 from tests.faults.checker import check_history
 from tests.faults.checker.record import Record
@@ -105,6 +106,22 @@ def train_on_other_bytes(editor):
     editor.events.append(replace(editor.record.events[history.Training][0], parameters="other"))
 
 
+def sign_with_unknown_key(editor):
+    exchange = editor.find_exchanges("/bundle")[0]
+    signed = editor.record.read_json(exchange.reply)["signed_header"]
+    editor.add_reply(exchange, signed_header=signed | {"signature": "A" * 86 + "=="})
+
+
+def sign_with_replaced_key(editor):
+    key = create_signing_keys()[1].decode().splitlines()[1]
+    editor.events.append(history.SigningKey(key, 1, 1, editor.record.final_read.time))
+
+
+def send_data_as_configuration(editor):
+    update = editor.find_exchanges("/updates")[0]
+    editor.events.append(replace(update, path="/v1/configuration"))
+
+
 def issue_second_receipt(editor):
     editor.add_reply(editor.find_exchanges("/updates")[0], round=2)
 
@@ -197,6 +214,9 @@ def seal_with_too_few_contributors(editor):
         (serve_dropped_version, "durable_versions", "version 2, which a restore had dropped"),
         (serve_dropped_version, "durable_versions", "origin is training, expected restore"),
         (train_on_other_bytes, "identical_bytes", "the model of version 0"),
+        (sign_with_unknown_key, "identical_bytes", "with an unknown key"),
+        (sign_with_replaced_key, "identical_bytes", "with a replaced key"),
+        (send_data_as_configuration, "auditable_and_private", "unexpected request"),
         (issue_second_receipt, "exactly_once", "two receipts"),
         (count_refused_update, "exactly_once", "was refused"),
         (count_unsent_update, "exactly_once", "never sent"),

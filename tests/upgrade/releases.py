@@ -7,6 +7,7 @@ import subprocess
 import sys
 
 from tests.faults.cluster import ClusterSettings, observe_cluster
+from tests.faults.load import LoadProcess, Workload
 from tests.faults.processes import REPOSITORY_DIRECTORY
 
 _WRITE_CONSORTIUM = """
@@ -46,6 +47,14 @@ async def restart_process(process, tree=REPOSITORY_DIRECTORY):
     await process.kill()
     process.source_tree = tree
     await process.start()
+
+
+async def start_released_load(cluster, tree):
+    clients = list(cluster.settings.account_counts)
+    for index in range(2):
+        cluster.loads.append(LoadProcess(cluster.directory, clients[index::2], Workload()))
+        await restart_process(cluster.loads[-1], tree)
+    await cluster.wait_for_commits(3)
 
 
 async def read_latest_manifest(cluster):

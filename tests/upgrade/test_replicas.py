@@ -1,7 +1,6 @@
 """Upgrades of the replicas of a consortium that the released commit created and ran."""
 
 from tests.faults import checker
-from tests.faults.load import LoadProcess, Workload
 from tests.faults.observer import wait_until
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.upgrade.releases import (
@@ -9,16 +8,9 @@ from tests.upgrade.releases import (
     restart_process,
     run_command,
     run_released_cluster,
+    start_released_load,
     verify_cluster,
 )
-
-
-async def start_released_load(cluster, tree):
-    clients = list(cluster.settings.account_counts)
-    for index in range(2):
-        cluster.loads.append(LoadProcess(cluster.directory, clients[index::2], Workload()))
-        await restart_process(cluster.loads[-1], tree)
-    await cluster.wait_for_commits(3)
 
 
 async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migration(

@@ -20,6 +20,7 @@ from fedspectra.cli import (
     erasure,
     evaluation,
     incidents,
+    keys,
     operator,
     reconciliation,
     scores,
@@ -64,6 +65,9 @@ _add_operator_command("revoke-observer")(operator.revoke_observer)
 _add_operator_command("enroll")(operator.enroll_bank)
 _add_operator_command("revoke")(operator.revoke_bank)
 _add_operator_command("renew")(operator.renew_certificates)
+_add_operator_command("replace-replica-key")(keys.replace_replica_key)
+_add_operator_command("replace-signing-key")(keys.replace_signing_key)
+_add_operator_command("replace-operator-key")(keys.replace_operator_key)
 _add_operator_command("accept-baseline")(operator.accept_baseline)
 _add_operator_command("set-policy")(consortium.set_policy)
 _add_operator_command("rollback")(operator.roll_back_model)

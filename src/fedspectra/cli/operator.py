@@ -39,12 +39,12 @@ def call_operator(
 
 
 def request_certificate(
-    kit_directory: Annotated[Path, typer.Argument(help="Directory of the bank's start-up kit.")],
+    kit_directory: Annotated[Path, typer.Argument(help="Directory of the new start-up kit.")],
     new_key: Annotated[
         bool, typer.Option("--new-key", help="Replace the kit's key, as after a revocation.")
     ] = False,
 ) -> None:
-    """Create a bank's private key and the certificate request to send to the operator."""
+    """Create a bank's or a replica's private key, and the request to send to the operator."""
     from fedspectra.operator.certificates import write_request
     from fedspectra.pki import layout
 

@@ -26,7 +26,7 @@ def print_disagreements(
     async def fetch_disagreements() -> tuple["Disagreement", ...]:
         transport = Transport(kit_directory)
         try:
-            return await VersionClient(transport, kit_directory).fetch_disagreements(timeout)
+            return await VersionClient(transport).fetch_disagreements(timeout)
         finally:
             await transport.close()
 

@@ -2,12 +2,10 @@
 
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 import msgspec
 
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
-from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.policy import Policy
@@ -59,12 +57,11 @@ class Download:
 class VersionClient:
     """Requests that carry the bank's known version, and refuse anything older or off its chain."""
 
-    def __init__(self, transport: Transport, kit_directory: Path) -> None:
+    def __init__(self, transport: Transport) -> None:
         self.known: KnownVersion | None = None
         self.headers: dict[str, str] = {}
         """Added to every request."""
         self._transport = transport
-        self._verifier = HeaderVerifier(kit_directory)
         self._policies: dict[Digest, Policy] = {}
         self._members: tuple[Digest | None, Members] = None, {}
 
@@ -122,7 +119,8 @@ class VersionClient:
         model = response.body[:model_length]
         notice = decode_reply(response.body[model_length:], VersionNotice)
         signed = notice.signed_header
-        if not self._verifier.is_valid(signed.header.encode(), signed.signature):
+        configuration = self._transport.configuration
+        if not configuration.is_header_signed(signed.header.encode(), signed.signature):
             raise VerificationError("the version header's signature is invalid")
         known = KnownVersion.from_signed_header(signed)
         header = known.header

@@ -41,7 +41,7 @@ class Participant:
     ) -> None:
         """With `averages_versions`, each version that it returns has `averaged_parameters`."""
         self._transport = Transport(kit_directory, state_directory=state_directory)
-        self._versions = VersionClient(self._transport, kit_directory)
+        self._versions = VersionClient(self._transport)
         self._averager = VersionAverager(self._versions) if averages_versions else None
         self._outbox = Outbox(state_directory)
         self.client_id: ClientId = self._transport.kit.name

@@ -87,7 +87,7 @@ class ReplicaConfig:
 
     def create_peer_pools(self) -> PeerPools:
         """Return a connection pool for each other replica, by name. Peers use no proxy."""
-        context = create_client_context(self.kit_directory)
+        context = create_client_context(self.kit_directory, self.configuration.get_revoked_digests)
         return PeerPools(
             lambda: self.peers, lambda peer: ConnectionPool(*self.get_endpoint(peer), context)
         )
@@ -104,12 +104,13 @@ def load_replica_config(
     kit = read_kit(kit_directory, "replica")
     is_local = all(is_loopback(replica.host) for replica in kit.replicas)
     data_directory = (data_directory or kit_directory / "data").absolute()
+    configuration = ConfigurationStore(kit_directory.absolute(), data_directory)
     return ReplicaConfig(
         kit_directory=kit_directory.absolute(),
         data_directory=data_directory,
         etcd_binary=find_etcd_binary(etcd_binary, allow_install=False, is_local=is_local),
         address=next(replica for replica in kit.replicas if replica.name == kit.name),
-        configuration=ConfigurationStore(kit_directory.absolute(), data_directory),
+        configuration=configuration,
     )
 
 

@@ -10,7 +10,6 @@ from urllib.parse import quote
 import msgspec
 
 from fedspectra.pki.authority import Authority
-from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.configuration import Configuration, SignedConfiguration
 from fedspectra.protocol.errors import InputError, VerificationError
@@ -51,7 +50,6 @@ class OperatorClient:
         self._transport = Transport(kit_directory, replica_url)
         self.configuration = self._transport.configuration
         self._timeout = timeout
-        self._verifier = HeaderVerifier(kit_directory)
 
     async def __aenter__(self) -> Self:
         return self
@@ -75,7 +73,7 @@ class OperatorClient:
         path = f"/v1/versions/{'latest' if version is None else version}/header"
         response = await self._transport.request("GET", path, timeout=self._timeout)
         signature = base64.b64decode(response.headers.get(SIGNATURE_HEADER.lower(), ""))
-        if not self._verifier.is_valid(response.body, signature):
+        if not self.configuration.is_header_signed(response.body, signature):
             raise VerificationError(
                 f"version {decode_reply(response.body, VersionHeader).version}: the header's "
                 f"signature does not match the verification key in {self.kit_directory}"

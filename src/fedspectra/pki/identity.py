@@ -52,9 +52,10 @@ def get_peer_identity(transport: asyncio.BaseTransport | None) -> Identity:
     """Return the identity that the peer of a TLS connection proved in the handshake."""
     if transport is None or transport.is_closing():
         raise ConnectionResetError("the TLS connection is closed")
-    return _decode_identity(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+    return decode_identity(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
 
 @functools.lru_cache(maxsize=4096)
-def _decode_identity(der_certificate: bytes) -> Identity:
+def decode_identity(der_certificate: bytes) -> Identity:
+    """Return the identity in a certificate that a TLS handshake has verified."""
     return get_identity(x509.load_der_x509_certificate(der_certificate))

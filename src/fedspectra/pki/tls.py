@@ -2,12 +2,14 @@
 
 import logging
 import ssl
+from collections.abc import Callable, Container
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 from fedspectra.pki import layout
 from fedspectra.pki.authority import read_certificate
+from fedspectra.pki.identity import Identity, decode_identity
 from fedspectra.pki.keys import CertificateError, read_private_key
 
 logger = logging.getLogger(__name__)
@@ -24,10 +26,37 @@ class _LoggedHandshake(ssl.SSLObject):
             raise
 
 
+class _RevocableConnection(ssl.SSLObject):
+    """A client's connection, which transfers nothing once the server's key is revoked."""
+
+    context: "_KitContext"
+    _server: Identity | None = None
+
+    def do_handshake(self) -> None:
+        super().do_handshake()
+        self._server = decode_identity(self.getpeercert(binary_form=True))
+        self._check_server_key()
+
+    def read(self, *arguments: Any, **options: Any) -> bytes:
+        self._check_server_key()
+        return super().read(*arguments, **options)
+
+    def write(self, data: Any) -> int:
+        self._check_server_key()
+        return super().write(data)
+
+    def _check_server_key(self) -> None:
+        if self._server and self._server.key_digest in self.context.get_revoked_digests():
+            raise ssl.SSLCertVerificationError(
+                ssl.SSL_ERROR_SSL, f"the key of replica {self._server.name!r} is revoked"
+            )
+
+
 class _KitContext(ssl.SSLContext):
     """A context that checks the kit's certificate file before each new connection."""
 
     kit_directory: Path
+    get_revoked_digests: Callable[[], Container[str]]
     loaded_certificate: bytes | None = None
 
     def load_changed_certificate(self) -> None:
@@ -57,12 +86,20 @@ def create_server_context(kit_directory: Path) -> ssl.SSLContext:
     return context
 
 
-def create_client_context(kit_directory: Path) -> ssl.SSLContext:
-    """Return a context that accepts only the consortium's replicas, by host name."""
-    return _create_context(kit_directory, ssl.PROTOCOL_TLS_CLIENT)
+def create_client_context(
+    kit_directory: Path, get_revoked_digests: Callable[[], Container[str]] = frozenset
+) -> ssl.SSLContext:
+    """Return a context that accepts only the consortium's replicas, by host name.
+
+    A connection fails as soon as `get_revoked_digests` returns the digest of its replica's key.
+    """
+    context = _create_context(kit_directory, ssl.PROTOCOL_TLS_CLIENT)
+    context.sslobject_class = _RevocableConnection
+    context.get_revoked_digests = get_revoked_digests
+    return context
 
 
-def _create_context(kit_directory: Path, protocol: int) -> ssl.SSLContext:
+def _create_context(kit_directory: Path, protocol: int) -> _KitContext:
     context = _KitContext(protocol)
     context.kit_directory = kit_directory
     context.minimum_version = ssl.TLSVersion.TLSv1_3

@@ -27,6 +27,7 @@ AuditAction = Literal[
     "add-replica",
     "remove-replica",
     "move-replica",
+    "replace-key",
 ]
 OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 """Chosen by the caller, so that a repeated request is recorded once."""

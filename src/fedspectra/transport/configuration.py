@@ -7,7 +7,10 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.pki.authority import is_signed_by_authority
+from fedspectra.pki import layout
+from fedspectra.pki.authority import is_signed_by_authority, read_certificate
+from fedspectra.pki.identity import get_identity
+from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.configuration import (
     CONFIGURATION_FILE,
@@ -15,8 +18,8 @@ from fedspectra.protocol.configuration import (
     Configuration,
     SignedConfiguration,
 )
-from fedspectra.protocol.errors import ProtocolError
-from fedspectra.protocol.kit import read_kit
+from fedspectra.protocol.errors import ConfigurationError, ProtocolError
+from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import decode_reply
 from fedspectra.system.files import write_atomically
@@ -34,12 +37,21 @@ class ConfigurationStore:
     """
 
     def __init__(self, kit_directory: Path, state_directory: Path | None = None) -> None:
-        self._kit_replicas = read_kit(kit_directory).replicas
+        self._kit_replicas = _read_consistent_kit(kit_directory).replicas
         self.current = Configuration(replicas=self._kit_replicas)
         self.signed = SignedConfiguration(configuration=msgspec.json.encode(self.current).decode())
         self._kit_directory = kit_directory
         self._path = (state_directory or kit_directory) / CONFIGURATION_FILE
         self.read_files()
+
+    def get_revoked_digests(self) -> frozenset[str]:
+        """Return the digests of the TLS keys that the current configuration refuses."""
+        return self.current.keys.revoked_key_digests
+
+    def is_header_signed(self, content: bytes, signature: bytes) -> bool:
+        """Return whether the current signing key made `signature` of the header `content`."""
+        key = self.current.keys.verification_key
+        return HeaderVerifier(self._kit_directory, key).is_valid(content, signature)
 
     def verify_signature(self, signed: SignedConfiguration) -> Configuration:
         """Return the content of `signed`; raise ProtocolError unless the authority signed it."""
@@ -91,6 +103,20 @@ class ConfigurationStore:
             }
             await asyncio.gather(*(fetch_from_endpoint(*each) for each in endpoints))
 
+    async def exchange_records(self, pool: ConnectionPool, sequence: int) -> None:
+        """Give the later configuration to this process or to the replica behind `pool`.
+
+        `sequence` is the replica's, which is the lower one after the restore of an old backup.
+        """
+        if sequence > self.current.sequence:
+            await self.fetch_record(pool)
+            return
+        with contextlib.suppress(OSError):
+            body = [msgspec.json.encode(self.signed)]
+            await pool.send_request(
+                "PUT", CONFIGURATION_PATH, body, inactivity_timeout=INACTIVITY_TIMEOUT
+            )
+
     async def fetch_record(self, pool: ConnectionPool) -> None:
         """Adopt the configuration of the replica behind `pool`, if it answers with a later one."""
         try:
@@ -101,3 +127,18 @@ class ConfigurationStore:
                 self.adopt_record(decode_reply(response.body, SignedConfiguration))
         except (OSError, ProtocolError) as error:
             logger.debug("no configuration from %s: %s", pool.url, error)
+
+
+def _read_consistent_kit(kit_directory: Path) -> Kit:
+    """Return the kit, or raise `ConfigurationError` if an edit contradicts its certificate."""
+    kit = read_kit(kit_directory)
+    identity = get_identity(read_certificate(kit_directory / layout.CERTIFICATE))
+    names = [replica.name for replica in kit.replicas]
+    is_listed = kit.name in names if kit.role == "replica" else bool(names)
+    if (kit.role, kit.name) != (identity.role, identity.name) or not is_listed:
+        raise ConfigurationError(
+            f"{kit_directory / KIT_FILE} names {kit.role} {kit.name!r} and the replicas {names}, "
+            f"but the kit's certificate is for {identity.role} {identity.name!r}. Restore the "
+            "file: only the operator's commands change the replicas."
+        )
+    return kit

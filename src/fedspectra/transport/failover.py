@@ -78,7 +78,7 @@ class Transport:
         self.kit = read_kit(kit_directory)
         self.configuration = ConfigurationStore(kit_directory, state_directory)
         self._replica_url = replica_url
-        self._context = create_client_context(kit_directory)
+        self._context = create_client_context(kit_directory, self.configuration.get_revoked_digests)
         self._pools: list[ConnectionPool] = []
         self._pools_by_url: dict[str, ConnectionPool] = {}
         self._select_pools()
@@ -125,6 +125,8 @@ class Transport:
         async def attempt_request(pool: ConnectionPool, inactivity_timeout: float) -> Response:
             send_request = partial(pool.send_request, inactivity_timeout=inactivity_timeout)
             all_headers = {**(headers or {}), TIMEOUT_HEADER: f"{inactivity_timeout:g}"}
+            if sequence := self.configuration.current.sequence:
+                all_headers[CONFIGURATION_HEADER] = str(sequence)
             if upload:
                 if upload.needs_admission or failures:
                     response = await send_request("GET", upload.admission_path, [], all_headers)
@@ -200,15 +202,19 @@ class Transport:
                 self._advised_timeout = read_inactivity_timeout(response.headers)
                 inactivity_timeout = max(inactivity_timeout, self._advised_timeout)
                 sequence = int(response.headers.get(CONFIGURATION_HEADER, 0))
-                if sequence > self.configuration.current.sequence:
-                    await self.configuration.fetch_record(pool)
+                if sequence != self.configuration.current.sequence:
+                    await self.configuration.exchange_records(pool, sequence)
                     self._apply_configuration()
                 if response.status == 429:
                     await asyncio.sleep(random.uniform(0.5, 1))
                     continue
-                if response.status < 500:
+                if response.status >= 500:
+                    cause = _describe_failure(response)
+                elif sequence != (own_sequence := self.configuration.current.sequence):
+                    # The reply may have the signature of another key than the one to check.
+                    cause = f"the replica has configuration {sequence}, not {own_sequence}"
+                else:
                     return response
-                cause = _describe_failure(response)
             failures[f"{pool.host}:{pool.port}"] = cause
             logger.debug("%s failed at %s: %s", description, pool.url, cause)
             self._select_next_replica(pool_index)

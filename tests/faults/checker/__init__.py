@@ -10,6 +10,7 @@ from pathlib import Path
 from tests.faults.checker.audit import check_evidence, check_norms, check_policies, check_weights
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.record import Record, Violation
+from tests.faults.checker.signatures import check_signatures
 from tests.faults.checker.traffic import check_traffic
 from tests.faults.checker.updates import check_models, check_receipts, check_uniqueness
 from tests.faults.checker.versions import (
@@ -22,7 +23,7 @@ from tests.faults.checker.versions import (
 
 PROMISES = {
     "durable_versions": (check_durability, check_order, check_outages, check_restores),
-    "identical_bytes": (check_identical_bytes,),
+    "identical_bytes": (check_identical_bytes, check_signatures),
     "exactly_once": (check_uniqueness, check_receipts, check_models, check_evidence),
     "quorum": (check_quorum,),
     "auditable_and_private": (check_weights, check_norms, check_policies, check_traffic),

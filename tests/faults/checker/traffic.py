@@ -14,7 +14,7 @@ MAX_INTERVAL_COUNT = 24
 MAX_SCORE_COUNT = 128
 PERIOD_COUNTS = {"slots": 7, "half_hours": 48, "days": 14}
 REQUEST_WITHOUT_DATA = re.compile(
-    r"/(readyz|healthz|v1/(status|members|disagreements|download-confirmation)"
+    r"/(readyz|healthz|v1/(status|members|disagreements|download-confirmation|configuration)"
     r"|v1/versions/(\d+|latest|next)/[a-z]+(\?round=\d+)?"
     r"|v1/updates/\d+/[0-9a-f]{64}\?bytes=\d+)"
 )
@@ -87,9 +87,12 @@ def check_traffic(record: Record) -> Iterator[str]:
     """An accepted update has the documented schema and sizes. Other requests are empty."""
     shapes = {name: each.shape for name, each in record.read_tensors(record.genesis.model).items()}
     accepted = set()
+    configurations = {each.reply for each in record.exchanges if each.path == "/v1/configuration"}
     for exchange in record.exchanges:
         if exchange.path == "/v1/updates":
             accepted.update([exchange.request] * (exchange.status == 200))
+        elif exchange.path == "/v1/configuration" and exchange.request in configurations:
+            continue  # The client passes on the bytes that a replica has served.
         elif exchange.request or not REQUEST_WITHOUT_DATA.fullmatch(exchange.path):
             yield f"{exchange.client} sent an unexpected request to {exchange.path}"
     for digest in accepted:

@@ -5,6 +5,7 @@ recovers together with the faulty replica fails.
 """
 
 import functools
+import itertools
 import time
 from collections.abc import Awaitable, Callable
 from random import Random
@@ -12,7 +13,15 @@ from random import Random
 from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.failpoints import ACCEPT_STEPS, CLIENT_STEPS, COMMIT_STEPS
-from tests.faults.injection import combinations, crash_loops, crashes, disks, messages, restores
+from tests.faults.injection import (
+    combinations,
+    crash_loops,
+    crashes,
+    disks,
+    keys,
+    messages,
+    restores,
+)
 
 Fault = Callable[[Cluster, Random], Awaitable[None]]
 
@@ -110,6 +119,12 @@ FAULT_GROUPS = {
         restores.restore_survivor,
         restores.start_restored_replica_last,
     ),
+    "replica_key": _name_faults(*((fault, "replica") for fault in keys.KEY_FAULTS)),
+    "other_key": _name_faults(
+        (keys.crash_in_replacement, "signing"),
+        (keys.crash_in_replacement, "operator"),
+        (keys.restore_before_replacement, "signing"),
+    ),
     "client": _name_faults(
         (crashes.crash_clients_at, "save_update", "before", "intact"),
         *((crashes.crash_clients_at, step, "after", "intact") for step in CLIENT_STEPS),
@@ -117,3 +132,4 @@ FAULT_GROUPS = {
     ),
 }
 FAULTS = {name: fault for group in FAULT_GROUPS.values() for name, fault in group.items()}
+FAULTS |= _name_faults(*itertools.product(keys.KEY_FAULTS, keys.KEY_KINDS))

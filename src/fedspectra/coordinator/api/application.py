@@ -34,6 +34,7 @@ from fedspectra.protocol.wire import (
     INSTANCE_HEADER,
     TIMEOUT_HEADER,
     RejectedError,
+    decode_message,
 )
 
 _ROUTES: list[Route] = [
@@ -78,10 +79,12 @@ class Application:
 
     async def handle_request(self, request: Request) -> Response:
         try:
+            self._check_key(request)
             if request.identity.role == "bank":
                 response = await self._handle_limited(request)
             else:
                 response = await self._call_handler(request)
+            self._check_key(request)  # A long poll may outlast the key.
         except RejectedError as error:
             response = create_error_response(error)
         except (InputError, ProtocolError) as error:
@@ -90,10 +93,21 @@ class Application:
             response = create_error_response(RejectedError("unavailable", str(error)))
         if request.identity.role == "bank":
             response.headers[TIMEOUT_HEADER] = f"{self._replica.load.get_inactivity_timeout():.3g}"
+        if request.identity.key_digest in self._replica.keys.revoked_key_digests:
+            response.headers["Connection"] = "close"  # A new connection loads the kit's new key.
         if sequence := self._replica.config.configuration.current.sequence:
             response.headers[CONFIGURATION_HEADER] = str(sequence)
         self._context.response_counts[response.status] += 1
         return response
+
+    def _check_key(self, request: Request) -> None:
+        """Refuse a revoked key, except for the request from which it learns that it is revoked."""
+        identity, revoked_digests = request.identity, self._replica.keys.revoked_key_digests
+        if identity.key_digest in revoked_digests and request.path != CONFIGURATION_PATH:
+            raise RejectedError(
+                "forbidden",
+                f"key {identity.key_digest} of {identity.name!r} is revoked. Use the current kit.",
+            )
 
     async def _handle_limited(self, request: Request) -> Response:
         limiter = self._limiters[request.identity.key_digest]
@@ -126,6 +140,9 @@ class Application:
                 self._steering.check_bank(request.identity.name)
 
         check_availability()
+        known_sequence = decode_message(request.headers.get(CONFIGURATION_HEADER, "0"), int)
+        if known_sequence > replica.config.configuration.current.sequence:
+            raise UnavailableError(f"{replica.config.name} lacks configuration {known_sequence}")
         if is_bank and (instance_id := request.headers.get(INSTANCE_HEADER)):
             replica.duplicates.observe_request(request.identity.name, instance_id)
         if needs_state and request.identity.role == "observer":

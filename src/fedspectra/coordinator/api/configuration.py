@@ -6,7 +6,7 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.api.context import ALL_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.api.operator import create_audit_record
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
-from fedspectra.protocol.configuration import CONFIGURATION_PATH
+from fedspectra.protocol.configuration import CONFIGURATION_PATH, SignedConfiguration
 from fedspectra.protocol.operator import ConfigurationChange
 from fedspectra.protocol.wire import RejectedError, decode_message
 
@@ -18,6 +18,14 @@ ROUTES = RouteTable()
 @ROUTES.add_route("GET", CONFIGURATION_PATH, *ALL_ROLES)
 async def get_known_configuration(context: ApiContext, request: Request) -> Response:
     return create_json_response(context.replica.config.configuration.signed)
+
+
+@ROUTES.add_route("PUT", CONFIGURATION_PATH, *ALL_ROLES)
+async def put_known_configuration(context: ApiContext, request: Request) -> Response:
+    """Adopt a configuration that a client has from another replica, or from before a restore."""
+    signed = decode_message(await request.read_body(), SignedConfiguration)
+    context.replica.config.configuration.adopt_record(signed)
+    return Response(status=204)
 
 
 @ROUTES.add_route("GET", "/v1/latest-configuration", *ALL_ROLES)

@@ -32,6 +32,11 @@ RESTART_BACKOFF = 1.0
 MAX_STATUS_FAILURES = 5
 
 
+class _PeerKeysChangedError(Exception):
+    """Ends a verified etcd, which then starts again at once. To its peers that is a pause: the
+    member stays active, and its disk cannot have been replaced, so it needs no admission."""
+
+
 class EtcdMember:
     """Runs one etcd member. Serve `handle_peer_request` from the start: the peers wait for it."""
 
@@ -80,8 +85,10 @@ class EtcdMember:
             while True:
                 flags = await self._wait_for_admission()
                 try:
-                    with unwrap_exception_group():
-                        await self._run_process(flags, verifier)
+                    while True:
+                        with contextlib.suppress(_PeerKeysChangedError), unwrap_exception_group():
+                            await self._run_process(flags, verifier)
+                        flags = []
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
@@ -138,6 +145,8 @@ class EtcdMember:
                 self._unverified_gateway.enable(session)
                 tasks.create_task(self._track_leader())
                 tasks.create_task(self._exit_on_request())
+                replica_keys = self._config.configuration.current.keys.replica_keys
+                tasks.create_task(self._exit_on_key_change(replica_keys))
                 await verifier.wait_until_verified()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
@@ -172,6 +181,14 @@ class EtcdMember:
     async def _exit_on_request(self) -> None:
         await self._stop_requested.wait()
         raise EtcdUnavailableError("etcd has no leader, and its vote blocks another member's start")
+
+    async def _exit_on_key_change(self, replica_keys: dict[str, bytes]) -> None:
+        """etcd reads the accepted keys only at its start, and never closes a peer's connection."""
+        while self._config.configuration.current.keys.replica_keys == replica_keys:
+            await asyncio.sleep(POLL_INTERVAL)
+        if self.is_ready:
+            raise _PeerKeysChangedError
+        raise EtcdUnavailableError("the replicas' keys have changed")
 
     async def _track_leader(self) -> None:
         """Poll etcd's status, and abort the requests in flight when their leader is lost."""

@@ -13,6 +13,7 @@ import aiohttp
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.failures import EtcdExitedError
 from fedspectra.coordinator.etcd.gateway import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS
+from fedspectra.coordinator.etcd.peer_certificates import prepare_peer_certificates
 from fedspectra.coordinator.etcd.storage import SOCKET_NAME, MemberStorage
 from fedspectra.pki import layout
 from fedspectra.protocol.kit import format_url
@@ -111,6 +112,10 @@ def _start_process(
 
 
 def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
+    replica_keys = config.configuration.current.keys.replica_keys
+    certificate_path, anchors_path = prepare_peer_certificates(
+        config.kit_directory, config.address, replica_keys, storage.directory
+    )
     settings = {
         "name": config.name,
         "data-dir": storage.data_directory,
@@ -118,9 +123,9 @@ def _create_flags(config: ReplicaConfig, storage: MemberStorage) -> list[str]:
         "advertise-client-urls": f"unix://{SOCKET_NAME}",
         "listen-peer-urls": format_url(*config.find_etcd_listen_address()),
         "initial-advertise-peer-urls": config.address.peer_url,
-        "peer-cert-file": config.kit_directory / layout.CERTIFICATE,
+        "peer-cert-file": certificate_path,
         "peer-key-file": config.kit_directory / layout.PRIVATE_KEY,
-        "peer-trusted-ca-file": config.kit_directory / layout.AUTHORITY_CERTIFICATE,
+        "peer-trusted-ca-file": anchors_path,
         "peer-client-cert-auth": "true",
         # Banks have certificates of the same authority; the common name is the role.
         "peer-cert-allowed-cn": "replica",

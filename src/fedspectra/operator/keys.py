@@ -1,0 +1,178 @@
+"""Replacing a replica's key, the operator's key or the signing key.
+
+Each replacement publishes one configuration, which the authority's key signs. So a replaced key
+cannot authorize its successor, and an interrupted replacement has happened wholly or not at all.
+"""
+
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.serialization import load_pem_public_key
+from msgspec.structs import replace
+
+from fedspectra.operator.certificates import read_request, write_public_file
+from fedspectra.operator.client import OperatorClient
+from fedspectra.operator.replica_kits import (
+    find_replica_keys,
+    revoke_replica_keys,
+    write_replica_kit,
+)
+from fedspectra.pki import layout
+from fedspectra.pki.authority import Authority, encode_certificate, read_certificate
+from fedspectra.pki.identity import get_identity
+from fedspectra.pki.keys import (
+    compute_key_digest,
+    create_private_key,
+    encode_private_key,
+    encode_public_key,
+)
+from fedspectra.pki.signing import HeaderSigner
+from fedspectra.protocol.base import Digest
+from fedspectra.protocol.configuration import CONFIGURATION_FILE, Configuration
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.keys import KeySet
+from fedspectra.protocol.kit import Kit, read_kit
+from fedspectra.system.files import sync_directory, write_atomically
+
+
+async def replace_signing_key(operator: OperatorClient, *, force: bool = False) -> None:
+    """Give the replicas a new signing key, and make every party refuse the previous one.
+
+    Unless `force` is true, raise `InputError` if a bank may be unable to learn the key.
+    """
+    configuration = await _get_stable_configuration(operator)
+    if not force:
+        await _check_bank_releases(operator, "")
+    replica_keys = await find_replica_keys(operator, configuration.keys, configuration.names)
+    keys, detail = _add_signing_key(configuration.keys, replica_keys.values())
+    await _publish_keys(operator, configuration, keys, "signing key", detail)
+
+
+async def replace_replica_key(
+    operator: OperatorClient,
+    name: str,
+    request_path: Path,
+    output_directory: Path,
+    *,
+    keep_signing_key: bool = False,
+    force: bool = False,
+) -> Digest:
+    """Revoke the keys of replica `name`, and write its kit for the requested key.
+
+    Return that key's digest. The previous key can read the signing key, so that is replaced too,
+    unless `keep_signing_key` is true. `force` is as in `replace_signing_key`.
+    """
+    configuration = await _get_stable_configuration(operator)
+    names = configuration.names
+    if name not in names:
+        raise InputError(f"{name!r} is not a replica. Use one of {', '.join(names)}.")
+    public_key = read_request(request_path)
+    key_digest = compute_key_digest(public_key)
+    subject, detail = f"replica {name}", f"key {key_digest}"
+    keys = await revoke_replica_keys(
+        operator, configuration.keys, name, set(names) - {name}, encode_public_key(public_key)
+    )
+    is_published = configuration.keys.revoked_key_digests == keys.revoked_key_digests
+    if is_published and not any(
+        each.subject == subject and each.detail.startswith(detail)
+        for each in await operator.get_audit_log()
+    ):
+        await find_replica_keys(operator, configuration.keys, [name])
+        raise InputError(
+            f"{request_path} has the current key of {name!r}. Run `fedspectra "
+            "request-certificate` with a new directory on that replica."
+        )
+    if not (is_published or force):
+        await _check_remaining_majority(operator, name)
+        if not keep_signing_key:
+            await _check_bank_releases(operator, "pass --keep-signing-key and replace it later, ")
+    kit = Kit(role="replica", name=name, replicas=configuration.replicas)
+    keys = await write_replica_kit(operator, keys, kit, request_path, output_directory)
+    if not is_published:
+        if not keep_signing_key:
+            keys, signing_detail = _add_signing_key(keys, keys.replica_keys.values())
+            detail += f", {signing_detail}"
+        await _publish_keys(operator, configuration, keys, subject, detail)
+    content = msgspec.json.encode(operator.configuration.signed)
+    write_public_file(output_directory / CONFIGURATION_FILE, content)
+    return key_digest
+
+
+async def replace_operator_key(kit_directory: Path, timeout: float | None) -> Digest:
+    """Put a new TLS key into the operator's kit and revoke its earlier ones; return the digest.
+
+    The kit lists the keys to revoke until that is done, so the next call completes a failed one.
+    """
+    kit, authority = read_kit(kit_directory, "operator"), Authority.load(kit_directory)
+    replaced_directory = kit_directory / layout.REPLACED_KEYS
+    replaced_directory.mkdir(exist_ok=True)
+    sync_directory(kit_directory)
+    previous = get_identity(read_certificate(kit_directory / layout.CERTIFICATE))
+    write_atomically(replaced_directory / previous.key_digest, b"")
+    key = create_private_key()
+    certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
+    write_public_file(kit_directory / layout.CERTIFICATE, encode_certificate(certificate))
+    write_atomically(kit_directory / layout.PRIVATE_KEY, encode_private_key(key))
+    key_digest = compute_key_digest(key.public_key())
+    async with OperatorClient(kit_directory, timeout) as operator:
+        configuration = await operator.get_configuration()
+        replaced_digests = {path.name for path in replaced_directory.glob("[!.]*")}
+        if latest_digest := configuration.keys.operator_key_digest:
+            replaced_digests.add(latest_digest)
+        keys = replace(
+            configuration.keys,
+            revoked_key_digests=configuration.keys.revoked_key_digests | replaced_digests,
+            operator_key_digest=key_digest,
+        )
+        await _publish_keys(operator, configuration, keys, "operator", f"key {key_digest}")
+    shutil.rmtree(replaced_directory)
+    return key_digest
+
+
+async def _get_stable_configuration(operator: OperatorClient) -> Configuration:
+    configuration = await operator.get_configuration()
+    if change := configuration.change:
+        raise InputError(f"`{change.action} {change.name}` is not complete. Repeat that first.")
+    return configuration
+
+
+async def _publish_keys(
+    operator: OperatorClient, configuration: Configuration, keys: KeySet, subject: str, detail: str
+) -> None:
+    changed = replace(configuration, keys=keys)
+    await operator.publish_configuration(changed, "replace-key", subject, detail)
+
+
+async def _check_remaining_majority(operator: OperatorClient, name: str) -> None:
+    others = [each for each in (await operator.get_status()).replicas if each.name != name]
+    unready_names = [each.name for each in others if not (each.is_healthy or each.slow_cause)]
+    if others and 2 * len(unready_names) >= len(others):
+        raise InputError(
+            f"{name!r} stops when its key is revoked, and commits would stop with it, because "
+            f"these replicas are not ready: {', '.join(unready_names)}. Nothing was changed. "
+            "Start them, or pass --force."
+        )
+
+
+async def _check_bank_releases(operator: OperatorClient, alternative: str) -> None:
+    if banks := (await operator.get_key_inventory()).outdated_banks:
+        raise InputError(
+            "release 0.1 cannot learn a new signing key, and these banks run it or have not "
+            f"connected yet: {', '.join(banks)}. Nothing was changed. Upgrade them, "
+            f"{alternative}or pass --force, which stops them until they are upgraded."
+        )
+
+
+def _add_signing_key(keys: KeySet, replica_keys: Iterable[bytes]) -> tuple[KeySet, str]:
+    """Return `keys` with a new signing key for the PEM `replica_keys`, and its audit detail."""
+    signer = HeaderSigner()
+    encrypted_keys = {
+        compute_key_digest(key): signer.encrypt_key(key)
+        for key in map(load_pem_public_key, replica_keys)
+    }
+    keys = replace(
+        keys, verification_key=signer.verification_key, encrypted_signing_keys=encrypted_keys
+    )
+    return keys, f"verification key {signer.verification_key.decode().splitlines()[1]}"
