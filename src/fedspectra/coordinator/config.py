@@ -89,7 +89,8 @@ class ReplicaConfig:
         """Return a connection pool for each other replica, by name. Peers use no proxy."""
         context = create_client_context(self.kit_directory, self.configuration.get_revoked_digests)
         return PeerPools(
-            lambda: self.peers, lambda peer: ConnectionPool(*self.get_endpoint(peer), context)
+            lambda: self.peers,
+            lambda peer: ConnectionPool(*self.get_endpoint(peer), context, max_kept_count=10),
         )
 
 

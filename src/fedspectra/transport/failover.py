@@ -152,6 +152,8 @@ class Transport:
                 f"no replica answered {method} {path} within {timeout:g} s"
                 + "".join(f"; {replica}: {cause}" for replica, cause in failures.items())
             ) from None
+        for pool in self._pools[1 : self._pool_index] + self._pools[self._pool_index + 1 :]:
+            await pool.close_if_idle()  # The first replica's connection carries the probes.
         if response.status >= 400:
             reply = decode_reply(response.body, ErrorReply)
             raise RejectedError(reply.code, reply.message, reply.round)

@@ -29,10 +29,19 @@ class Response:
 
 
 class ConnectionPool:
-    """Sends requests to `host` and `port`, directly or through the CONNECT proxy `proxy`."""
+    """Sends requests to `host` and `port`, directly or through the CONNECT proxy `proxy`.
+
+    At most `max_kept_count` connections outlast their request. aiohttp uses its idle connections
+    in turn, so those of a past burst would never reach the keep-alive timeout.
+    """
 
     def __init__(
-        self, host: str, port: int, context: ssl.SSLContext, proxy: URL | None = None
+        self,
+        host: str,
+        port: int,
+        context: ssl.SSLContext,
+        proxy: URL | None = None,
+        max_kept_count: int = 1,
     ) -> None:
         self.host = host
         self.port = port
@@ -41,6 +50,8 @@ class ConnectionPool:
         self._proxy = proxy
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
+        self._spare_kept_count = max_kept_count
+        self._request_count = 0
 
     async def __aenter__(self) -> Self:
         return self
@@ -62,6 +73,11 @@ class ConnectionPool:
         Raise `TimeoutError` after `inactivity_timeout` seconds without a received byte, and
         another `OSError` if the connection fails.
         """
+        all_headers = {**(headers or {}), "Content-Length": str(sum(map(len, body)))}
+        if not (is_kept := self._spare_kept_count > 0):
+            all_headers["Connection"] = "close"
+        self._spare_kept_count -= is_kept
+        self._request_count += 1
         try:
             async with asyncio.timeout(None) as deadline:
                 with InactivityTimer(deadline, inactivity_timeout):
@@ -69,7 +85,7 @@ class ConnectionPool:
                         method,
                         URL(self.url + path, encoded=True),
                         data=create_payload(body) or None,
-                        headers={**(headers or {}), "Content-Length": str(sum(map(len, body)))},
+                        headers=all_headers,
                         proxy=self._proxy,
                         allow_redirects=False,
                     ) as response:
@@ -78,12 +94,21 @@ class ConnectionPool:
             raise TimeoutError(f"nothing received for {inactivity_timeout:g} s") from None
         except aiohttp.ClientError as error:
             raise ConnectionError(_describe_error(error)) from None
+        finally:
+            self._spare_kept_count += is_kept
+            self._request_count -= 1
 
     async def close(self) -> None:
         """Close every connection. Requests in progress and later ones raise `OSError`."""
         self._is_closed = True
         if self._session:
             await self._session.close()
+
+    async def close_if_idle(self) -> None:
+        """Close the connections unless a request is in progress. A later request opens new ones."""
+        if (session := self._session) and not self._request_count:
+            self._session = None
+            await session.close()
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._is_closed:
