@@ -32,7 +32,7 @@ class TracingReplica(Replica):
             "S" * bool(state.head.seal) + "L" * self.member.is_leader + "X" * (not self.is_ready),
             *(
                 f"{name}{each.active_bytes >> 10}/{int(each.limit) >> 10}+{len(each.waiters)}"
-                for name, each in (("up", load.uploads), ("dn", load.downloads))
+                for name, each in (("u", load.uploads), ("d", load.downloads), ("c", load.copies))
             ),
             f"lag{1000 * load.get_loop_lag():.0f}",
             *(

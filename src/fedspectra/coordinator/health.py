@@ -94,7 +94,7 @@ class HealthMonitor:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_heartbeats())
             tasks.create_task(self._track_majority())
-            tasks.create_task(self.load.run())
+            tasks.create_task(self.load.run(self.rank_peers))
 
     async def _exchange_heartbeats(self) -> None:
         while True:

@@ -23,7 +23,7 @@ _QUEUE_DELAY_LIMIT = 0.02
 """Two probes in a row, each this far above the idle round trip, mean a standing queue."""
 _LOSS_DELAY_LIMIT = 0.12
 """A single probe that takes this much longer again was lost, or met a long queue."""
-_MAX_LOCAL_ROUND_TRIP = 0.002
+_MAX_LOCAL_ROUND_TRIP = 0.005
 _IDLE_SAMPLE_COUNT = 40
 _INITIAL_ROUND_TRIP_LIMIT = 0.25
 _MAX_JITTER = 0.06
@@ -75,6 +75,7 @@ class PeerLink:
         self._replied_at = -float("inf")
         self._probes: deque[_Probe] = deque(maxlen=_IDLE_SAMPLE_COUNT)
         self._idle_probes: deque[_Probe] = deque(maxlen=_IDLE_SAMPLE_COUNT)
+        self._min_round_trip = float("inf")
         self._idle_asymmetry: float | None = None
         self._round_trip_limit = _INITIAL_ROUND_TRIP_LIMIT
 
@@ -84,8 +85,8 @@ class PeerLink:
         return time.monotonic() - self._replied_at > period
 
     def is_local(self) -> bool:
-        """Return whether the idle round trip is that of one site."""
-        return any(each.round_trip < _MAX_LOCAL_ROUND_TRIP for each in self._idle_probes)
+        """Return whether the shortest round trip is that of one site."""
+        return self._min_round_trip < _MAX_LOCAL_ROUND_TRIP
 
     def get_measured_state(self, direction: Direction) -> LinkState:
         """Return the state of `direction` according to the latest two completed probes."""
@@ -127,12 +128,15 @@ class PeerLink:
         reply = await self._pool.send_request("GET", PROBE_PATH, inactivity_timeout=_PROBE_TIMEOUT)
         self._sent_at, self._replied_at = None, (now := time.monotonic())
         self.report = decode_reply(reply.body, LoadReport) if reply.status == 200 else None
+        self._min_round_trip = min(self._min_round_trip, now - sent_at)
         if report := self.report:
             lag = _LOOP_ITERATION_COUNT * (self._get_loop_lag() + report.loop_lag)
             asymmetry = 2 * report.sent_at - sent_at - now
             self._probes.append(_Probe(now, now - sent_at - lag, asymmetry))
             if self._is_idle() and not report.is_transferring:
                 self._add_idle_probe(_Probe(now, now - sent_at, asymmetry))
+            elif not self._idle_probes:
+                self._round_trip_limit = self._min_round_trip + 2 * _QUEUE_DELAY_LIMIT
         return now - sent_at
 
     def _add_idle_probe(self, probe: _Probe) -> None:

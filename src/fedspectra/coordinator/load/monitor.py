@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 
 from fedspectra.coordinator.load.links import Direction, LoadReport, PeerLink
-from fedspectra.coordinator.load.saturation import LinkSaturation
+from fedspectra.coordinator.load.saturation import MIN_LIMITED_TIME, LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
 from fedspectra.coordinator.load.window import LinkState, TransferWindow
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
@@ -32,6 +32,8 @@ class LoadMonitor:
     ) -> None:
         self.uploads = TransferWindow()
         self.downloads = TransferWindow()
+        self.copies = TransferWindow()
+        """The segments that this replica sends to its peers."""
         self.saturation = LinkSaturation()
         self.slowness = SlownessTracker()
         self.links = {
@@ -60,7 +62,7 @@ class LoadMonitor:
     def start_round(self) -> None:
         """Note that a version has committed."""
         self.saturation.start_round()
-        self.slowness.start_round()
+        self.slowness.start_round(time.monotonic())
 
     def get_saturated_time(self) -> float:
         """Return the longest recent period, in seconds, in which any replica's link was full."""
@@ -100,14 +102,6 @@ class LoadMonitor:
             self.is_transferring() or any(each.is_transferring for each in self.list_reports())
         )
 
-    def has_congested_link(self) -> bool:
-        """Return whether what this replica sends to a peer that is not slow meets a full queue."""
-        return any(
-            link.get_measured_state("outbound") is LinkState.CONGESTED
-            for link in self.links.values()
-            if link.report and not link.report.slow_cause
-        )
-
     def list_reports(self) -> list[LoadReport]:
         """Return the latest report of each peer that answers."""
         return [link.report for link in self.links.values() if link.report]
@@ -118,8 +112,8 @@ class LoadMonitor:
         are_slow = [self.slowness.has_slow_disk, *(each.has_slow_disk for each in reports if each)]
         return any(are_slow) and are_slow.count(False) <= len(self.links) // 2
 
-    async def run(self) -> None:
-        """Probe the peers and take samples, until cancelled."""
+    async def run(self, rank_peers: Callable[[], list[str]]) -> None:
+        """Sample until cancelled. The first of `rank_peers` receives this replica's segments."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 for link in self.links.values():
@@ -127,7 +121,7 @@ class LoadMonitor:
                 while True:
                     await asyncio.sleep(SAMPLE_INTERVAL)
                     self._sample_event_loop()
-                    self._sample_link()
+                    self._sample_link(rank_peers()[:1])
                     self._compare_delays()
         finally:
             await asyncio.gather(*(pool.close() for pool in self._pools.values()))
@@ -145,24 +139,26 @@ class LoadMonitor:
         self._cpu_waits.append(max(lag - (cpu_time - self._cpu_time), 0.0))
         self._sampled_at, self._cpu_time = now, cpu_time
 
-    def _sample_link(self) -> None:
+    def _sample_link(self, copy_targets: list[str]) -> None:
         # This replica's own link is at fault if the paths to all of its live peers are slow.
         links = [link for link in self.links.values() if link.report]
         windows: dict[Direction, TransferWindow] = {
             "inbound": self.uploads,
             "outbound": self.downloads,
         }
-        is_congested = False
+        is_congested, is_limited = False, self.get_saturated_time() > MIN_LIMITED_TIME
+        for link in filter(None, map(self.links.get, copy_targets)):
+            self.copies.observe_link(link.estimate_state("outbound"), is_limited)
         for direction, window in windows.items():
             state = min((each.estimate_state(direction) for each in links), default=LinkState.CLEAR)
-            window.observe_link(state, self.saturation.is_limited())
+            window.observe_link(state, is_limited)
             # Probes in progress are also late if the peers' event loops are.
             is_measured = any(each.get_measured_state(direction) for each in links)
             is_congested |= is_measured and state is LinkState.CONGESTED
         self.saturation.observe_link(
             time.monotonic(),
             is_congested and self.is_transferring(),
-            any(window.waiters for window in windows.values()),
+            any(window.waiters for window in (self.uploads, self.downloads)),
         )
 
     def _compare_delays(self) -> None:

@@ -2,7 +2,7 @@
 
 import math
 
-_MIN_SATURATED_TIME = 0.4
+MIN_LIMITED_TIME = 0.4
 _RECOVERY_PERIOD = 1.0
 """After congestion the windows are small, so waiting transfers still wait for the link."""
 
@@ -28,7 +28,7 @@ class LinkSaturation:
 
     def is_limited(self) -> bool:
         """Return whether the link bounds the round time, and did not just queue a burst."""
-        return self.get_longest_duration() > _MIN_SATURATED_TIME
+        return self.get_longest_duration() > MIN_LIMITED_TIME
 
     def is_sufficient(self) -> bool:
         """Return whether the link has carried a whole round without being limited."""

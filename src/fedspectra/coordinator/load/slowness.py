@@ -32,7 +32,7 @@ class SlownessTracker:
         """Whether that delay is not just congestion, which ends when the banks have moved."""
         self.has_slow_disk = False
         """Whether the disk was recently slow, whatever the peers' disks are."""
-        self._slow_since = self._disk_slow_at = -math.inf
+        self.slow_since = self._disk_slow_at = -math.inf
         self._samples = {
             name: deque([0.0] * _PEAK_SAMPLE_COUNT, _PEAK_SAMPLE_COUNT) for name in _TOLERANCES
         }
@@ -40,9 +40,11 @@ class SlownessTracker:
         self._relapse_count = 0
         self._served_round_count = _RELAPSE_ROUND_COUNT
 
-    def start_round(self) -> None:
+    def start_round(self, now: float) -> None:
         """Note that a version has committed."""
         self._served_round_count += not self.cause
+        if now > self._slow_until:
+            self.cause = None
 
     def get_peak_delays(self) -> dict[str, float]:
         """Return the maximum of each delay in the last 5 s."""
@@ -68,11 +70,12 @@ class SlownessTracker:
             if not self.cause and now > self._slow_until:
                 is_relapse = self._served_round_count < _RELAPSE_ROUND_COUNT
                 self._relapse_count = self._relapse_count + 1 if is_relapse else 0
-            self._slow_since = self._slow_since if self.cause else now
-            self.is_lasting = cause in ("disk", "CPU") or now - self._slow_since > _DRAIN_PERIOD
+            self.slow_since = self.slow_since if self.cause else now
+            self.is_lasting = cause in ("disk", "CPU") or now - self.slow_since > _DRAIN_PERIOD
             self.cause, self._served_round_count = cause, 0
             self._slow_until = now + _HOLD_PERIODS[min(self._relapse_count, len(_HOLD_PERIODS) - 1)]
-        elif now > self._slow_until:
+        elif now > self._slow_until and not any(map(_is_busy, available)):
+            # In the middle of a round, this replica would have to fetch its segments.
             self.cause = None
 
     def _get_recent_delay(self, name: str) -> float:
@@ -88,3 +91,7 @@ class SlownessTracker:
             if self._get_recent_delay(name) > 2 * peer_delay + tolerance + 2 * excess_time:
                 return name
         return None
+
+
+def _is_busy(report: LoadReport) -> bool:
+    return report.is_transferring or report.is_aggregating

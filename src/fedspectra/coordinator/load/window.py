@@ -1,4 +1,4 @@
-"""Limiting the banks' transfers in progress to what a replica's link carries.
+"""Limiting the transfers in progress to what a replica's link carries.
 
 Hundreds of TCP connections that start at once overflow any queue. Raft's packets are then lost with
 theirs, and etcd loses its leader. A transfer here starts when an earlier one has arrived, so the
@@ -11,14 +11,12 @@ import time
 from collections import deque
 from enum import IntEnum
 
-from fedspectra.protocol.base import ClientId
-
 INITIAL_LIMIT = 512 << 10
 MIN_TRANSFER_COUNT = 2
 """So many transfers may be in progress, whatever the limit."""
 
 _MIN_LIMIT = 64 << 10
-_MAX_LIMIT = 16 << 20
+_MAX_LIMIT = 64 << 20
 _TRANSFER_TIMEOUT = 10.0
 _IDLE_PERIOD = 1.0
 _FAST_GAIN = 1.0
@@ -44,8 +42,8 @@ class TransferWindow:
     def __init__(self) -> None:
         self.limit = float(INITIAL_LIMIT)
         self.active_bytes = 0
-        self.waiters: deque[tuple[ClientId, int, float, asyncio.Future[None]]] = deque()
-        self._active: dict[ClientId, tuple[int, asyncio.Handle]] = {}
+        self.waiters: deque[tuple[str, int, float, asyncio.Future[None]]] = deque()
+        self._active: dict[str, tuple[int, asyncio.Handle]] = {}
         self._gain = _FAST_GAIN
         self._used_at = -math.inf
 
@@ -54,20 +52,20 @@ class TransferWindow:
         return not self.waiters and time.monotonic() - self._used_at > _IDLE_PERIOD
 
     async def start_transfer(
-        self, client_id: ClientId, byte_count: int, timeout: float = _TRANSFER_TIMEOUT
+        self, name: str, byte_count: int, timeout: float = _TRANSFER_TIMEOUT
     ) -> None:
         """Return, in arrival order, when a transfer of `byte_count` bytes may start.
 
-        It is in progress until `finish_transfer(client_id)`, or for `timeout` seconds.
+        It is in progress until `finish_transfer(name)`, or for `timeout` seconds.
         """
         admitted = asyncio.get_running_loop().create_future()
-        self.waiters.append((client_id, byte_count, timeout, admitted))
+        self.waiters.append((name, byte_count, timeout, admitted))
         self._admit_waiters()
         await admitted
 
-    def finish_transfer(self, client_id: ClientId) -> None:
-        """End the transfer of `client_id`, if it has one in progress."""
-        byte_count = self._remove_transfer(client_id)
+    def finish_transfer(self, name: str) -> None:
+        """End the transfer `name`, if it is in progress."""
+        byte_count = self._remove_transfer(name)
         if byte_count and (self.waiters or self._gain < 0):
             self._set_limit(self.limit + self._gain * byte_count)
 
@@ -87,24 +85,24 @@ class TransferWindow:
 
     def _admit_waiters(self) -> None:
         while self.waiters:
-            client_id, byte_count, timeout, admitted = self.waiters[0]
+            name, byte_count, timeout, admitted = self.waiters[0]
             if not admitted.cancelled():
                 is_full = self.active_bytes + byte_count > self.limit
                 if is_full and len(self._active) >= MIN_TRANSFER_COUNT:
                     return
-                self._remove_transfer(client_id)
-                timer = admitted.get_loop().call_later(timeout, self.finish_transfer, client_id)
-                self._active[client_id] = byte_count, timer
+                self._remove_transfer(name)
+                timer = admitted.get_loop().call_later(timeout, self.finish_transfer, name)
+                self._active[name] = byte_count, timer
                 self.active_bytes += byte_count
                 admitted.set_result(None)
             self.waiters.popleft()
 
-    def _remove_transfer(self, client_id: ClientId) -> int:
-        """Return the size of the removed transfer, or 0 if `client_id` has none."""
+    def _remove_transfer(self, name: str) -> int:
+        """Return the size of the removed transfer, or 0 if `name` is not in progress."""
         self._used_at = time.monotonic()
-        if client_id not in self._active:
+        if name not in self._active:
             return 0
-        byte_count, timer = self._active.pop(client_id)
+        byte_count, timer = self._active.pop(name)
         timer.cancel()
         self.active_bytes -= byte_count
         return byte_count

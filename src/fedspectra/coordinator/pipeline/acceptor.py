@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.load.monitor import LoadMonitor
+from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
 from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
@@ -23,13 +24,13 @@ from fedspectra.protocol.wire import Receipt, RejectedError
 _WORKER_COUNT = 10
 _MAX_PARTIAL_BATCH_COUNT = 3
 """Further batches start only if they are full, so that small updates share a transaction."""
-_MAX_BATCH_BYTES = 2 << 20
+_MAX_BATCH_BYTES = 9 << 20
+_MAX_REMOTE_BATCH_BYTES = 2 << 20
 """A larger batch can take seconds on a connection that has carried only small ones."""
-_MIN_FULL_BATCH_LENGTH = 8
 _MAX_SEGMENT_BYTES = 56 << 20
 """On a slow disk, one large batch at a time needs the fewest syncs."""
 _MAX_DISK_BOUND_DELAY = 3.0
-_DISK_BOUND_QUIET_PERIOD = 0.15
+_DISK_BOUND_QUIET_PERIOD = 0.3
 _MIN_DISK_BOUND_SHARE = 0.1
 """It starts when arrivals pause, with this share of the missing updates or after the delay."""
 _POLL_INTERVAL = 0.05
@@ -155,7 +156,7 @@ class Acceptor:
             return True
         if self._load.is_disk_bound():
             return not self._active_batch_count and self._is_worth_a_slow_sync()
-        if self._active_batch_count > 1 and self._load.has_congested_link():
+        if self._load.copies.waiters:
             return False
         is_full = len(self._queue) >= self._get_batch_length()
         return is_full or self._active_batch_count < _MAX_PARTIAL_BATCH_COUNT
@@ -170,9 +171,16 @@ class Acceptor:
 
     def _get_batch_length(self) -> int:
         """Return how many updates of the first queued one's size fill a batch."""
-        max_bytes = _MAX_SEGMENT_BYTES if self._load.is_disk_bound() else _MAX_BATCH_BYTES
         update_bytes = len(self._queue[0].update.body) if self._queue else 1
-        return min(max(max_bytes // update_bytes, _MIN_FULL_BATCH_LENGTH), _MAX_BATCH_LENGTH)
+        if self._load.is_disk_bound():
+            max_bytes = _MAX_SEGMENT_BYTES
+        elif self._load.needs_admission():
+            max_bytes = min(
+                int(self._load.copies.limit) // MIN_TRANSFER_COUNT, _MAX_REMOTE_BATCH_BYTES
+            )
+        else:
+            max_bytes = _MAX_BATCH_BYTES
+        return min(max(max_bytes // update_bytes, 1), _MAX_BATCH_LENGTH)
 
     def _take_submissions(self, basis: StateView) -> list[_Submission]:
         """Remove the next batch from the queue: updates that `basis` allows to be recorded."""
@@ -200,7 +208,14 @@ class Acceptor:
                 for update, offset in zip(updates, offsets, strict=False)
             ),
         )
-        await self._store.store_segment(batch.segment, [update.body for update in updates])
+        bodies = [update.body for update in updates]
+        if self._load.needs_admission():
+            await self._load.copies.start_transfer(batch.segment, sum(map(len, bodies)))
+            self._batch_may_start.notify()
+        try:
+            await self._store.store_segment(batch.segment, bodies)
+        finally:
+            self._load.copies.finish_transfer(batch.segment)
         await self._metadata.append_record(basis, batch)
 
     async def _search_history(self, key: UpdateKey) -> Receipt:

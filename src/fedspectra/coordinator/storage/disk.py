@@ -112,7 +112,7 @@ class DiskStore:
 
     def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
-        self._write_file(self.segment_directory / name, parts)
+        self._write_file(self.segment_directory / name, parts, may_be_torn=True)
 
     def write_totals_file(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
@@ -165,19 +165,36 @@ class DiskStore:
         """Delete the private files of the versions up to `last_version`."""
         _delete_numbered_files(self.totals_directory, last_version)
 
-    def _write_file(self, path: Path, parts: Sequence[Buffer]) -> None:
+    def _write_file(self, path: Path, parts: Sequence[Buffer], may_be_torn: bool = False) -> None:
+        """Store `parts` durably at `path`. An existing file is replaced only by a synced one.
+
+        With `may_be_torn`, a crash can leave a new file incomplete. One commit of the file system's
+        journal then covers both its content and its name.
+        """
         staged_path = self._staging_directory / uuid.uuid4().hex
         try:
             with self.timer.measure_write(sum(map(len, parts))):
                 with staged_path.open("xb", buffering=0) as file:
                     _write_parts(file.fileno(), parts)
+                    is_linked = may_be_torn and _move_unless_exists(staged_path, path)
                     os.fsync(file.fileno())
-                staged_path.replace(path)
+                if not is_linked:
+                    staged_path.replace(path)
                 sync_directory(path.parent)
         except OSError as error:
             self.failed_at = time.monotonic()
             staged_path.unlink(missing_ok=True)
             raise StorageError(f"{path}: cannot write: {error}") from error
+
+
+def _move_unless_exists(source: Path, target: Path) -> bool:
+    """Return false, and change nothing, if `target` exists or the file system has no hard links."""
+    try:
+        target.hardlink_to(source)
+    except OSError:
+        return False
+    source.unlink()
+    return True
 
 
 def _delete_numbered_files(directory: Path, last_number: int) -> None:
