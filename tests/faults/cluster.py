@@ -19,6 +19,7 @@ from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.tensors import Tensors, encode_tensors
+from fedspectra.transport.configuration import ConfigurationStore
 from tests.faults.checker import check_history
 from tests.faults.checker.record import Record, Violation
 from tests.faults.history import Genesis, HistoryWriter, Outage, SigningKey
@@ -91,7 +92,7 @@ def write_remote_consortium(
 async def verify_versions(directory: Path) -> list[int]:
     """Run the product's own audit, and return the versions whose reconciliation it recomputed."""
     kit_directory = directory / "kits" / "operator"
-    url = read_kit(kit_directory).replicas[0].url
+    url = ConfigurationStore(kit_directory).current.replicas[0].url
     await verify_replica(url, kit_directory)
     return await verify_reconciliation(url, kit_directory)
 
@@ -107,25 +108,33 @@ class Cluster:
         self.history = HistoryWriter(directory / "history")
         self.observer = Observer(directory / "kits" / "operator", self.history)
         self.replicas: list[Replica] = []
+        self.machines: dict[ReplicaAddress, Replica] = {}
+        """Also the replicas that are about to join, or have left."""
         self.loads: list[ControlledProcess] = []
         self.resources = contextlib.AsyncExitStack()
 
     async def start_replicas(self) -> None:
         for address in self.addresses:
-            etcd_binary = find_etcd_binary(None, allow_install=True)
-            proxy_ports = {}
-            if self.settings.uses_proxies:
-                etcd_binary = await self._proxy_etcd(address, etcd_binary)
-                for peer in set(self.addresses) - {address}:
-                    proxy_ports[peer.name] = await self.network.add_proxy(
-                        peer.name, (peer.host, peer.port), lambda _, source=address.name: source
-                    )
-            bug = self.settings.seeded_bug
-            self.replicas.append(
-                Replica(self.directory, address.name, etcd_binary, proxy_ports, bug)
-            )
-            self.replicas[-1].source_tree = self.settings.source_tree
+            self.replicas.append(await self.add_machine(address, address.name))
         await self.recover_replicas()
+
+    async def add_machine(self, address: ReplicaAddress, machine_name: str) -> Replica:
+        """Return a stopped replica for `address`, with its links to the other machines."""
+        etcd_binary = find_etcd_binary(None, allow_install=True)
+        if self.settings.uses_proxies:
+            etcd_binary = await self._proxy_etcd(address, etcd_binary)
+            for peer in self.machines:
+                await self._proxy_https(address, peer)
+                await self._proxy_https(peer, address)
+        bug = self.settings.seeded_bug
+        replica = Replica(self.directory, address.name, etcd_binary, machine_name, bug)
+        replica.source_tree = self.settings.source_tree
+        return self.machines.setdefault(address, replica)
+
+    def select_replicas(self, addresses: Sequence[ReplicaAddress]) -> None:
+        """Note that the operator has changed the replicas to the machines at `addresses`."""
+        self.addresses, self.replicas = addresses, [self.machines[each] for each in addresses]
+        self.observer.configuration.read_files()
 
     async def start_load(self, workload: Workload, process_count: int = 2) -> None:
         """Start every bank, and wait for the first commit."""
@@ -154,7 +163,7 @@ class Cluster:
         """Like `observer.wait_until`, but fail at once if a process exits by itself."""
 
         def evaluate_condition():
-            for process in (*self.replicas, *self.loads):
+            for process in (*self.machines.values(), *self.loads):
                 assert not process.has_failed, process.log_path.read_text()[-3000:]
             return condition()
 
@@ -210,9 +219,16 @@ class Cluster:
 
     async def stop(self) -> None:
         await self.resources.aclose()
-        for process in (*self.loads, *self.replicas):
+        for process in (*self.loads, *self.machines.values()):
             await process.kill()
         await self.network.close()
+
+    async def _proxy_https(self, source: ReplicaAddress, target: ReplicaAddress) -> None:
+        port = await self.network.add_proxy(
+            target.name, target.peer_endpoint, lambda _: source.name
+        )
+        (self.directory / "proxy-ports").mkdir(exist_ok=True)
+        (self.directory / "proxy-ports" / f"{source.port}-{target.port}").write_text(str(port))
 
     async def _proxy_etcd(self, address: ReplicaAddress, etcd_binary: Path) -> Path:
         """Put a proxy on the advertised peer port; return an etcd that listens behind it."""
@@ -221,14 +237,16 @@ class Cluster:
         await self.network.add_proxy(
             address.name, (hidden.host, hidden.peer_port), find_source, address.peer_port
         )
-        script = self.directory / f"etcd-{address.name}"
+        script = self.directory / f"etcd-{address.port}"
         flag = f"--listen-peer-urls={hidden.peer_url}"
         script.write_text(f'#!/bin/sh\nexec {shlex.quote(str(etcd_binary))} "$@" {flag}\n')
         script.chmod(0o700)
         return script
 
     def _find_etcd_source(self, target: Address, source: Address) -> str | None:
-        members = {r.name: child for r in self.replicas for child in r.list_children("etcd")}
+        members = {
+            child: r.name for r in self.machines.values() for child in r.list_children("etcd")
+        }
         return find_socket_owner(source, target, members)
 
 

@@ -132,14 +132,14 @@ class Network:
 
 
 def find_socket_owner(
-    source: Address, target: Address, processes: dict[str, psutil.Process]
+    source: Address, target: Address, processes: dict[psutil.Process, str]
 ) -> str | None:
     """Return the name of the process that holds a loopback connection.
 
     All etcd members dial the same advertised port, so only the socket identifies the sender.
     """
     expected = f"socket:[{_find_socket_inode(source, target)}]"
-    for name, process in processes.items():
+    for process, name in processes.items():
         with contextlib.suppress(OSError):
             for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
                 with contextlib.suppress(OSError):

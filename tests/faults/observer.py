@@ -8,9 +8,11 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.kit import read_kit
 from fedspectra.transport import ConnectionPool, Response
+from fedspectra.transport.configuration import ConfigurationStore
 from tests.faults.history import FinalRead, HistoryWriter
 from tests.faults.recorder import format_replica, send_recorded_request
 
@@ -37,14 +39,14 @@ class DirectClient:
     """Acts with the identity of one kit."""
 
     def __init__(self, kit_directory: Path, history: HistoryWriter) -> None:
-        kit = read_kit(kit_directory)
-        context = create_client_context(kit_directory)
-        self.name = kit.name
+        self.name = read_kit(kit_directory).name
         self.history = history
-        self.pools = {
-            address.name: ConnectionPool(address.host, address.port, context)
-            for address in kit.replicas
-        }
+        self.configuration = ConfigurationStore(kit_directory)
+        context = create_client_context(kit_directory)
+        self.pools = PeerPools(
+            lambda: self.configuration.current.replicas,
+            lambda address: ConnectionPool(address.host, address.port, context),
+        )
 
     async def try_request(self, replica: str, path: str, body: bytes = b"") -> Response | None:
         """Return the reply, or None if the outcome is unknown."""
@@ -65,8 +67,7 @@ class DirectClient:
         return await wait_until(description, lambda: self.try_request(replica, path, body))
 
     async def aclose(self) -> None:
-        for pool in self.pools.values():
-            await pool.close()
+        await self.pools.aclose()
 
 
 class Observer(DirectClient):
@@ -81,7 +82,15 @@ class Observer(DirectClient):
         return (await self.read_json(replica, "/v1/versions/latest/header"))["version"]
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._observe_replica, self.pools))
+        """Observe every replica that the operator's kit has named, also after its removal."""
+        observed_names = set()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for name in self.pools.keys() - observed_names:
+                    observed_names.add(name)
+                    tasks.create_task(self._observe_replica(name))
+                await asyncio.sleep(OBSERVATION_INTERVAL)
+                self.configuration.read_files()
 
     async def read_all_versions(self, replicas: list[str]) -> None:
         """Read every version from each of `replicas`, after the load and the faults have ended."""

@@ -45,6 +45,7 @@ async def run_load(options: argparse.Namespace) -> dict:
         await cluster.start_load(workload, options.processes)
         print("the load is running", flush=True)
         await asyncio.sleep(options.duration)
+        cluster.addresses = cluster.observer.configuration.current.replicas
         await cluster.wait_for_contributions()
         await cluster.stop_load()
         await cluster.observer.read_all_versions(list(cluster.observer.pools))

@@ -23,17 +23,20 @@ class Replica(ControlledProcess):
         directory: Path,
         name: str,
         etcd_binary: Path,
-        proxy_ports: dict[str, int],
+        machine_name: str,
         seeded_bug: str | None,
     ) -> None:
         self.name = name
-        self.data_directory = directory / "data" / name
-        self._copy_directory = directory / "copies" / name
-        self._kit_directory = directory / "kits" / "replicas" / name
+        self.data_directory = directory / "data" / machine_name
+        self._copy_directory = directory / "copies" / machine_name
+        self.kit_directory = directory / "kits" / "replicas" / machine_name
         self._etcd_binary = etcd_binary
-        paths = [self._kit_directory, self.data_directory, etcd_binary]
-        arguments = [*map(str, paths), json.dumps([proxy_ports, seeded_bug])]
-        super().__init__("tests.faults.replica_process", arguments, directory / f"{name}.log")
+        paths = [self.kit_directory, self.data_directory, etcd_binary]
+        # The released tree's replica process expects its proxy ports as the first option.
+        arguments = [*map(str, paths), json.dumps([{}, seeded_bug])]
+        super().__init__(
+            "tests.faults.replica_process", arguments, directory / f"{machine_name}.log"
+        )
 
     def list_children(self, kind: Literal["etcd", "weighting"]) -> list[psutil.Process]:
         """Return the running child of that kind, if there is one."""
@@ -70,7 +73,7 @@ class Replica(ControlledProcess):
     async def start_restore(self, *options: str) -> asyncio.subprocess.Process:
         """Start the operator's `restore` command on this stopped replica."""
         return await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "fedspectra", "restore", self._kit_directory, *options),
+            *(sys.executable, "-m", "fedspectra", "restore", self.kit_directory, *options),
             f"--data-directory={self.data_directory}",
             f"--etcd-binary={self._etcd_binary}",
             stdout=asyncio.subprocess.PIPE,

@@ -96,12 +96,15 @@ class EtcdCrashLoop:
 
 def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    proxy_ports, seeded_bug = json.loads(options)
+    _, seeded_bug = json.loads(options)
     config = load_replica_config(Path(kit_directory), Path(data_directory), Path(etcd_binary))
-    if proxy_ports:
-        config = dataclasses.replace(
-            config, get_endpoint=lambda peer: (peer.host, proxy_ports[peer.name])
-        )
+    proxy_directory = Path(data_directory).parents[1] / "proxy-ports"
+
+    def get_proxy_endpoint(peer):
+        return peer.host, int((proxy_directory / f"{config.address.port}-{peer.port}").read_text())
+
+    if proxy_directory.exists():
+        config = dataclasses.replace(config, get_endpoint=get_proxy_endpoint)
     if seeded_bug:
         replace_function(*SEEDED_BUGS[seeded_bug])
     failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS | OPERATOR_STEPS)

@@ -17,7 +17,9 @@ from tests.faults.workload import create_parameters
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize("group", FAULT_GROUPS)
 async def test_promises_hold_under_faults(tmp_path, group, replica_count):
-    uses_proxies = group in ("network", "overlap", "crash_loop") or group.endswith("_key")
+    uses_proxies = group in ("network", "overlap", "crash_loop", "replicas") or group.endswith(
+        "_key"
+    )
     settings = ClusterSettings(replica_count=replica_count, uses_proxies=uses_proxies)
     random = Random(replica_count)
     async with run_cluster(tmp_path, settings) as cluster:

@@ -1,4 +1,4 @@
-"""The address options of `init` and `coordinator`."""
+"""The address options of `init`, `coordinator` and the changes of the replicas."""
 
 import ipaddress
 import re
@@ -35,6 +35,17 @@ def parse_replicas(replicas: Sequence[str], peers: Sequence[str]) -> list[Replic
             addresses[index], peer_host=peer.host, peer_api_port=peer.port, peer_port=peer.peer_port
         )
     return addresses
+
+
+def parse_named_replica(replica: str, peer: str | None) -> ReplicaAddress:
+    """Return the address in `replica`, which is NAME=HOST:PORT, and in the value of `--peer`."""
+    name, separator, _ = replica.partition("=")
+    if not separator:
+        raise ConfigurationError(
+            f"{replica!r} has no name. Write it as east=east.example.org:8443."
+        )
+    peers = [peer if "=" in peer else f"{name}={peer}"] if peer else []
+    return parse_replicas([replica], peers)[0]
 
 
 def parse_listen_address(option: str, text: str | None) -> Endpoint | None:

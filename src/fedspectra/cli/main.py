@@ -23,6 +23,7 @@ from fedspectra.cli import (
     keys,
     operator,
     reconciliation,
+    replicas,
     scores,
     simulation,
     status,
@@ -70,6 +71,9 @@ _add_operator_command("replace-signing-key")(keys.replace_signing_key)
 _add_operator_command("replace-operator-key")(keys.replace_operator_key)
 _add_operator_command("accept-baseline")(operator.accept_baseline)
 _add_operator_command("set-policy")(consortium.set_policy)
+_add_operator_command("add-replica")(replicas.add_replica)
+_add_operator_command("move-replica")(replicas.move_replica)
+_add_operator_command("remove-replica")(replicas.remove_replica)
 _add_operator_command("rollback")(operator.roll_back_model)
 _add_operator_command("audit")(operator.print_audit_log)
 _add_operator_command("backup")(operator.back_up_cluster)

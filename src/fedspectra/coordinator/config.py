@@ -1,6 +1,6 @@
 """What a replica reads from its start-up kit."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 from pathlib import Path
@@ -13,10 +13,13 @@ from fedspectra.coordinator.listening import (
     Endpoint,
     find_peer_interface,
     get_public_interface,
-    is_loopback,
 )
 from fedspectra.coordinator.peer_pools import PeerPools
+from fedspectra.pki import layout
+from fedspectra.pki.authority import read_certificate
+from fedspectra.pki.identity import get_identity
 from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.addresses import is_loopback
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, read_kit_file
 from fedspectra.protocol.policy import Policy
@@ -71,6 +74,22 @@ class ReplicaConfig:
     def majority(self) -> int:
         return len(self.replicas) // 2 + 1
 
+    def read_key_digest(self) -> Digest:
+        """Return the digest of the key in the kit's certificate."""
+        return get_identity(read_certificate(self.kit_directory / layout.CERTIFICATE)).key_digest
+
+    def describe_exclusion(self) -> str | None:
+        """Return why the configuration keeps this process from serving, or None if it does not."""
+        if self.address not in self.replicas:
+            return (
+                f"{self.name} at {self.address.url} is not a replica in configuration "
+                f"{self.configuration.current.sequence}: it was removed or moved, or the "
+                "operator's command has not added it yet"
+            )
+        if self.configuration.current.leaving_name == self.name:
+            return f"{self.name} is leaving {self.address.url}"
+        return None
+
     def get_listen_address(self) -> Endpoint:
         """Return the address that the HTTPS server binds, for banks and peers alike."""
         host, port = self.address.peer_endpoint
@@ -85,11 +104,11 @@ class ReplicaConfig:
             self.address.peer_port,
         )
 
-    def create_peer_pools(self) -> PeerPools:
-        """Return a connection pool for each other replica, by name. Peers use no proxy."""
+    def create_peer_pools(self, peers: Sequence[ReplicaAddress] = ()) -> PeerPools:
+        """Return a pool for each of `peers`, by default the other replicas. They use no proxy."""
         context = create_client_context(self.kit_directory, self.configuration.get_revoked_digests)
         return PeerPools(
-            lambda: self.peers,
+            lambda: peers or self.peers,
             lambda peer: ConnectionPool(*self.get_endpoint(peer), context, max_kept_count=10),
         )
 

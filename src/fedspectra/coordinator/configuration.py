@@ -7,63 +7,47 @@ import logging
 from collections.abc import Callable
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.pki import layout
-from fedspectra.pki.authority import read_certificate
-from fedspectra.pki.identity import get_identity
-from fedspectra.protocol.configuration import SignedConfiguration
-from fedspectra.protocol.errors import ConfigurationError, StorageError
+from fedspectra.protocol.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL = 0.25
-_READY_POLL_PERIOD = 8
-"""A ready replica polls only for what a client has given to a peer after a restore."""
+_READY_POLL_DIVISOR = 8
+"""A ready replica learns each change from etcd. It polls for what a client has given to a peer
+after a restore, and for a peer with an empty disk, whose kit may name no current replica."""
 _EXIT_DELAY = 1.0
 """Lets a replica whose key is revoked save that, and answer the operator who revoked it."""
 
 
-class ConfigurationFollower:
-    """Keeps `config.configuration` current and durable, also while etcd is stopped."""
-
-    def __init__(self, config: ReplicaConfig) -> None:
-        self._store = config.configuration
-        self._kit_directory = config.kit_directory
-        self._pools = config.create_peer_pools()
-        self._saved: SignedConfiguration | None = None
-        self._save_lock = asyncio.Lock()
-
-    async def save_configuration(self) -> None:
-        """Return once the current configuration is durable, or raise StorageError."""
-        async with self._save_lock:
-            if (signed := self._store.signed) != self._saved:
-                try:
-                    await asyncio.to_thread(self._store.write_file)
-                except OSError as error:
-                    raise StorageError(f"the configuration was not saved: {error}") from error
-                self._saved = signed
-
-    async def run(self, is_ready: Callable[[], bool]) -> None:
-        """Run until cancelled. While `is_ready()`, etcd delivers each change first."""
-        requests: dict[str, asyncio.Task[None]] = {}
-        async with contextlib.aclosing(self._pools), asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._exit_on_revocation())
-            for index in itertools.count():
-                is_due = not is_ready() or index % _READY_POLL_PERIOD == 0
-                for name, pool in self._pools.items() if is_due else ():
+async def follow_configuration(config: ReplicaConfig, is_ready: Callable[[], bool]) -> None:
+    """Keep `config.configuration` current and durable until cancelled, also without etcd."""
+    store, pools = config.configuration, config.create_peer_pools()
+    requests: dict[str, asyncio.Task[None]] = {}
+    async with contextlib.aclosing(pools), asyncio.TaskGroup() as tasks:
+        tasks.create_task(_exit_on_revocation(config))
+        for poll_count in itertools.count():
+            if not is_ready() or poll_count % _READY_POLL_DIVISOR == 0:
+                for name, pool in pools.items():
                     if name not in requests or requests[name].done():
-                        requests[name] = tasks.create_task(self._store.fetch_record(pool))
-                await asyncio.sleep(_POLL_INTERVAL)
-                try:
-                    await self.save_configuration()
-                except StorageError as error:
-                    logger.warning("%s", error)
-
-    async def _exit_on_revocation(self) -> None:
-        identity = get_identity(read_certificate(self._kit_directory / layout.CERTIFICATE))
-        while identity.key_digest not in self._store.get_revoked_digests():
+                        requests[name] = tasks.create_task(store.fetch_record(pool))
             await asyncio.sleep(_POLL_INTERVAL)
-        await asyncio.sleep(_EXIT_DELAY)
-        raise ConfigurationError(
-            f"the key in {self._kit_directory} is revoked: the operator has replaced it, or has "
-            f"removed replica {identity.name!r}. `fedspectra audit` says which."
-        )
+            if store.saved_sequence < store.current.sequence:
+                try:
+                    await asyncio.to_thread(store.write_file)
+                except OSError as error:
+                    logger.warning("saving the configuration will be repeated: %s", error)
+
+
+async def _exit_on_revocation(config: ReplicaConfig) -> None:
+    """Free the address for the kit that replaces this one.
+
+    A removed or moved replica keeps running, and tells the banks that were offline of the change.
+    """
+    key_digest, store = config.read_key_digest(), config.configuration
+    while not (key_digest in store.get_revoked_digests() and config.address in config.replicas):
+        await asyncio.sleep(_POLL_INTERVAL)
+    await asyncio.sleep(_EXIT_DELAY)
+    raise ConfigurationError(
+        f"the key in {config.kit_directory} is revoked, because the operator has replaced it. "
+        f"Start {config.name} with its new kit."
+    )

@@ -9,11 +9,11 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.coordinator.config import GENESIS_FILE, Genesis
-from fedspectra.coordinator.listening import is_loopback
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate
 from fedspectra.pki.keys import compute_key_digest, create_private_key, encode_private_key
 from fedspectra.pki.signing import create_signing_keys
+from fedspectra.protocol.addresses import validate_addresses
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import (
@@ -22,6 +22,7 @@ from fedspectra.protocol.kit import (
     Kit,
     ReplicaAddress,
     encode_kit,
+    list_public_addresses,
     validate_name,
 )
 from fedspectra.protocol.policy import Policy
@@ -46,10 +47,12 @@ def create_consortium(
     are generated here, which suits a local cluster only.
     """
     replicas = tuple(replica_addresses)
-    _validate_replicas(replicas)
-    public_addresses = tuple(
-        msgspec.structs.replace(each, peer_host=None, peer_api_port=None) for each in replicas
-    )
+    if len(replicas) not in REPLICA_COUNTS:
+        raise ConfigurationError(
+            f"{len(replicas)} replicas were given. Use 3 or 5, or 1 without fault tolerance."
+        )
+    validate_addresses(replicas)
+    public_addresses = list_public_addresses(replicas)
     for client_id in banks:
         validate_name(client_id)
     for name in ("operator", "replicas", "banks"):
@@ -121,31 +124,3 @@ def allocate_local_addresses(replica_count: int) -> tuple[ReplicaAddress, ...]:
         ReplicaAddress(f"replica-{index + 1}", host, ports.pop(), ports.pop())
         for index in range(replica_count)
     )
-
-
-def _validate_replicas(replicas: tuple[ReplicaAddress, ...]) -> None:
-    if len(replicas) not in REPLICA_COUNTS:
-        raise ConfigurationError(
-            f"{len(replicas)} replicas were given. Use 3 or 5, or 1 without fault tolerance."
-        )
-    hosts = sorted({host for each in replicas for host in (each.host, each.peer_endpoint[0])})
-    if len(set(map(is_loopback, hosts))) > 1:
-        raise ConfigurationError(
-            f"the hosts {hosts} mix loopback and other addresses. "
-            "Give each replica a host that the other machines can reach."
-        )
-    names: set[str] = set()
-    endpoints: set[tuple[str, int]] = set()
-    for replica in replicas:
-        validate_name(replica.name)
-        if replica.name in names:
-            raise ConfigurationError(f"two replicas are named {replica.name!r}. Rename one.")
-        names.add(replica.name)
-        api_endpoints = {(replica.host, replica.port), replica.peer_endpoint}
-        for host, port in (*api_endpoints, (replica.peer_endpoint[0], replica.peer_port)):
-            if not 0 < port < 65_536 or (host, port) in endpoints:
-                raise ConfigurationError(
-                    f"replica {replica.name!r}: port {port} of {host} is used twice or "
-                    "is outside 1-65535. Each replica needs two ports of its own."
-                )
-            endpoints.add((host, port))

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import msgspec
 
@@ -10,6 +10,7 @@ from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.wire import FIRST_RELEASE
+from fedspectra.transport.configuration import ConfigurationStore
 
 _HEARTBEAT_INTERVAL = 0.25
 _MISSED_HEARTBEAT_LIMIT = 5
@@ -36,7 +37,7 @@ class HealthMonitor:
     def __init__(
         self,
         name: str,
-        replica_names: Sequence[str],
+        configuration: ConfigurationStore,
         metadata: MetadataStore,
         create_heartbeat: Callable[[], Heartbeat],
         load: LoadMonitor,
@@ -45,13 +46,23 @@ class HealthMonitor:
         self.has_majority = False
         self.heartbeats: dict[str, Heartbeat] = {}
         self.releases: dict[str, str] = {}
+        self.configuration = configuration
         self._name = name
-        self._replica_names = replica_names
         self._metadata = metadata
         self._create_heartbeat = create_heartbeat
         self._revisions: dict[str, int] = {}
         self._missed_counts: dict[str, int] = {}
         self._confirmed_heartbeat_sent_at = -float("inf")
+
+    @property
+    def _replica_names(self) -> list[str]:
+        """Includes this replica also after its removal."""
+        names = self.configuration.current.names
+        return names if self._name in names else [*names, self._name]
+
+    def is_leaving(self) -> bool:
+        """Return whether the operator is removing or moving this replica."""
+        return self.configuration.current.leaving_name == self._name
 
     def is_healthy(self, name: str) -> bool:
         """Return whether the replica has recently said that it is ready, and is not slow."""
@@ -62,7 +73,8 @@ class HealthMonitor:
         """Return why the replica is much slower than the others, or None if it is not."""
         if name == self._name:
             return self.load.slowness.cause
-        return report.slow_cause if (report := self.load.links[name].report) else None
+        link = self.load.links.get(name)
+        return link.report.slow_cause if link and link.report else None
 
     def is_degraded(self) -> bool:
         """Return whether a replica's copies may be out of reach. Those of a slow one are not."""

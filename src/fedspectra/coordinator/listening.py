@@ -1,11 +1,11 @@
 """The local addresses that a replica and its etcd member bind."""
 
 import contextlib
-import ipaddress
 import socket
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from fedspectra.protocol.addresses import is_loopback
 from fedspectra.protocol.errors import ConfigurationError
 
 _DISCARD_PORT = 9
@@ -16,14 +16,6 @@ class Endpoint(NamedTuple):
 
     host: str
     port: int
-
-
-def is_loopback(host: str) -> bool:
-    """Return whether `host` is `localhost` or a loopback IP address."""
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def get_public_interface(host: str) -> str:

@@ -1,6 +1,7 @@
 """The parts of one replica, wired together, and the reads that its API offers."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -8,9 +9,12 @@ from collections.abc import Awaitable, Callable
 from fedspectra.coordinator import audit, genesis
 from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.configuration import ConfigurationFollower
+from fedspectra.coordinator.configuration import follow_configuration
 from fedspectra.coordinator.duplicates import DuplicateDetector
+from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.etcd.member_rule import PLACEHOLDER_URL
+from fedspectra.coordinator.etcd.membership import list_members, remove_members
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
 from fedspectra.coordinator.incidents.log import IncidentLog
 from fedspectra.coordinator.load.leadership import transfer_leadership_while_slow
@@ -28,9 +32,10 @@ from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import Packer
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.recovery import Recovery
-from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.configuration import ReplicaProgress
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.notification import IncidentReport
@@ -40,6 +45,7 @@ from fedspectra.protocol.wire import FIRST_RELEASE, VersionHeader
 logger = logging.getLogger(__name__)
 
 _RETRY_DELAY = 0.1
+_MEMBER_CHECK_INTERVAL = 1.0
 _WARNING_INTERVAL = 5.0
 _DISK_FAILURE_PERIOD = 5.0
 """A replica leaves the aggregation to others for this long after a failed write."""
@@ -53,13 +59,11 @@ class Replica:
         self.is_caught_up = False
         self.member = EtcdMember(config)
         self.metadata = MetadataStore(self.member.gateway, config.configuration.adopt_record)
-        self._configuration_follower = ConfigurationFollower(config)
-        names = [address.name for address in config.replicas]
         disk = DiskStore(config.data_directory)
         # Probes have connections of their own, so that none waits for a handshake.
         self.load = LoadMonitor(config.create_peer_pools(), disk.timer.estimate_delay)
         self.health = HealthMonitor(
-            config.name, names, self.metadata, self._create_heartbeat, self.load
+            config.name, config.configuration, self.metadata, self._create_heartbeat, self.load
         )
         self.certificates = CertificateRegistry(self.member.gateway, config.kit_directory)
         self.duplicates = DuplicateDetector()
@@ -69,6 +73,7 @@ class Replica:
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
         self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
+        self._synchronized_sequence = 0
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
     @property
@@ -83,10 +88,13 @@ class Replica:
     @property
     def is_ready(self) -> bool:
         """Whether the replica may answer: it has caught up, and is in contact with a majority."""
-        return self.is_caught_up and self.health.has_majority and self.member.is_ready
+        has_majority = self.health.has_majority and self.member.is_ready
+        return self.is_caught_up and has_majority and not self.config.describe_exclusion()
 
     def describe_unreadiness(self) -> str:
         """Return why `is_ready` is false."""
+        if exclusion := self.config.describe_exclusion():
+            return exclusion
         if self.member.waiting_reason:
             return f"{self.config.name} waits for its etcd member: {self.member.waiting_reason}"
         if not self.health.has_majority:
@@ -97,7 +105,7 @@ class Replica:
         """Catch up, then take part in rounds until cancelled or halted."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._configuration_follower.run(lambda: self.is_ready))
+                tasks.create_task(follow_configuration(self.config, lambda: self.is_ready))
                 tasks.create_task(self.member.run())
                 await self.member.wait_until_ready()
                 tasks.create_task(self.metadata.run())
@@ -117,8 +125,9 @@ class Replica:
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
-                tasks.create_task(self._recovery.run())
+                tasks.create_task(self._recover_files())
                 tasks.create_task(self._pack_versions())
+                tasks.create_task(self._remove_former_members())
                 tasks.create_task(self.incidents.run())
                 tasks.create_task(self.certificates.run())
                 raise VerificationError(await self._halt_reasons.get())
@@ -200,6 +209,18 @@ class Replica:
             duplicate_clients=tuple(sorted(self.find_duplicate_clients())),
         )
 
+    def describe_progress(self) -> ReplicaProgress:
+        """Return what a change of the replicas needs to know about this one."""
+        return ReplicaProgress(
+            address=self.config.address,
+            key_digest=self.config.read_key_digest(),
+            saved_sequence=self.config.configuration.saved_sequence,
+            synchronized_sequence=min(
+                self._synchronized_sequence, self.config.configuration.saved_sequence
+            ),
+            waiting_reason=None if self.is_ready else self.describe_unreadiness(),
+        )
+
     def find_duplicate_clients(self) -> set[ClientId]:
         """Return the banks whose kit more than one client uses, at any replica."""
         reported = (report.duplicate_clients for report in self.load.list_reports())
@@ -223,7 +244,8 @@ class Replica:
     def _create_heartbeat(self) -> Heartbeat:
         has_space = time.monotonic() - self.store.disk.failed_at > _DISK_FAILURE_PERIOD
         version = self.chain.versions[-1] if self.chain.versions else None
-        return Heartbeat(self.is_caught_up and has_space and not self.load.slowness.cause, version)
+        is_withdrawn = self.load.slowness.cause or self.config.describe_exclusion()
+        return Heartbeat(self.is_caught_up and has_space and not is_withdrawn, version)
 
     async def _initialize_cluster(self) -> None:
         if not self.metadata.is_initialized:
@@ -237,6 +259,47 @@ class Replica:
     async def _pack_versions(self) -> None:
         await self.metadata.changed.wait_until(lambda: self.state.is_upgraded)
         await Packer(self.store, self.chain).run()
+
+    async def _recover_files(self) -> None:
+        """Recover in the background, and catch up at once in each phase of a change of replicas."""
+        store = self.config.configuration
+
+        def has_new_phase() -> bool:
+            return (
+                bool(store.current.change) and store.current.sequence > self._synchronized_sequence
+            )
+
+        while True:
+            async with asyncio.TaskGroup() as tasks:
+                background = tasks.create_task(self._recovery.run())
+                await self.metadata.changed.wait_until(has_new_phase)
+                background.cancel()
+            sequence = store.current.sequence
+            await _retry_until_done("copying files", self._copy_committed_files)
+            self._synchronized_sequence = sequence
+
+    async def _copy_committed_files(self) -> None:
+        await self.metadata.write_barrier()
+        await self._recovery.catch_up()
+        if totals := self.state.head.totals:
+            for name in filter(None, (*totals.record_names, totals.disagreements_name)):
+                with contextlib.suppress(BlobNotFoundError):
+                    await self.store.read_totals_file(name)
+
+    async def _remove_former_members(self) -> None:
+        """Remove the etcd members that joined a restore under an outdated configuration."""
+        store, gateway, checked_sequence = self.config.configuration, self.member.gateway, 0
+        while True:
+            await asyncio.sleep(_MEMBER_CHECK_INTERVAL)
+            if self.member.is_leader and store.current.sequence > checked_sequence:
+                with contextlib.suppress(EtcdError):
+                    members = await list_members(gateway)
+                    await self.metadata.write_barrier()  # The configuration is then the later one.
+                    current = store.current
+                    urls = {m.peer_url for m in members} - {r.peer_url for r in current.replicas}
+                    if urls - {PLACEHOLDER_URL}:
+                        await remove_members(gateway, members, urls, self.config.majority)
+                    checked_sequence = current.sequence
 
     async def _follow_head(self) -> None:
         while True:

@@ -9,6 +9,7 @@ import msgspec
 from fedspectra.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, BACKUP_FILE, Backup, read_backup
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
@@ -18,7 +19,7 @@ logger = logging.getLogger(__name__)
 
 
 async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
-    """Copy every version, the enrollments and the audit log into `directory`.
+    """Copy every version, the enrollments, the audit log and the configuration into `directory`.
 
     Blobs that `directory` already has are verified and kept. The backup file is replaced last, so
     an interrupted run leaves the previous backup usable.
@@ -60,5 +61,7 @@ async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
         header = decode_message(await copy_blob(header_digest), VersionHeader)
         await asyncio.gather(*map(copy_if_stored, header.blob_digests))
         header_digest = header.parent_header_digest
+    if (signed := operator.configuration.signed).signature:
+        write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
     write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
     return backup

@@ -22,9 +22,18 @@ from fedspectra.pki.keys import (
     read_private_key,
 )
 from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.kit import KIT_FILE, Kit, encode_kit, read_kit, validate_name
+from fedspectra.protocol.kit import (
+    KIT_FILE,
+    Kit,
+    encode_kit,
+    list_public_addresses,
+    read_kit,
+    validate_name,
+)
 from fedspectra.system.files import write_atomically
+from fedspectra.transport.configuration import ConfigurationStore
 
 
 def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
@@ -64,8 +73,10 @@ async def enroll_bank(
     Return the key's digest.
     """
     public_key = read_request(request_path)
-    kit = Kit(role="bank", name=client_id, replicas=operator.kit.replicas)
-    if (output_directory / KIT_FILE).exists() and (other := read_kit(output_directory)) != kit:
+    replicas = list_public_addresses((await operator.get_configuration()).replicas)
+    kit = Kit(role="bank", name=client_id, replicas=replicas)
+    other = read_kit(output_directory) if (output_directory / KIT_FILE).exists() else kit
+    if (other.role, other.name) != (kit.role, kit.name):
         raise InputError(
             f"{output_directory} holds the kit of {other.role} {other.name!r}. "
             "Pass another --output."
@@ -82,9 +93,9 @@ async def enroll_bank(
 def create_observer_kit(operator_kit_directory: Path, name: str, output_directory: Path) -> None:
     """Write a read-only kit with a new key to `output_directory`, which must not exist."""
     validate_name(name)
-    kit = Kit(
-        role="observer", name=name, replicas=read_kit(operator_kit_directory, "operator").replicas
-    )
+    read_kit(operator_kit_directory, "operator")
+    replicas = list_public_addresses(ConfigurationStore(operator_kit_directory).current.replicas)
+    kit = Kit(role="observer", name=name, replicas=replicas)
     authority, key = Authority.load(operator_kit_directory), create_private_key()
     if output_directory.exists():
         raise InputError(f"{output_directory} exists. Pass a new directory as --output.")
@@ -112,6 +123,8 @@ def write_public_files(
     """Write the files that a kit of any role has, except its private key."""
     for name in (layout.AUTHORITY_CERTIFICATE, layout.VERIFICATION_KEY):
         write_public_file(output_directory / name, (operator_kit_directory / name).read_bytes())
+    if (path := operator_kit_directory / CONFIGURATION_FILE).exists():
+        write_public_file(output_directory / CONFIGURATION_FILE, path.read_bytes())
     write_public_file(output_directory / layout.CERTIFICATE, encode_certificate(certificate))
     write_public_file(output_directory / KIT_FILE, encode_kit(kit))
 

@@ -11,10 +11,10 @@ import msgspec
 
 from fedspectra.pki.authority import Authority
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
-from fedspectra.protocol.configuration import Configuration, SignedConfiguration
+from fedspectra.protocol.configuration import ChangeProgress, Configuration, SignedConfiguration
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.keys import KeyInventory, ReplicaFiles
-from fedspectra.protocol.kit import Enrollment, read_kit, validate_name
+from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, validate_name
 from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
     AuditAction,
@@ -212,6 +212,14 @@ class OperatorClient:
         )
         await self._request_json("PUT", "/v1/latest-configuration", int, change)
         return configuration
+
+    async def probe_peer_address(self, address: ReplicaAddress) -> str | None:
+        """Return why a replica cannot reach the process at `address`, or None if it can."""
+        return await self._request_json("POST", "/v1/replica-probes", str, address) or None
+
+    async def advance_change(self, sequence: int) -> ChangeProgress:
+        """Have the replicas continue the change in the configuration with number `sequence`."""
+        return await self._request_json("POST", f"/v1/replica-changes/{sequence}", ChangeProgress)
 
     async def report_renewal(self, certificate: bytes) -> None:
         """Record the renewed PEM `certificate` in the audit log."""

@@ -1,6 +1,7 @@
 """A start-up kit: the directory that tells one process who it is and where the replicas are."""
 
 import re
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -70,6 +71,11 @@ class Enrollment(Message, frozen=True, omit_defaults=True):
     def list_codes(self, client_id: str) -> set[str]:
         """Return the normalized codes of this bank, whose id is `client_id`."""
         return {normalize_bank_code(code) for code in (client_id, *self.bank_codes)}
+
+
+def list_public_addresses(replicas: Iterable[ReplicaAddress]) -> tuple[ReplicaAddress, ...]:
+    """Return `replicas` without their peer addresses, as every release can read them."""
+    return tuple(ReplicaAddress(r.name, r.host, r.port, r.peer_port) for r in replicas)
 
 
 def format_url(host: str, port: int) -> str:

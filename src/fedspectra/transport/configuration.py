@@ -14,6 +14,7 @@ from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.configuration import (
     CONFIGURATION_FILE,
+    CONFIGURATION_HEADER,
     CONFIGURATION_PATH,
     Configuration,
     SignedConfiguration,
@@ -43,6 +44,7 @@ class ConfigurationStore:
         self._kit_directory = kit_directory
         self._path = (state_directory or kit_directory) / CONFIGURATION_FILE
         self.read_files()
+        self.saved_sequence = self.current.sequence
 
     def get_revoked_digests(self) -> frozenset[str]:
         """Return the digests of the TLS keys that the current configuration refuses."""
@@ -65,7 +67,7 @@ class ConfigurationStore:
         if signed.signature and signed != self.signed:
             configuration = self.verify_signature(signed)
             if configuration.sequence > self.current.sequence or not self.signed.signature:
-                self.current, self.signed = configuration, signed
+                self.signed, self.current = signed, configuration
 
     def read_files(self) -> None:
         """Adopt the saved configuration, or one that was copied into the kit."""
@@ -78,10 +80,12 @@ class ConfigurationStore:
 
     def write_file(self) -> None:
         """Save the current configuration durably, if it is a signed one."""
+        sequence = self.current.sequence
         if self.signed.signature:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             write_atomically(self._path, msgspec.json.encode(self.signed))
             self._path.chmod(0o644)
+        self.saved_sequence = sequence
 
     async def search_record(self) -> None:
         """Look for a later configuration in the kit, and at every address that is known.
@@ -118,13 +122,16 @@ class ConfigurationStore:
             )
 
     async def fetch_record(self, pool: ConnectionPool) -> None:
-        """Adopt the configuration of the replica behind `pool`, if it answers with a later one."""
+        """Adopt the configuration of the replica behind `pool`, or send it a later one."""
         try:
             response = await pool.send_request(
                 "GET", CONFIGURATION_PATH, inactivity_timeout=2 * INACTIVITY_TIMEOUT
             )
             if response.status == 200:
                 self.adopt_record(decode_reply(response.body, SignedConfiguration))
+                sequence = int(response.headers.get(CONFIGURATION_HEADER, 0))
+                if sequence < self.current.sequence:
+                    await self.exchange_records(pool, sequence)
         except (OSError, ProtocolError) as error:
             logger.debug("no configuration from %s: %s", pool.url, error)
 

@@ -20,6 +20,7 @@ from tests.faults.injection import (
     disks,
     keys,
     messages,
+    replica_changes,
     restores,
 )
 
@@ -124,6 +125,11 @@ FAULT_GROUPS = {
         (keys.crash_in_replacement, "signing"),
         (keys.crash_in_replacement, "operator"),
         (keys.restore_before_replacement, "signing"),
+    ),
+    "replicas": _name_faults(
+        replica_changes.resize_replicas,
+        *((replica_changes.move_replica, state) for state in ("running", "dead")),
+        replica_changes.replace_dead_replica,
     ),
     "client": _name_faults(
         (crashes.crash_clients_at, "save_update", "before", "intact"),

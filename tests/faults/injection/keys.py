@@ -31,7 +31,7 @@ class Replacement:
         self.kind, self.cluster, self.replica = kind, cluster, random.choice(cluster.replicas)
         self.operator_kit = cluster.directory / "kits" / "operator"
         self._start = time.monotonic()
-        self._replica_kit = cluster.directory / "kits" / "replicas" / self.replica.name
+        self._replica_kit = self.replica.kit_directory
         self._old_kit, self._new_kit = cluster.directory / "old-kit", cluster.directory / "new-kit"
         for directory in (self._old_kit, self._new_kit):
             shutil.rmtree(directory, ignore_errors=True)

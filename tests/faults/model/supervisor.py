@@ -9,9 +9,11 @@ import msgspec
 from fedspectra.coordinator.etcd import decisions
 from fedspectra.coordinator.etcd.decisions import Bootstrap, Follow, Replace, Resume, Unblock
 from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord
-from fedspectra.coordinator.etcd.membership import ClusterMember, find_other_learner
+from fedspectra.coordinator.etcd.member_rule import ClusterMember, find_other_learner
 from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
 from fedspectra.coordinator.etcd.status import MemberState, MemberStatus, describe_member
+from fedspectra.protocol.configuration import Configuration
+from fedspectra.protocol.kit import ReplicaAddress
 from tests.faults.model import raft
 from tests.faults.model.faults import is_in_shared_restore, repeat_failure
 from tests.faults.model.state import Disk, Role, Step, ViolationError, World
@@ -98,7 +100,7 @@ def _list_decisions(
                 decision = decisions.decide_start(
                     names[index],
                     answers,
-                    names,
+                    Configuration(replicas=tuple(ReplicaAddress(n, "", 0, 0) for n in names)),
                     awaits_silent_replicas=False,
                 )
                 if isinstance(decision, Follow):
@@ -163,7 +165,12 @@ def _iter_leader_rejoins(
         for other, role in raft.list_roles(world, leader).items()
     ]
     decision = decisions.decide_rejoin(
-        Follow("peer", status), replica.disk.read_data(), replica.failures, members
+        str(index),
+        Follow("peer", status),
+        replica.disk.read_data(),
+        replica.failures,
+        members,
+        Configuration(replicas=()),
     )
     for basis, quorum in raft.iter_commits(world, leader):
         result = raft.replicate_log(basis, leader, quorum)

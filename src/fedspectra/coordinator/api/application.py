@@ -14,6 +14,7 @@ from fedspectra.coordinator.api import (
     operator,
     peers,
     reconciliation,
+    replica_changes,
     updates,
     versions,
 )
@@ -50,6 +51,7 @@ _ROUTES: list[Route] = [
         operator,
         keys,
         configuration,
+        replica_changes,
         dashboard,
     )
     for route in module.ROUTES
@@ -63,6 +65,7 @@ _PATHS_WITHOUT_MAJORITY = (
     "/metrics",
     "/dashboard/",
 )
+_PATHS_FOR_FORMER_REPLICAS = ("/healthz", "/readyz", CONFIGURATION_PATH)
 _RATE_LIMIT_DELAY = 0.5
 
 
@@ -139,6 +142,13 @@ class Application:
             if needs_majority and is_bank:
                 self._steering.check_bank(request.identity.name)
 
+        is_member = request.identity.name in replica.config.configuration.current.names
+        if (
+            request.identity.role == "replica"
+            and not is_member
+            and request.path not in _PATHS_FOR_FORMER_REPLICAS
+        ):
+            raise RejectedError("forbidden", f"{request.identity.name!r} is not a current replica")
         check_availability()
         known_sequence = decode_message(request.headers.get(CONFIGURATION_HEADER, "0"), int)
         if known_sequence > replica.config.configuration.current.sequence:

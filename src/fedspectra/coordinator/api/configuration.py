@@ -39,7 +39,11 @@ async def put_configuration(context: ApiContext, request: Request) -> Response:
     metadata, store = context.replica.metadata, context.replica.config.configuration
     change = decode_message(await request.read_body(), ConfigurationChange)
     sequence = store.verify_signature(change.signed).sequence
-    while not await audit.find_audit_record(context.replica.member.gateway, change.operation_id):
+    gateway = context.replica.member.gateway
+    # A change of the keys restarts etcd, so the reply must not wait for another request to it.
+    while store.signed != change.signed and not await audit.find_audit_record(
+        gateway, change.operation_id
+    ):
         await metadata.changed.wait_until(lambda: metadata.view.state.head.seal is None)
         if store.signed == change.signed:
             break

@@ -23,7 +23,7 @@ from fedspectra.coordinator.etcd.failures import (
     record_failure,
 )
 from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdUnavailableError
-from fedspectra.coordinator.etcd.membership import ClusterMember
+from fedspectra.coordinator.etcd.member_rule import ClusterMember
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
@@ -34,6 +34,8 @@ from fedspectra.coordinator.etcd.status import (
     describe_member,
 )
 from fedspectra.coordinator.etcd.storage import MemberStorage
+from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.kit import KIT_FILE
 
 logger = logging.getLogger(__name__)
 
@@ -121,12 +123,17 @@ class MemberAdmission:
         self, data: MemberData, expected_names: Collection[str] | None = None
     ) -> tuple[Wait | Bootstrap | Resume | Unblock | Follow, dict[str, MemberStatus]]:
         """Request the peers' statuses, and return the decision with them."""
+        configuration = self._config.configuration.current
+        if self._config.address not in configuration.replicas:
+            raise EtcdUnavailableError(self._config.describe_exclusion())
         statuses = await self._peers.fetch_statuses(expected_names)
+        if configuration is not self._config.configuration.current:
+            raise EtcdUnavailableError("the configuration has changed")
         own_status = describe_member(data, self.failures, is_active=False, has_leader=False)
         decision = decide_start(
             self._config.name,
             {**statuses, self._config.name: own_status},
-            [replica.name for replica in self._config.replicas],
+            configuration,
             awaits_silent_replicas=time.monotonic() < self._silence_deadline,
         )
         return decision, statuses
@@ -156,7 +163,10 @@ class MemberAdmission:
         # The write below vouches for this member only if later decisions count it as a voter.
         self.is_active = data.state.epoch == follow.peer_status.epoch
         members = await self._peers.call_peer(follow.peer, "members", list[ClusterMember])
-        decision = decide_rejoin(follow, data, self.failures, members)
+        name, configuration = self._config.name, self._config.configuration.current
+        decision = decide_rejoin(name, follow, data, self.failures, members, configuration)
+        if isinstance(decision, Wait):
+            raise EtcdUnavailableError(decision.reason)
         if isinstance(decision, Resume):
             return []
         if data.state.epoch > decision.state.epoch:
@@ -169,8 +179,17 @@ class MemberAdmission:
         )
         await self._replace_data(decision.state)
         members = await self._peers.call_peer(follow.peer, "add-learner", list[ClusterMember])
-        names = {replica.peer_url: replica.name for replica in self._config.replicas}
-        return create_cluster_flags({names[m.peer_url]: m.peer_url for m in members}, "existing")
+        own_url = self._config.address.peer_url
+        if all(member.peer_url != own_url for member in members):
+            raise ConfigurationError(
+                f"{KIT_FILE} gives {name} the etcd address {own_url}, which the other replicas do "
+                "not know. Undo the edit of that file, and use `fedspectra move-replica`."
+            )
+        # etcd matches the other members by URL, and no replica's name starts with "_".
+        peer_urls = {
+            name if m.peer_url == own_url else f"_{m.member_id}": m.peer_url for m in members
+        }
+        return create_cluster_flags(peer_urls, "existing")
 
     async def _replace_data(self, state: MemberState) -> None:
         await asyncio.to_thread(self._storage.reset_data, state)

@@ -7,15 +7,22 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from fedspectra.coordinator.etcd.failures import FailureRecord
-from fedspectra.coordinator.etcd.membership import ClusterMember
+from fedspectra.coordinator.etcd.member_rule import ClusterMember
 from fedspectra.coordinator.etcd.restore_rule import (
     find_latest_restore,
     has_later_data,
     select_epoch,
 )
-from fedspectra.coordinator.etcd.start_rule import can_bootstrap, can_start, find_blocking_sets
+from fedspectra.coordinator.etcd.start_rule import (
+    can_bootstrap,
+    can_start,
+    find_blocking_sets,
+    is_outdated,
+    select_counted_members,
+)
 from fedspectra.coordinator.etcd.status import MemberData, MemberState, MemberStatus
 from fedspectra.coordinator.etcd.wal import NO_LOG
+from fedspectra.protocol.configuration import Configuration
 
 
 @dataclass(frozen=True)
@@ -60,7 +67,7 @@ class Replace:
 def decide_start(
     name: str,
     statuses: Mapping[str, MemberStatus],
-    replica_names: Sequence[str],
+    configuration: Configuration,
     *,
     awaits_silent_replicas: bool,
 ) -> Wait | Bootstrap | Resume | Unblock | Follow:
@@ -69,24 +76,32 @@ def decide_start(
     `statuses` has the replicas that answered, `name` included. With `awaits_silent_replicas`, the
     member is not the first to vote unless all answered.
     """
+    replica_names = configuration.names
+    if reason := _find_configuration_obstacle(name, statuses, configuration):
+        return Wait(reason)
     epoch = select_epoch(statuses, len(replica_names))
     if (peer := find_peer_with_leader(statuses, epoch)) is not None:
         if has_later_data(statuses[name], statuses[peer]):
             return Wait(_describe_later_data([name]))
         return Follow(peer, statuses[peer])
-    if not statuses[name].has_log and can_bootstrap(statuses, replica_names):
+    is_new = not (statuses[name].has_log or configuration.sequence)
+    if is_new and can_bootstrap(statuses, replica_names):
         return Bootstrap()
     # A replica of another epoch is not a member of this cluster, so it counts as empty.
     members = {other: s if s.epoch == epoch else MemberStatus() for other, s in statuses.items()}
     silent_names = ", ".join(other for other in replica_names if other not in statuses)
     has_voter = any(status.is_voting for status in members.values())
-    if members[name].has_log and not (awaits_silent_replicas and silent_names and not has_voter):
+    can_vote = members[name].has_log and not is_outdated(
+        epoch, members[name].position, configuration
+    )
+    if can_vote and not (awaits_silent_replicas and silent_names and not has_voter):
         is_founder = statuses[name].is_founder
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
-        if is_only_member or can_start(name, members, replica_names):
+        counted = select_counted_members(name, members, configuration)
+        if is_only_member or can_start(name, *counted):
             return Resume()
         # A founder's log may predate every join, in which case its vote replaces no other.
-        if not is_founder and (blocking_sets := find_blocking_sets(name, members, replica_names)):
+        if not is_founder and (blocking_sets := find_blocking_sets(name, *counted)):
             return Unblock(tuple(blocking_sets))
     reason = "waiting for the replicas with the latest data to form a quorum"
     if silent_names:
@@ -101,12 +116,14 @@ def decide_start(
 
 
 def decide_rejoin(
+    name: str,
     follow: Follow,
     data: MemberData,
     failures: FailureRecord,
     members: Sequence[ClusterMember],
-) -> Resume | Replace:
-    """Return how a stopped member with `data` and `failures` joins the cluster of `follow.peer`.
+    configuration: Configuration,
+) -> Resume | Replace | Wait:
+    """Return how the stopped member `name` with `data` joins the cluster of `follow.peer`.
 
     `members` is that cluster's member list, as of a write that it committed without this member.
     The other members therefore hold everything that this one ever acknowledged.
@@ -114,11 +131,18 @@ def decide_rejoin(
     target, log = follow.peer_status, data.log
     voter_ids = [member.member_id for member in members if not member.is_learner]
     is_unusable = data.is_damaged or data.state.is_joining or failures.needs_new_data
-    is_current = log and log.position != NO_LOG and data.state.epoch == target.epoch
+    is_current = (
+        log
+        and log.position != NO_LOG
+        and data.state.epoch == target.epoch
+        and not is_outdated(target.epoch, log.position, configuration)
+    )
     # A founder's log may predate every join, and it would then elect itself.
     is_superseded = data.state.is_founder and not target.replaced_term
     if log and log.member_id in voter_ids and is_current and not (is_unusable or is_superseded):
         return Resume()
+    if name == configuration.leaving_name:
+        return Wait("this replica is leaving")
     return Replace(
         MemberState(
             epoch=target.epoch,
@@ -150,6 +174,20 @@ def find_peer_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> s
     members = {name: status for name, status in statuses.items() if status.epoch == epoch}
     members = {name: s for name, s in members.items() if not s.replaced_term} or members
     return min((name for name, status in members.items() if status.has_leader), default=None)
+
+
+def _find_configuration_obstacle(
+    name: str, statuses: Mapping[str, MemberStatus], configuration: Configuration
+) -> str | None:
+    """Return why `name` cannot act on `configuration` yet, or None if it can."""
+    sequences = [s.configuration_sequence for other, s in statuses.items() if other != name]
+    if max(sequences, default=0) > configuration.sequence:
+        return "another replica has a later configuration"
+    # A replica whose disk is rolled back must hear of a new voter from the replicas that it knows.
+    is_known = sequences.count(configuration.sequence) > (len(configuration.replicas) - 1) // 2
+    if name == configuration.joining_name and not (statuses[name].has_log or is_known):
+        return "waiting for a majority of the other replicas to save the configuration"
+    return None
 
 
 def _describe_later_data(names: Sequence[str]) -> str:

@@ -100,7 +100,13 @@ class EtcdMember:
         else:
             data = await asyncio.to_thread(self._storage.read_data)
         failures, is_active = self._admission.failures, self._admission.is_active
-        return describe_member(data, failures, is_active=is_active, has_leader=has_leader)
+        return describe_member(
+            data,
+            failures,
+            is_active=is_active,
+            has_leader=has_leader,
+            configuration_sequence=self._config.configuration.saved_sequence,
+        )
 
     async def relay_statuses(self) -> dict[str, MemberStatus]:
         """Return new statuses of the peers, for a replica that cannot reach them all."""
@@ -185,6 +191,8 @@ class EtcdMember:
     async def _exit_on_key_change(self, replica_keys: dict[str, bytes]) -> None:
         """etcd reads the accepted keys only at its start, and never closes a peer's connection."""
         while self._config.configuration.current.keys.replica_keys == replica_keys:
+            if self._config.address not in self._config.replicas:
+                raise EtcdUnavailableError("this process is no longer a replica")
             await asyncio.sleep(POLL_INTERVAL)
         if self.is_ready:
             raise _PeerKeysChangedError

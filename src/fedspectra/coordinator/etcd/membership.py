@@ -1,32 +1,24 @@
 """Membership changes and state digests, executed on the local member."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
+from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdRejectedError
-from fedspectra.protocol.base import Message
+from fedspectra.coordinator.etcd.member_rule import (
+    PLACEHOLDER_URL,
+    ClusterMember,
+    RemoveMember,
+    find_other_learner,
+    plan_removal,
+)
+from fedspectra.coordinator.etcd.wal import LogPosition
 from fedspectra.protocol.kit import ReplicaAddress
 
 MISSING_REVISION = "missing"
 """The digest of a revision that the member has compacted or has not reached."""
-
-
-class ClusterMember(Message, frozen=True):
-    """One entry of etcd's member list."""
-
-    member_id: int
-    peer_url: str
-    is_learner: bool
-
-
-def find_other_learner(members: Sequence[ClusterMember], peer_url: str) -> ClusterMember | None:
-    """Return a learner that must be promoted before the member at `peer_url` may be replaced.
-
-    Removing a second voter of five would shrink the quorum below a majority of the replicas.
-    """
-    return next((m for m in members if m.is_learner and m.peer_url != peer_url), None)
 
 
 async def list_members(gateway: EtcdGateway) -> list[ClusterMember]:
@@ -39,25 +31,66 @@ async def list_members(gateway: EtcdGateway) -> list[ClusterMember]:
     ]
 
 
-async def add_learner(gateway: EtcdGateway, address: ReplicaAddress) -> list[ClusterMember]:
+async def remove_members(
+    gateway: EtcdGateway,
+    members: Sequence[ClusterMember],
+    obsolete_urls: Collection[str],
+    majority: int,
+) -> None:
+    """Remove those of the current `members` that are at `obsolete_urls`, and keep the quorum at
+    `majority` or above."""
+    # By id, so that a delayed call cannot remove a later member at the same URL.
+    obsolete_ids = {each.member_id for each in members if each.peer_url in obsolete_urls}
+    while step := plan_removal(members, obsolete_ids, majority):
+        if isinstance(step, RemoveMember):
+            await gateway.call("cluster/member/remove", {"ID": step.member.member_id})
+        else:
+            await gateway.call("cluster/member/add", {"peerURLs": [PLACEHOLDER_URL]})
+        # The leader silently drops a membership change until it has applied the previous one,
+        # which the write in this call ensures.
+        members = await list_members(gateway)
+
+
+async def add_learner(
+    gateway: EtcdGateway, config: ReplicaConfig, address: ReplicaAddress
+) -> list[ClusterMember]:
     """Replace the member at `address`, if any, by a learner with a new id; return the members."""
-    members = await list_members(gateway)
+    members = await _list_members_for_join(gateway, config, address)
+    obsolete_urls = {address.peer_url}
     if learner := find_other_learner(members, address.peer_url):
-        raise EtcdRejectedError(f"the replica at {learner.peer_url} must finish joining first")
-    for member in members:
-        if member.peer_url == address.peer_url:
-            await gateway.call("cluster/member/remove", {"ID": member.member_id})
-            # The leader silently drops a membership change until it has applied the previous one.
-            await gateway.write_barrier()
+        if learner.peer_url in config.configuration.current.remaining_peer_urls:
+            raise EtcdRejectedError(f"the replica at {learner.peer_url} must finish joining first")
+        obsolete_urls.add(learner.peer_url)
+    await remove_members(gateway, members, obsolete_urls, config.majority)
     await gateway.call("cluster/member/add", {"peerURLs": [address.peer_url], "isLearner": True})
     return await list_members(gateway)
 
 
-async def promote_learner(gateway: EtcdGateway, address: ReplicaAddress) -> None:
+async def promote_learner(
+    gateway: EtcdGateway, config: ReplicaConfig, address: ReplicaAddress
+) -> None:
     """Make the member at `address` a voter. etcd rejects this until the learner is in sync."""
-    for member in await list_members(gateway):
+    for member in await _list_members_for_join(gateway, config, address):
         if member.peer_url == address.peer_url and member.is_learner:
             await gateway.call("cluster/member/promote", {"ID": member.member_id})
+    await remove_members(gateway, await list_members(gateway), (), config.majority)
+
+
+async def commit_position(gateway: EtcdGateway) -> LogPosition:
+    """Return a position that a quorum has reached. Any log that reaches it has today's members."""
+    await gateway.write_barrier()
+    status = await gateway.call("maintenance/status", {})
+    await gateway.write_barrier()
+    return LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
+
+
+async def _list_members_for_join(
+    gateway: EtcdGateway, config: ReplicaConfig, address: ReplicaAddress
+) -> list[ClusterMember]:
+    members = await list_members(gateway)
+    if address.peer_url not in config.configuration.current.remaining_peer_urls:
+        raise EtcdRejectedError(f"the replica at {address.peer_url} is leaving")
+    return members
 
 
 async def compute_state_digest(gateway: EtcdGateway, revision: int) -> str:

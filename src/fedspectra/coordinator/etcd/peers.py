@@ -36,12 +36,15 @@ def create_peer_handler(
     config: ReplicaConfig, gateway: EtcdGateway, supervisor: Supervisor
 ) -> RequestHandler:
     """Return the handler of `/etcd/...`. A replica can change only its own membership."""
-    addresses = {address.name: address for address in config.peers}
     membership_lock = asyncio.Lock()
 
     async def add_learner(caller: ReplicaAddress, _: int) -> object:
         async with membership_lock:
-            return await membership.add_learner(gateway, caller)
+            return await membership.add_learner(gateway, config, caller)
+
+    async def promote_learner(caller: ReplicaAddress, _: int) -> None:
+        async with membership_lock:
+            await membership.promote_learner(gateway, config, caller)
 
     methods: dict[str, Callable[[ReplicaAddress, int], Awaitable[object]]] = {
         "status": lambda _caller, _revision: supervisor.read_status(),
@@ -49,12 +52,12 @@ def create_peer_handler(
         "stop": lambda _caller, _revision: supervisor.stop_leaderless_process(),
         "members": lambda _caller, _revision: membership.list_members(gateway),
         "add-learner": add_learner,
-        "promote": lambda caller, _revision: membership.promote_learner(gateway, caller),
+        "promote": promote_learner,
         "digest": lambda _caller, revision: membership.compute_state_digest(gateway, revision),
     }
 
     async def handle_request(request: Request) -> Response:
-        identity = request.identity
+        identity, addresses = request.identity, {each.name: each for each in config.peers}
         if identity.role != "replica" or identity.name not in addresses:
             message = f"{identity.role} {identity.name!r} is not a peer of this replica"
             return _create_text_response(message, 403)
@@ -78,11 +81,11 @@ class PeerClient:
 
     def __init__(self, config: ReplicaConfig) -> None:
         self._pools = config.create_peer_pools()
-        self._majority = config.majority
+        self._config = config
 
     async def aclose(self) -> None:
         """Close the connections."""
-        await asyncio.gather(*(pool.close() for pool in self._pools.values()))
+        await self._pools.aclose()
 
     async def call_peer(
         self, name: str, method: str, reply_type: type[Reply], revision: int = 0
@@ -135,7 +138,7 @@ class PeerClient:
         names = set(expected_names or self._pools)
         statuses = await self.call_peers("status", MemberStatus, names.issubset)
         has_leader = any(status.has_leader for status in statuses.values())
-        lacks_logs = sum(status.has_log for status in statuses.values()) < self._majority
+        lacks_logs = sum(status.has_log for status in statuses.values()) < self._config.majority
         if 0 < len(statuses) < len(self._pools) and lacks_logs and not has_leader:
             with contextlib.suppress(EtcdUnavailableError):
                 relayed = await self.call_peer(

@@ -13,7 +13,8 @@ from collections.abc import Collection, Mapping, Sequence
 from itertools import combinations
 
 from fedspectra.coordinator.etcd.status import MemberStatus
-from fedspectra.coordinator.etcd.wal import NO_LOG
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
+from fedspectra.protocol.configuration import Configuration
 
 # etcd writes the initial membership in term 1; the first leader's entries have a higher term.
 BOOTSTRAP_TERM = 1
@@ -25,6 +26,38 @@ def can_bootstrap(statuses: Mapping[str, MemberStatus], replica_names: Sequence[
         s.epoch or s.has_leader or s.is_damaged or s.position.term > BOOTSTRAP_TERM
         for s in statuses.values()
     )
+
+
+def is_outdated(epoch: int, position: LogPosition, configuration: Configuration) -> bool:
+    """Return whether a log of `epoch` that ends at `position` predates a change of the replicas.
+
+    On such a log, etcd could form a quorum of the former members, which `can_start` cannot check.
+    """
+    required = configuration.membership_position
+    return epoch == required[0] and (epoch, *position) < required
+
+
+def select_counted_members(
+    name: str, statuses: Mapping[str, MemberStatus], configuration: Configuration
+) -> tuple[dict[str, MemberStatus], list[str]]:
+    """Return the `statuses` and `replica_names` for which `can_start` decides about `name`.
+
+    Between 3 and 4 replicas, the quorum may be 2 or 3. Either includes a majority of the 3, so they
+    decide as if the fourth did not exist. If it leaves without a log, all 3 may have to vote.
+    """
+    change, names, counted = configuration.change, configuration.names, dict(statuses)
+    if change is None or change.name == name:
+        return counted, names
+    if change.is_lost and len(names) < 5:  # With 5, a start needs no answer from it.
+        counted.setdefault(change.name, MemberStatus())
+    status = counted.get(change.name)
+    leaves_without_log = (
+        not change.is_joining and status is not None and (change.is_lost or not status.has_log)
+    )
+    if len(names) % 2 == 0 and change.action != "move-replica" and not leaves_without_log:
+        names.remove(change.name)
+        counted.pop(change.name, None)
+    return counted, names
 
 
 def can_start(
@@ -39,7 +72,7 @@ def can_start(
     voting, with any log.
     """
     majority = len(replica_names) // 2 + 1
-    if len(statuses) < min(majority + 1, len(replica_names)):
+    if len(statuses) < min(len(replica_names) - majority + 2, len(replica_names)):
         return False
     voters = [
         other
@@ -74,6 +107,8 @@ def _has_committed_writes(
     best = max(status.position for name, status in statuses.items() if name in quorum)
     if any(status.commit_index > best.log_index for status in statuses.values()):
         return False
+    if replica_count % 2 == 0:
+        return True  # Two quorums share two members, of which at most one is rolled back.
     outside = [status.position for name, status in statuses.items() if name not in quorum]
     # An empty replica may have had any write, so it is no evidence that the quorum is complete.
     if outside_logs := [position for position in outside if position != NO_LOG]:

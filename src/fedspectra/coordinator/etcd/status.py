@@ -76,6 +76,8 @@ class MemberStatus(
     """The commit index in the WAL, also if the data is damaged."""
     latest_change: EpochPosition | None = None
     """No later entry holds a model version or an operator's change. None if unknown."""
+    configuration_sequence: int = 0
+    """The number of the latest configuration that the replica has saved."""
 
     @property
     def has_log(self) -> bool:
@@ -84,7 +86,12 @@ class MemberStatus(
 
 
 def describe_member(
-    data: MemberData, failures: FailureRecord, *, is_active: bool, has_leader: bool
+    data: MemberData,
+    failures: FailureRecord,
+    *,
+    is_active: bool,
+    has_leader: bool,
+    configuration_sequence: int = 0,
 ) -> MemberStatus:
     """Return the status of a member.
 
@@ -109,4 +116,5 @@ def describe_member(
         position=position,
         commit_index=log.commit_index,
         latest_change=latest_change,
+        configuration_sequence=configuration_sequence,
     )

@@ -18,14 +18,12 @@ _RETRY_DELAY = 0.3
 
 
 async def transfer_leadership_while_slow(member: EtcdMember, health: HealthMonitor) -> NoReturn:
-    """Whenever `member` leads while its replica is slow, make a healthy peer the leader."""
+    """Whenever `member` leads while its replica is slow or leaving, make a healthy peer lead."""
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
         slowness = health.load.slowness
-        if (
-            not (member.is_leader and slowness.cause and slowness.is_lasting)
-            or health.load.is_disk_bound()
-        ):
+        is_slow = slowness.cause and slowness.is_lasting and not health.load.is_disk_bound()
+        if not (member.is_leader and (is_slow or health.is_leaving())):
             continue
         successor = next(filter(health.is_healthy, health.rank_peers()), None)
         # The change of the leader aborts this request too.

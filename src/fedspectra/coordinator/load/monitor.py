@@ -6,12 +6,13 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 
 from fedspectra.coordinator.load.links import Direction, LoadReport, PeerLink
 from fedspectra.coordinator.load.saturation import MIN_LIMITED_TIME, LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
 from fedspectra.coordinator.load.window import LinkState, TransferWindow
+from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
 from fedspectra.transport import ConnectionPool
 
@@ -27,20 +28,18 @@ _TIMEOUT_SHARE = 0.2
 class LoadMonitor:
     """Probes the peers through `pools`, which it owns. `get_disk_delay` returns seconds."""
 
-    def __init__(
-        self, pools: Mapping[str, ConnectionPool], get_disk_delay: Callable[[], float]
-    ) -> None:
+    def __init__(self, pools: PeerPools, get_disk_delay: Callable[[], float]) -> None:
         self.uploads = TransferWindow()
         self.downloads = TransferWindow()
         self.copies = TransferWindow()
         """The segments that this replica sends to its peers."""
         self.saturation = LinkSaturation()
         self.slowness = SlownessTracker()
-        self.links = {
-            name: PeerLink(pool, self.get_loop_lag, self._is_idle) for name, pool in pools.items()
-        }
+        self.links: dict[str, PeerLink] = {}
+        """`run` keeps one for each peer."""
         self._copy_count, self._copied_at = 0, -math.inf
         self._pools = pools
+        self._probes: dict[tuple[str, ConnectionPool], asyncio.Task[None]] = {}
         self._get_disk_delay = get_disk_delay
         self._sampled_at = time.monotonic()
         self._cpu_time = time.process_time()
@@ -116,15 +115,24 @@ class LoadMonitor:
         """Sample until cancelled. The first of `rank_peers` receives this replica's segments."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                for link in self.links.values():
-                    tasks.create_task(link.run())
                 while True:
+                    self._update_links(tasks)
                     await asyncio.sleep(SAMPLE_INTERVAL)
                     self._sample_event_loop()
                     self._sample_link(rank_peers()[:1])
                     self._compare_delays()
         finally:
-            await asyncio.gather(*(pool.close() for pool in self._pools.values()))
+            await self._pools.aclose()
+
+    def _update_links(self, tasks: asyncio.TaskGroup) -> None:
+        """Probe exactly the current peers, with one task in `tasks` for each."""
+        peers = set(self._pools.items())
+        for name, pool in self._probes.keys() - peers:
+            self._probes.pop((name, pool)).cancel()
+            del self.links[name]
+        for name, pool in peers - self._probes.keys():
+            self.links[name] = PeerLink(pool, self.get_loop_lag, self._is_idle)
+            self._probes[name, pool] = tasks.create_task(self.links[name].run())
 
     def is_silent(self, name: str, grace_period: float = 0.0) -> bool:
         """Return whether the peer `name` has missed its probes, for `grace_period` s more."""

@@ -14,7 +14,11 @@ from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_stor
 from fedspectra.coordinator.etcd.wal import commit_all_entries
 from fedspectra.coordinator.restore.record import read_restore_record
 from fedspectra.coordinator.storage.disk import DiskStore
-from fedspectra.coordinator.storage.metadata import read_enrollments, read_past_heads
+from fedspectra.coordinator.storage.metadata import (
+    read_configuration,
+    read_enrollments,
+    read_past_heads,
+)
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import Backup
@@ -65,6 +69,8 @@ async def read_local_states(config: ReplicaConfig, storage: MemberStorage) -> Lo
 
 
 async def _read_states(config: ReplicaConfig, gateway: EtcdGateway) -> list[Backup]:
+    if signed := await read_configuration(gateway):
+        config.configuration.adopt_record(signed)
     audit_log = await read_audit_log(gateway)
     enrollments = await read_enrollments(gateway)
     versions = [(h.header.version, h.header_digest) for h in await read_past_heads(gateway)]

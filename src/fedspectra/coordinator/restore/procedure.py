@@ -31,8 +31,10 @@ from fedspectra.coordinator.revocations import (
 )
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.pki.authority import read_authority_digest
+from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.operator import AuditRecord, Backup, read_backup
+from fedspectra.protocol.wire import decode_message
 
 _AUDIT_RECORDS_PER_KEY = 1000
 _CONNECT_TIMEOUT = 2.0
@@ -50,6 +52,8 @@ async def restore_replica(
     `discard_later_data` permits dropping the later versions that the stopped replicas hold now.
     The replica's etcd data is replaced in the last step, and is unchanged after an error.
     """
+    if backup_directory and (path := backup_directory / CONFIGURATION_FILE).exists():
+        config.configuration.adopt_record(decode_message(path.read_bytes(), SignedConfiguration))
     await _check_replicas_are_stopped(config)
     async with open_member_storage(config.data_directory) as storage:
         try:
@@ -58,6 +62,8 @@ async def restore_replica(
             if backup_directory is None or not discard_later_data:
                 raise
             local = LocalStates()
+        if config.address not in config.replicas:
+            raise InputError(f"{config.describe_exclusion()}. Restore on a current replica.")
         if local.states:
             _check_version_floor(version_floor, local.states[0])
             save_revoked_keys(config.data_directory, find_revoked_keys(local.states[0].audit_log))
@@ -80,6 +86,7 @@ async def restore_replica(
             is_complete=local.has_whole_log and backup.version >= local.states[0].version,
             discard_later_data=discard_later_data,
         )
+        config.configuration.write_file()
         await _replace_member(config, storage, state, backup, version_floor)
     return backup
 

@@ -318,6 +318,12 @@ async def read_enrollments(
     }
 
 
+async def read_configuration(gateway: EtcdGateway) -> SignedConfiguration | None:
+    """Return the latest configuration that was published in this etcd cluster, if any was."""
+    items = (await gateway.read_range(_CONFIGURATION_KEY)).items
+    return msgspec.json.decode(items[0].value, type=SignedConfiguration) if items else None
+
+
 async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
     """Return the values of the head that etcd has not compacted, newest first.
 

@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import zstandard
 
 from fedspectra.coordinator.health import HealthMonitor
+from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.protocol.base import Buffer
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
-from fedspectra.transport import ConnectionPool, Response
+from fedspectra.transport import Response
 
 logger = logging.getLogger(__name__)
 
@@ -33,11 +35,11 @@ class BlobNotFoundError(StorageError):
 class PeerFiles:
     """The peers' files, by the path of their endpoint."""
 
-    def __init__(self, pools: Mapping[str, ConnectionPool], health: HealthMonitor) -> None:
+    def __init__(self, pools: PeerPools, health: HealthMonitor) -> None:
         self._pools = pools
         self._health = health
-        self._demoted_until = dict.fromkeys(pools, 0.0)
-        self._request_counts = dict.fromkeys(pools, 0)
+        self._demoted_until: defaultdict[str, float] = defaultdict(float)
+        self._request_counts: Counter[str] = Counter()
         self._senders: dict[str, str] = {}
         self._tasks: set[asyncio.Task[object]] = set()
 
@@ -53,17 +55,23 @@ class PeerFiles:
 
         async def send_to_peer(peer: str) -> bool | None:
             # Release 0.1.0, which sends no report, has no endpoint for compressed files.
-            bodies = compressed if compressed and load.links[peer].report else files
+            has_report = peer in load.links and load.links[peer].report
+            bodies = compressed if compressed and has_report else files
             responses = await asyncio.gather(
                 *(self._send_request(peer, "PUT", path, bodies[path]) for path in bodies)
             )
             return all(each and each.status == 204 for each in responses) or None
 
-        required_count = (len(self._pools) + 1) // 2
-        responsive = filter(self._is_responsive, filter(self._health.is_healthy, self._pools))
+        # The copy on a leaving replica does not count, also if that is this replica.
+        configuration = self._health.configuration.current
+        peers = [peer for peer in self._order_peers() if peer != configuration.leaving_name]
+        required_count = configuration.copy_count - (not self._health.is_leaving())
+        responsive = filter(self._is_responsive, filter(self._health.is_healthy, peers))
         initial_count = max(len(list(responsive)) if is_version else 0, required_count)
         byte_count = sum(len(part) for parts in files.values() for part in parts)
-        results = await self._ask_peers(send_to_peer, initial_count, required_count, byte_count)
+        results = await self._ask_peers(
+            peers, send_to_peer, initial_count, required_count, byte_count
+        )
         if len(results) < required_count:
             raise UnavailableError(
                 f"{len(results)} peers stored the data, but a majority needs {required_count}"
@@ -83,7 +91,7 @@ class PeerFiles:
                     unanswered_peers.discard(peer)
             return None
 
-        if copies := await self._ask_peers(request_copy, 1, 1, expected_bytes):
+        if copies := await self._ask_peers(self._order_peers(), request_copy, 1, 1, expected_bytes):
             return copies[0]
         if unanswered_peers:
             raise UnavailableError(f"{path}: no answer from {', '.join(sorted(unanswered_peers))}")
@@ -110,10 +118,11 @@ class PeerFiles:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        await asyncio.gather(*(pool.close() for pool in self._pools.values()))
+        await self._pools.aclose()
 
     async def _ask_peers(
         self,
+        peers: Sequence[str],
         ask_peer: Callable[[str], Coroutine[object, object, Result | None]],
         initial_count: int,
         required_count: int,
@@ -121,10 +130,10 @@ class PeerFiles:
     ) -> list[Result]:
         """Return `required_count` results of `ask_peer` other than None, or all that there are.
 
-        Ask `initial_count` peers, and one more whenever one fails, is silent, or is late for a
-        transfer of `byte_count` bytes. Surplus requests run to their end.
+        Ask the first `initial_count` of `peers`, and one more whenever one fails, is silent, or is
+        late for a transfer of `byte_count` bytes. Surplus requests run to their end.
         """
-        load, spare_peers = self._health.load, self._order_peers()
+        load, spare_peers = self._health.load, list(peers)
         duration = _HEDGE_DELAY + byte_count / _HEDGE_BYTES_PER_SECOND
         pending: set[asyncio.Task[Result | None]] = set()
         unhedged: dict[asyncio.Task[Result | None], tuple[str, float]] = {}
@@ -177,7 +186,7 @@ class PeerFiles:
     def _is_responsive(self, peer: str) -> bool:
         is_demoted = self._demoted_until[peer] > time.monotonic()
         is_overloaded = self._request_counts[peer] >= _MAX_PENDING_REQUESTS
-        return not (is_demoted or is_overloaded or self._health.load.links[peer].is_silent())
+        return not (is_demoted or is_overloaded or self._health.load.is_silent(peer))
 
 
 def _compress_files(files: Mapping[str, Sequence[Buffer]]) -> dict[str, Sequence[Buffer]]:

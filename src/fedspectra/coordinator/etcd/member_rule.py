@@ -1,0 +1,58 @@
+"""The order of etcd's membership changes. Pure functions.
+
+The start rule assumes that a raft quorum is never smaller than a majority of the replicas. Removing
+one of 4 voters would lower it from 3 to 2, so a placeholder, a voter that never runs, is added
+first. It is removed when the quorum no longer needs it.
+"""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from fedspectra.protocol.base import Message
+
+PLACEHOLDER_URL = "unix://placeholder:0"
+
+
+class ClusterMember(Message, frozen=True):
+    """One entry of etcd's member list."""
+
+    member_id: int
+    peer_url: str
+    is_learner: bool
+
+
+@dataclass(frozen=True)
+class RemoveMember:
+    """Remove `member` from etcd, which then refuses its id for good."""
+
+    member: ClusterMember
+
+
+@dataclass(frozen=True)
+class AddPlaceholder:
+    """Add a voter at `PLACEHOLDER_URL`."""
+
+
+def plan_removal(
+    members: Sequence[ClusterMember], obsolete_ids: Collection[int], majority: int
+) -> RemoveMember | AddPlaceholder | None:
+    """Return the next change toward a cluster without `obsolete_ids`, or None after the last.
+
+    No change lowers the quorum to less than `majority`.
+    """
+    voter_count = sum(not member.is_learner for member in members)
+    can_remove_voter = voter_count % 2 == 1 or voter_count // 2 >= majority
+    for member in members:
+        if member.member_id in obsolete_ids and member.peer_url != PLACEHOLDER_URL:
+            is_removable = member.is_learner or can_remove_voter
+            return RemoveMember(member) if is_removable else AddPlaceholder()
+    placeholder = next((each for each in members if each.peer_url == PLACEHOLDER_URL), None)
+    return RemoveMember(placeholder) if placeholder and can_remove_voter else None
+
+
+def find_other_learner(members: Sequence[ClusterMember], peer_url: str) -> ClusterMember | None:
+    """Return a learner that must be promoted before the member at `peer_url` may be replaced.
+
+    etcd allows one learner at a time.
+    """
+    return next((m for m in members if m.is_learner and m.peer_url != peer_url), None)

@@ -1,0 +1,57 @@
+"""The replicas' part in a change of the replicas: copying the files, then changing etcd."""
+
+import asyncio
+import contextlib
+
+from fedspectra.coordinator.etcd import membership
+from fedspectra.coordinator.replica import Replica
+from fedspectra.protocol.configuration import ChangeProgress, Configuration, ReplicaProgress
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.transport.progress import fetch_progress
+
+
+async def advance_change(replica: Replica, configuration: Configuration) -> ChangeProgress:
+    """Take the current phase of `configuration.change` as far as it can go now.
+
+    Under `configuration`, new files already go to a majority of the resulting replicas. The phase
+    ends when such a majority also has every earlier file, and etcd has exactly those members.
+    """
+    reports = await _collect_progress(replica)
+    gateway, leaving_name = replica.member.gateway, configuration.leaving_name
+    remaining = [each for each in configuration.replicas if each.name != leaving_name]
+    pending = {
+        each.name: report.waiting_reason or f"{each.name} is copying files"
+        if report
+        else f"{each.name} does not answer"
+        for each in remaining
+        if not (report := reports.get(each.name))
+        or report.synchronized_sequence < configuration.sequence
+    }
+    if (
+        len(remaining) - len(pending) < configuration.copy_count
+        or configuration.joining_name in pending
+    ):
+        return ChangeProgress(waiting_reason="; ".join(pending.values()))
+    members = await membership.list_members(gateway)
+    obsolete_urls = {each.peer_url for each in members} - configuration.remaining_peer_urls
+    saved_count = sum(each.saved_sequence >= configuration.sequence for each in reports.values())
+    # A replica whose disk is rolled back must hear of this change from the replicas that it knows.
+    if obsolete_urls and saved_count < replica.config.majority:
+        return ChangeProgress(waiting_reason="too few replicas have saved the configuration")
+    await membership.remove_members(gateway, members, obsolete_urls, configuration.copy_count)
+    position = await membership.commit_position(gateway)
+    epoch = (await replica.member.read_status()).epoch
+    return ChangeProgress(membership_position=(epoch, *position))
+
+
+async def _collect_progress(replica: Replica) -> dict[str, ReplicaProgress]:
+    """Return the progress of each replica that answers, by name."""
+    reports = {replica.config.name: replica.describe_progress()}
+    async with contextlib.aclosing(replica.config.create_peer_pools()) as pools:
+
+        async def collect_report(name: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                reports[name] = await fetch_progress(pools[name])
+
+        await asyncio.gather(*map(collect_report, pools))
+    return reports

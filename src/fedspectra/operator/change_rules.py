@@ -1,0 +1,69 @@
+"""Which changes of the replicas are safe to begin. Pure functions."""
+
+from collections.abc import Collection, Sequence
+
+from fedspectra.protocol.configuration import Configuration, ReplicaAction, ReplicaChange
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.kit import ReplicaAddress
+from fedspectra.protocol.status import ClientStatus
+from fedspectra.protocol.wire import FIRST_RELEASE
+
+MIN_REPLICA_COUNT = 3
+MAX_REPLICA_COUNT = 5
+_ABANDONING_ACTIONS = {"add-replica": "remove-replica", "move-replica": "move-replica"}
+"""A replica that cannot finish joining can be removed again, or moved to another address."""
+
+
+def plan_change(
+    configuration: Configuration, action: ReplicaAction, name: str, ready_names: Collection[str]
+) -> ReplicaChange:
+    """Return the phase in which `action` on `name` begins; raise InputError if it is unsafe.
+
+    `ready_names` are the replicas that take part in the rounds now.
+    """
+    names, is_addition = configuration.names, action == "add-replica"
+    change = configuration.change
+    if change and (change.action, configuration.leaving_name) == (action, name):
+        return change
+    abandons_join = change is not None and (
+        _ABANDONING_ACTIONS.get(change.action),
+        configuration.joining_name,
+    ) == (action, name)
+    if change and not abandons_join:
+        raise InputError(f"{change.action} of {change.name!r} is not complete. Repeat it first.")
+    if is_addition and name in names:
+        raise InputError(f"replica {name!r} exists at another address. Use `move-replica`.")
+    if not is_addition and name not in names:
+        raise InputError(f"there is no replica {name!r}; the replicas are {', '.join(names)}.")
+    if is_addition and len(names) >= MAX_REPLICA_COUNT:
+        raise InputError(f"there are {len(names)} replicas already. Move or remove one instead.")
+    if action == "remove-replica" and len(names) <= MIN_REPLICA_COUNT and not abandons_join:
+        raise InputError(
+            f"{len(names) - 1} replicas would survive no failure. Add one first, or use "
+            f"`move-replica` to put {name!r} on another machine."
+        )
+    other_names = [other for other in names if other != name]
+    down_names = [other for other in other_names if other not in ready_names]
+    lacks_majority = len(other_names) - len(down_names) <= (len(names) - abandons_join) // 2
+    if lacks_majority or (down_names and name in ready_names):
+        advice = f"Start, move or remove {', '.join(down_names)}" if down_names else "Add a replica"
+        raise InputError(f"too few replicas would be ready without {name!r}. {advice} first.")
+    is_lost = not is_addition and name not in ready_names
+    return ReplicaChange(action, name, is_joining=is_addition, is_lost=is_lost)
+
+
+def check_released_banks(
+    initial: Sequence[ReplicaAddress],
+    before: Sequence[ReplicaAddress],
+    after: Sequence[ReplicaAddress],
+    banks: Sequence[ClientStatus],
+) -> None:
+    """Raise InputError if a change of the replicas from `before` to `after` gives up the last of
+    the `initial` addresses, while one of `banks` runs a release that knows no others."""
+    known_urls = {each.url for each in initial} & {each.url for each in before}
+    bank_ids = [b.client_id for b in banks if b.release == FIRST_RELEASE and not b.revoked]
+    if bank_ids and known_urls and known_urls.isdisjoint(each.url for each in after):
+        raise InputError(
+            f"{min(known_urls)} is the last address that the banks on release {FIRST_RELEASE} "
+            f"know: {', '.join(bank_ids)}. Keep that public address, or have them upgrade first."
+        )

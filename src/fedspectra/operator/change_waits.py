@@ -1,0 +1,79 @@
+"""The two waits in a change of the replicas: for the new process, and for the end of a phase."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.operator.certificates import read_request, write_public_file
+from fedspectra.operator.client import OperatorClient
+from fedspectra.operator.replica_kits import write_replica_kit
+from fedspectra.pki.keys import compute_key_digest
+from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.base import Digest
+from fedspectra.protocol.configuration import CONFIGURATION_FILE, Configuration
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.keys import KeySet
+from fedspectra.protocol.kit import Kit, ReplicaAddress
+from fedspectra.transport import ConnectionPool
+from fedspectra.transport.progress import fetch_progress
+from fedspectra.transport.proxy import find_proxy
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL = 0.25
+
+
+async def prepare_replica(
+    operator: OperatorClient,
+    current: Configuration,
+    keys: KeySet,
+    address: ReplicaAddress,
+    request_path: Path,
+    output_directory: Path,
+) -> KeySet:
+    """Write the public files of a kit for `address`, and wait until a process runs with that kit.
+
+    Return `keys` with the requested key added. Nothing changes in the consortium.
+    """
+    kit = Kit(role="replica", name=address.name, replicas=(address,))
+    keys = await write_replica_kit(operator, keys, kit, request_path, output_directory)
+    content = msgspec.json.encode(operator.sign_configuration(current))
+    write_public_file(output_directory / CONFIGURATION_FILE, content)
+    key_digest, logged_reason = compute_key_digest(read_request(request_path)), None
+    logger.info(
+        "Copy the files in %s into the kit with key digest %s, and start `fedspectra coordinator`.",
+        *(output_directory, key_digest),
+    )
+    while reason := await _find_start_obstacle(operator, address, key_digest):
+        if reason != logged_reason:
+            logger.info("Waiting for %s: %s", address.name, logged_reason := reason)
+        await asyncio.sleep(_POLL_INTERVAL)
+    return keys
+
+
+async def wait_for_phase(operator: OperatorClient, current: Configuration) -> Configuration:
+    """Return `current` with a new `membership_position`, once the replicas have done their part."""
+    logged_reason = None
+    while reason := (progress := await operator.advance_change(current.sequence)).waiting_reason:
+        if reason != logged_reason:
+            logger.info("Waiting: %s", logged_reason := reason)
+        await asyncio.sleep(_POLL_INTERVAL)
+    return msgspec.structs.replace(current, membership_position=progress.membership_position)
+
+
+async def _find_start_obstacle(
+    operator: OperatorClient, address: ReplicaAddress, key_digest: Digest
+) -> str | None:
+    """Return None if the new kit's process answers at its public and at its peer address."""
+    context, proxy = create_client_context(operator.kit_directory), find_proxy(address.host)
+    async with ConnectionPool(address.host, address.port, context, proxy) as pool:
+        try:
+            progress = await fetch_progress(pool)
+        except UnavailableError as error:
+            return str(error)
+    if (progress.address, progress.key_digest) != (address, key_digest):
+        return f"the process at {address.url} was started with another kit"
+    reason = await operator.probe_peer_address(address)
+    return reason and f"the other replicas cannot reach it: {reason}"

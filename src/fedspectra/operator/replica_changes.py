@@ -1,0 +1,139 @@
+"""Adding, moving and removing a replica.
+
+Each phase is a signed configuration, so a repeated command continues from the latest one. The
+functions wait until they are cancelled, and log each step and what they wait for.
+"""
+
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedspectra.operator.certificates import read_request
+from fedspectra.operator.change_rules import check_released_banks, plan_change
+from fedspectra.operator.change_waits import prepare_replica, wait_for_phase
+from fedspectra.operator.client import OperatorClient
+from fedspectra.operator.replica_kits import find_replica_keys, revoke_replica_keys
+from fedspectra.pki.keys import encode_public_key
+from fedspectra.protocol.addresses import validate_addresses
+from fedspectra.protocol.configuration import Configuration, ReplicaAction, ReplicaChange
+from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.kit import ReplicaAddress
+
+logger = logging.getLogger(__name__)
+
+
+async def add_replica(
+    operator: OperatorClient, address: ReplicaAddress, request_path: Path, output_directory: Path
+) -> None:
+    """Answer a new replica's certificate request, wait for its start, and make it a member."""
+    current, name = await operator.get_configuration(), address.name
+    if address not in current.replicas or current.leaving_name == name:
+        replicas = (*current.replicas, address)
+        await _plan_change(operator, current, "add-replica", name, replicas)
+        keys = await prepare_replica(
+            operator, current, current.keys, address, request_path, output_directory
+        )
+        change = await _plan_change(operator, current, "add-replica", name, replicas)
+        joining = replace(current, replicas=replicas, change=change, keys=keys)
+        current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
+    elif current.joining_name != name:
+        await _check_same_key(operator, current, name, request_path)
+        return
+    await _complete_change(operator, current)
+
+
+async def move_replica(
+    operator: OperatorClient, address: ReplicaAddress, request_path: Path, output_directory: Path
+) -> None:
+    """Like `add_replica`, but the new process replaces the replica of the same name."""
+    current, name = await operator.get_configuration(), address.name
+    if address not in current.replicas or current.leaving_name == name:
+        replicas = tuple(address if each.name == name else each for each in current.replicas)
+        await _plan_change(operator, current, "move-replica", name, replicas)
+        new_key = encode_public_key(read_request(request_path))
+        keys = await revoke_replica_keys(
+            operator, current.keys, name, set(current.names) - {name}, new_key
+        )
+        keys = await prepare_replica(
+            operator, current, keys, address, request_path, output_directory
+        )
+        current = await _begin_leaving(operator, current, "move-replica", name, replicas)
+        current = await wait_for_phase(operator, current)
+        change = ReplicaChange("move-replica", name, is_joining=True)
+        joining = replace(current, replicas=replicas, change=change, keys=keys)
+        current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
+    elif current.joining_name != name:
+        await _check_same_key(operator, current, name, request_path)
+        return
+    await _complete_change(operator, current)
+
+
+async def remove_replica(operator: OperatorClient, name: str) -> None:
+    """Remove the replica `name`, which may be down, and revoke its key."""
+    current = await operator.get_configuration()
+    records = await operator.get_audit_log()
+    removed_names = [each.subject for each in records if each.action == "remove-replica"]
+    if name in current.names or name not in removed_names:
+        replicas = tuple(each for each in current.replicas if each.name != name)
+        keys = await revoke_replica_keys(operator, current.keys, name, set(current.names) - {name})
+        current = await _begin_leaving(operator, current, "remove-replica", name, replicas)
+        await _complete_change(operator, replace(current, replicas=replicas, keys=keys))
+
+
+async def _plan_change(
+    operator: OperatorClient,
+    current: Configuration,
+    action: ReplicaAction,
+    name: str,
+    replicas: Sequence[ReplicaAddress],
+) -> ReplicaChange:
+    """Return the first phase of the change from `current` to `replicas`, or raise InputError."""
+    status = await operator.get_status()
+    ready_names = [each.name for each in status.replicas if each.is_healthy or each.slow_cause]
+    change = plan_change(current, action, name, ready_names)
+    validate_addresses(replicas)
+    check_released_banks(operator.kit.replicas, current.replicas, replicas, status.clients)
+    return change
+
+
+async def _begin_leaving(
+    operator: OperatorClient,
+    current: Configuration,
+    action: ReplicaAction,
+    name: str,
+    replicas: Sequence[ReplicaAddress],
+) -> Configuration:
+    change = await _plan_change(operator, current, action, name, replicas)
+    if change == current.change:
+        return current
+    detail = f"leaves {current.replicas[current.names.index(name)].url}"
+    return await _publish_phase(operator, replace(current, change=change), change, detail)
+
+
+async def _complete_change(operator: OperatorClient, current: Configuration) -> None:
+    assert current.change is not None
+    final = replace(await wait_for_phase(operator, current), change=None)
+    detail = f"is complete, and the replicas are {', '.join(final.names)}"
+    await _publish_phase(operator, final, current.change, detail)
+
+
+async def _publish_phase(
+    operator: OperatorClient, configuration: Configuration, change: ReplicaChange, detail: str
+) -> Configuration:
+    result = await operator.publish_configuration(configuration, change.action, change.name, detail)
+    logger.info("%s %s: %s.", change.action, change.name, detail)
+    return result
+
+
+async def _check_same_key(
+    operator: OperatorClient, current: Configuration, name: str, request_path: Path
+) -> None:
+    """Raise InputError unless the replica `name` has the requested key, as after a repetition."""
+    keys = await find_replica_keys(operator, current.keys, [name])
+    if keys[name] != encode_public_key(read_request(request_path)):
+        raise InputError(
+            f"replica {name!r} already has this address, with another key than {request_path}. "
+            "Use `replace-replica-key`."
+        )
