@@ -1,5 +1,9 @@
 # Three replicas on one host, for a trial: they share that host's failures.
-# docs/operator-guide.md has the commands.
+# Only other containers can reach them. In this directory:
+#   docker compose run --build --rm operator init /data --policy /policy.toml \
+#       --replica east=east --replica west=west --replica north=north
+#   docker compose up --detach --wait
+#   docker compose run --rm operator status /data/operator
 name: fedspectra
 
 x-common: &common

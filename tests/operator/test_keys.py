@@ -9,7 +9,7 @@ import pytest
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.etcd.peer_certificates import prepare_peer_certificates
 from fedspectra.operator import OperatorClient, keys
-from fedspectra.operator.certificates import write_request
+from fedspectra.operator.certificates import enroll_bank, write_request
 from fedspectra.pki.signing import HeaderSigner, HeaderVerifier
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.errors import ConfigurationError, InputError, UnavailableError
@@ -65,6 +65,9 @@ async def test_new_signing_key_signs_old_versions_and_the_old_key_is_refused(tmp
         assert not saved.is_header_signed(old.header.encode(), old.signature)
         with pytest.raises(RejectedError, match="not signed by this consortium"):
             await cluster.request("a", "POST", "/v1/proofs", msgspec.json.encode(old))
+        write_request(new_kit := tmp_path / "new")
+        await enroll_bank(operator, "b", new_kit / "request.pem", 1, new_kit)
+        assert HeaderVerifier(new_kit).is_valid(new.header.encode(), new.signature)
 
 
 async def test_replaced_replica_kit_is_refused_on_open_connections_and_by_etcd(tmp_path):
