@@ -51,7 +51,10 @@ def run_cluster(
 
 def _create_consortium(dataset: Dataset, directory: Path, round_interval: float) -> None:
     """Enroll the bank, and its counterparties as small members that never report."""
-    policy = replace(POLICY, rounds=RoundPolicy(round_interval=round_interval, min_contributors=1))
+    rounds = RoundPolicy(round_interval=round_interval)
+    if dataset.has_bank_codes:  # The first round waits for them until its deadline.
+        rounds = replace(rounds, round_deadline=48, min_contributors=1)
+    policy = replace(POLICY, rounds=rounds)
     sizes = dict.fromkeys(OTHER_BANK_CODES if dataset.has_bank_codes else (), 100)
     sizes[OWN_BANK_CODE] = dataset.account_count
     parameters = create_initial_parameters(policy.model, seed=0)

@@ -30,6 +30,7 @@ def measure_day(feed: PartFeed, part_count: int) -> dict:
         run_bank(feed, config_path) as bank,
         ThreadPoolExecutor(1) as pool,
     ):
+        bank.wait_until(lambda: "first_round" in bank.read_durations()["stage"])
         started_at, start_position, prediction = time.monotonic(), _read_position(bank), None
         for index in range(first_index, first_index + part_count):
             time.sleep(_PAUSE_SECONDS)

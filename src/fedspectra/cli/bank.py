@@ -11,7 +11,7 @@ from fedspectra.cli import table_options
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
 from fedspectra.cli.signals import exit_immediately_on_signal, unwind_on_signal
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.system.allocator import freeze_imported_objects, share_malloc_arena
 
 if TYPE_CHECKING:
     from fedspectra.client.inspection import Inspection
@@ -61,8 +61,9 @@ def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat
     exit_immediately_on_signal()
     # Threads that the imports start would each leave an arena behind, 0.1 GiB in all.
     share_malloc_arena()
-    from fedspectra.client.bank import run_client
-    from fedspectra.client.config import load_client_config
+    with freeze_imported_objects():
+        from fedspectra.client.bank import run_client
+        from fedspectra.client.config import load_client_config
 
     configure_logging(log_format)
     run_client(load_client_config(config))

@@ -1,6 +1,7 @@
 """The commands that apply the model to a bank's accounts."""
 
 import logging
+import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 STALE_DATA_EXIT_STATUS = 3
+_BATCH_NICENESS = 10
+"""Of a pass over all accounts, so that it yields the cores to the live scores."""
 
 VersionOption = Annotated[
     int | None, typer.Option(min=0, help="Model version. Default: the latest.")
@@ -55,6 +58,8 @@ def predict_accounts(
     if accounts_file:
         lines = accounts_file.read_text("utf-8-sig", errors="replace").splitlines()
         account_ids = [*(account_ids or ()), *filter(str.strip, lines)]
+    if client_config.scores_directory and account_ids is None:
+        os.nice(_BATCH_NICENESS)
     directory = client_config.state_directory
     with _open_scorer(client_config, version, requested_at) as (scorer, health):
         is_stale = health.is_overdue("ingest")

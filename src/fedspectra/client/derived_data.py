@@ -59,11 +59,13 @@ class DerivedStores:
         )
 
     def load_snapshot(self, snapshot: Graph) -> DerivedData:
-        """Return what was recorded for `snapshot`, or empty values, without writing."""
+        """Return what was recorded for `snapshot`, or empty values, without writing.
+
+        It has no timeline, which only a round needs, and which takes a pass over the rows.
+        """
         return DerivedData(
             stream=self._stream.load_report(snapshot),
             examples=self._examples.load_examples(),
-            timeline=self._update_timeline(snapshot),
         )
 
     def _update_timeline(self, snapshot: Graph) -> Timeline | None:

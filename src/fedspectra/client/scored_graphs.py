@@ -73,6 +73,7 @@ class ScoredGraphs:
     ) -> None:
         self.store = GraphStore(state_directory / _STORE_NAME)
         self.current: ScoredGraph | None = None
+        self._unscored: tuple[Graph, DerivedData] | None = None
         self._record_path = state_directory / _RECORD_NAME
         self._record: _Record | None = None
         self._lock = threading.Lock()
@@ -136,6 +137,11 @@ class ScoredGraphs:
             check_reportable(latest.account_count)
         self._publish_snapshot(latest, model_version)
 
+    def get_newest(self) -> tuple[Graph, DerivedData] | None:
+        """Return the graph that is current, or that will be once its signatures are computed."""
+        unscored, current = self._unscored, self.current
+        return unscored or ((current.graph, current.derived) if current else None)
+
     def pin_current(self) -> ScoredGraph:
         """Return `current` for a round, and keep its snapshot until the round has been decided."""
         pinned = self.current
@@ -157,10 +163,15 @@ class ScoredGraphs:
         if previous and previous.snapshot_id == snapshot.snapshot_id:
             return
         derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
+        base = self.current.repair if self.current and previous else None
+        repair = extend_repair(base, snapshot) if base else Repair(snapshot)
+        self._unscored = repair.graph, derived
         record = self._score_snapshot(snapshot)
         with self._lock:
-            repair = self.current.repair if self.current and previous else None
+            if base and self.current and self.current.repair is not base:  # Fitted meanwhile.
+                repair = self.current.repair
             self._publish_version(snapshot, repair, record, derived)
+            self._unscored = None
         logger.info(
             "Ingested snapshot %d: %d accounts, %d transfers",
             snapshot.snapshot,

@@ -1,5 +1,6 @@
 """The states that one hop of inference reads."""
 
+import sys
 import threading
 from contextlib import ExitStack
 from pathlib import Path
@@ -20,12 +21,31 @@ _MAX_MEMORY_TARGET_COUNT = 1 << 21
 _NO_TAGS = np.empty((0, 0), np.uint32)
 
 
+class _RecordArray:
+    """A `RecordFile` in memory. The first write sets the length of a record."""
+
+    def __init__(self, record_count: int) -> None:
+        self._records, self._lock = np.empty((record_count, 0), np.uint32), threading.Lock()
+
+    def write_records(self, start: int, records: UInt32Array) -> None:
+        with self._lock:
+            if self._records.shape[1] == 0:
+                self._records = allocate_records(len(self._records), records.shape[1])
+        self._records[start : start + len(records), : records.shape[1]] = records
+
+    def read_records(self, start: int, stop: int) -> UInt32Array:
+        return self._records[start:stop]
+
+    def load_records(self) -> UInt32Array:
+        return self._records
+
+
 class HopStates:
     """The states of a hop's `sources` and of its `targets`, a subset. Threads may share it.
 
     A source's record has its label sets and the `source_size` leading columns, and is read at
-    random from memory. A target's has all columns and is read in order, so many of them go to a
-    temporary file in `directory`, which `files` closes.
+    random. A target's has all columns and is read in order. With millions of targets, both are
+    written to temporary files in `directory`, which `files` closes.
     """
 
     def __init__(
@@ -36,23 +56,29 @@ class HopStates:
         sources: NodeSet,
         targets: NodeSet,
     ) -> None:
+        def create_storage(nodes: NodeSet) -> RecordFile | _RecordArray:
+            if len(targets) <= _MAX_MEMORY_TARGET_COUNT:
+                return _RecordArray(len(nodes))
+            return RecordFile(files.enter_context(TemporaryFile(dir=directory)), len(nodes))
+
         self.sources, self._targets = sources, targets
-        self.source_records = self._target_records = _NO_TAGS
-        self._source_size, self._target_size, self._tag_count = source_size or 0, 0, 0
-        self._lock = threading.Lock()
-        self._file: RecordFile | None = None
-        if len(targets) > _MAX_MEMORY_TARGET_COUNT:
-            file = files.enter_context(TemporaryFile(dir=directory))  # noqa: SIM115
-            self._file = RecordFile(file, len(targets))
+        self._source_storage, self._target_storage = map(create_storage, (sources, targets))
+        self._source_size, self._target_size, self._tag_count = source_size or sys.maxsize, 0, 0
+
+    def load_sources(self) -> None:
+        """Load the sources' records, after the last write and before the first read."""
+        self.source_records = self._source_storage.load_records()
 
     def write_states(
         self, start: int, nodes: UInt32Array, states: Tensor, label_sets: LabelSets
     ) -> None:
         """Store the [node, column] `states` of `nodes`, the sources from index `start`."""
         values = states.contiguous().numpy()
-        self._allocate_records(values.shape[1], label_sets.shape[1])
-        records = self.source_records[start : start + len(nodes)]
+        self._target_size, self._tag_count = values.shape[1], label_sets.shape[1]
+        self._source_size = min(self._source_size, self._target_size)
+        records = allocate_state_records(len(nodes), self._source_size, self._tag_count)
         encode_states(values, self._source_size, label_sets, records)
+        self._source_storage.write_records(start, records)
 
         bounds = np.array([nodes[0], nodes[-1] + 1], np.uint32)
         first, last = self._targets.find_indices(bounds).tolist()
@@ -60,10 +86,7 @@ class HopStates:
             values = values[nodes.searchsorted(self._targets.list_nodes(first, last))]
         records = allocate_state_records(last - first, self._target_size, 0)
         encode_states(values, self._target_size, _NO_TAGS, records)
-        if self._file:
-            self._file.write_records(first, records)
-        else:
-            self._target_records[first:last] = records
+        self._target_storage.write_records(first, records)
 
     def read_source_states(self, indices: UInt32Array) -> Tensor:
         """Return the leading columns of the sources at `indices`."""
@@ -75,22 +98,9 @@ class HopStates:
 
     def read_target_states(self, start: int, stop: int) -> Tensor:
         """Return the states of the targets from index `start` to `stop`."""
-        file = self._file
-        records = file.read_records(start, stop) if file else self._target_records[start:stop]
+        records = self._target_storage.read_records(start, stop)
         indices = np.arange(stop - start, dtype=np.uint32)
         return _decode_records(records, indices, self._target_size, 0)
-
-    def _allocate_records(self, column_count: int, tag_count: int) -> None:
-        """Allocate the tables on the first call: only a network's output tells its column count."""
-        with self._lock:
-            if self._target_size:
-                return
-            self._source_size = min(self._source_size or column_count, column_count)
-            self._target_size, self._tag_count = column_count, tag_count
-            word_count = allocate_state_records(0, self._source_size, tag_count).shape[1]
-            self.source_records = allocate_records(len(self.sources), word_count)
-            if self._file is None:
-                self._target_records = allocate_state_records(len(self._targets), column_count, 0)
 
 
 def _decode_records(

@@ -36,16 +36,20 @@ class Predictor:
         examples: Examples | None = None,
         temporary_directory: Path | None = None,
     ) -> None:
-        self._architecture, self._directory = model.architecture, temporary_directory
-        self._labels = labels = read_bank_labels(
+        self._model, self._directory = model, temporary_directory
+        self._labels = read_bank_labels(
             graph, model.class_count, examples.log if examples else None
         )
-        module = instantiate_model(model, parameters)
-        self.network = module.network
-        self.builder = InputBuilder(graph, model, labels=labels.inputs)
+        self.builder = InputBuilder(graph, model, labels=self._labels.inputs)
+        self.set_parameters(parameters)
+
+    def set_parameters(self, parameters: Tensors) -> None:
+        """Use other `parameters` from now on."""
+        module, labels = instantiate_model(self._model, parameters), self._labels
         counts = count_other_labels(
-            labels.target_counts + labels.pending_counts, np.arange(-1, model.class_count)
+            labels.target_counts + labels.pending_counts, np.arange(-1, self._model.class_count)
         )
+        self.network = module.network
         self._offsets = module.compute_offsets(torch.from_numpy(counts)).detach().numpy()
         self._intercept: Float32Array | None = None
 
@@ -79,7 +83,7 @@ class Predictor:
         if not np.isfinite(logits).all():
             invalid_rows = np.unique(rows[~np.isfinite(logits).all(axis=1)])
             raise TrainingError(
-                f"architecture {self._architecture!r} gives non-finite scores to "
+                f"architecture {self._model.architecture!r} gives non-finite scores to "
                 f"{len(invalid_rows)} of the accounts, first to "
                 f"{graph.read_account_ids(invalid_rows[:1])[0]!r}. Check the network for a "
                 "division by 0 or an overflow."

@@ -46,10 +46,12 @@ def compute_network_logits(
         create_states = partial(HopStates, network.source_size, files, directory)
         states = create_states(*node_sets[:2])
         _encode_nodes(network, builder, states)
+        states.load_sources()
         for hop in range(network.hop_count - 1):
             previous, states = states, create_states(*node_sets[hop + 1 : hop + 3])
             visit = partial(_write_next_states, network, builder, hop, previous, states)
             _visit_nodes("Propagating states", visit, builder, states.sources)
+            states.load_sources()
         visit = partial(_write_logits, network, builder, states, logits)
         _visit_nodes("Scoring accounts", visit, builder, accounts)
     return logits.take(accounts.find_indices(nodes), axis=0)
@@ -70,7 +72,8 @@ def add_partners(builder: InputBuilder, targets: NodeSet) -> NodeSet:
 
 
 def _encode_nodes(network: Network, builder: InputBuilder, states: HopStates) -> None:
-    if len(states.sources) > _MIN_WHOLE_GRAPH_SHARE * builder.graph.node_count:
+    is_whole_graph = len(states.sources) > _MIN_WHOLE_GRAPH_SHARE * builder.graph.node_count
+    if is_whole_graph and len(builder.tables.partner_records) == 0:
         builder = builder.with_partner_table(builder.create_partner_table())
 
     def write_states(start: int, nodes: UInt32Array) -> None:
