@@ -1,144 +1,104 @@
-"""Rejected repairs of a stream: `python -m benchmarks.alternatives.stream_repair`.
+"""Rejected repairs of a stream, and bounds: `python -m benchmarks.alternatives.stream_repair`.
 
-Each knows the fault's true kind, rate and onset, and the row probabilities come from trees that are
-trained on the true phantoms. So each is an upper bound of its design. The rows have no ids or bank
-codes. journal/repair-streams.md has the results.
+Each knows the fault's true mechanism, rate and onset, and the row probabilities come from trees
+that are trained on the true phantoms. journal/repair-streams.md has the results.
 """
 
 import argparse
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import polars as pl
 from sklearn.ensemble import HistGradientBoostingClassifier
-from sklearn.model_selection import cross_val_predict
+from sklearn.model_selection import KFold, cross_val_predict
 
-from benchmarks.repair.streams import DAY_COUNT, Case, compute_auprc, iter_parts, prepare_consortium
+from benchmarks.quality.late_labels.timeline import DAY, BankTimeline
+from benchmarks.repair.delivery import LAST_DAY, Case, build_window
+from benchmarks.repair.streams import DATASETS, compute_auprc, prepare_consortium, train_model
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.version import Graph
-from fedspectra.learning import LinkScorer, predict_scores, train_update
-from fedspectra.learning.examples import Examples, advance_examples
-from fedspectra.protocol.tensors import Tensors
+from fedspectra.learning import predict_scores
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.simulation.dataset import Bank
-from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 
-_MODES = ("uniform_phantom", "random_drop", "join_fanout", "wrong_join", "dropped_partition")
+_FAULTS = ("uniform_phantom", "random_drop", "join_fanout", "wrong_join", "lost_shard")
 _RATE = 0.4
-_WINDOW_DAY_COUNT = 28
+_DAY_COUNT = 7
 _DRAW_COUNT = 8
+
+Designs = Iterator[tuple[str, np.ndarray]]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.alternatives.stream_repair")
-    parser.add_argument("--quick", action="store_true", help="one small consortium and two faults")
-    is_quick = parser.parse_args().quick
-    records = []
-    for seed in range(10, 11 if is_quick else 12):
-        banks, version = prepare_consortium(seed, 3000 if is_quick else 30_000)
-        control = _fine_tune(banks, version, None)
-        for mode in _MODES[:2] if is_quick else _MODES:
-            specialist = _fine_tune(banks, version, Fault(mode, _RATE))
-            for bank in banks:
-                designs = _score_designs(bank, version, Fault(mode, _RATE), control, specialist)
-                records += [(mode, name, compute_auprc(bank, scores)) for name, scores in designs]
+    parser.add_argument("--quick", action="store_true", help="small banks and two faults")
+    parser.add_argument("--dataset", choices=DATASETS, default=DATASETS[0])
+    options, records = parser.parse_args(), []
+    banks, version = prepare_consortium(options.dataset, 1, 1000 if options.quick else 16_000)
+    for fault in _FAULTS[:2] if options.quick else _FAULTS:
+        specialist = train_model(banks, case := Case(fault, _RATE, _DAY_COUNT), seed=1)
+        for bank in banks:
+            designs = _score_designs(bank, case, version, specialist)
+            records += [(fault, name, compute_auprc(bank, scores)) for name, scores in designs]
     frame = pl.DataFrame(records, ["fault", "design", "auprc"], orient="row")
     table = frame.pivot("fault", index="design", aggregate_function="mean")
     print(json.dumps({"auprc": table.with_columns(pl.selectors.float().round(3)).to_dicts()}))
 
 
-def _read_rows(bank: Bank, fault: Fault | None) -> pl.DataFrame:
-    parts = iter_parts(bank, Case(fault, DAY_COUNT, has_all_columns=False))
-    return pl.concat(rows.with_columns(day=day) for day, rows in parts)
-
-
-def _fine_tune(banks: list[Bank], version: ModelVersion, fault: Fault | None) -> Tensors:
-    """Continue training on examples whose last days have `fault`, and average the last rounds."""
-    policy, inputs = version.policy, []
-    for bank in banks:
-        rows, examples, graph = _read_rows(bank, None), Examples(), None
-        accounts = bank.snapshots[0].accounts
-        for day in range(-2 * DAY_COUNT, 1, 2):
-            old, new = (
-                rows.filter(pl.col("day").is_between(*days, closed="right")).drop("is_injected")
-                for days in ((-_WINDOW_DAY_COUNT, day - DAY_COUNT), (day - DAY_COUNT, day))
-            )
-            new = inject_fault(new, accounts["account_id"], fault, -day) if fault else new
-            is_known = (pl.col("labelled_at") <= new["timestamp"].max()).fill_null(True)
-            known = accounts.with_columns(pl.when(is_known).then(pl.col("label", "labelled_at")))
-            previous, graph = graph, build_graph(known, pl.concat([old, new]))
-            examples = advance_examples(examples, graph, previous, policy.model)
-        inputs.append((graph, examples))
-    history = [version.parameters]
-    for seed in range(20):
-        base = history[-1]
-        deltas = [
-            train_update(graph, base, policy.model, policy.training, seed, examples).delta
-            for graph, examples in inputs
-        ]
-        history.append({name: base[name] + step for name, step in _average(deltas).items()})
-    return _average(history[-10:])
-
-
-def _average(tensors: list[Tensors]) -> Tensors:
-    return {name: np.mean([each[name] for each in tensors], axis=0) for name in tensors[0]}
-
-
 def _score_designs(
-    bank: Bank, version: ModelVersion, fault: Fault, parameters: Tensors, specialist: Tensors
-) -> Iterator[tuple[str, np.ndarray]]:
-    accounts, model = bank.snapshots[-1].accounts, version.policy.model
+    bank: BankTimeline, case: Case, version: ModelVersion, specialist: ModelVersion
+) -> Designs:
+    accounts = bank.export_tables(LAST_DAY)[0]
 
-    def score_rows(rows: pl.DataFrame) -> np.ndarray:
-        return predict_scores(build_graph(accounts, rows), parameters, model)[:, 1]
+    def score_rows(rows: pl.DataFrame, version: ModelVersion = version) -> np.ndarray:
+        graph = build_graph(accounts, rows.select("src", "dst", "amount", "timestamp"))
+        return predict_scores(graph, version.parameters, version.policy.model)[:, 1]
 
-    is_current, all_rows = pl.col("day") > DAY_COUNT - _WINDOW_DAY_COUNT, _read_rows(bank, fault)
-    rows, clean = all_rows.filter(is_current), _read_rows(bank, None).filter(is_current)
-    graph = build_graph(accounts, rows)
+    clean, rows = (build_window(bank, each)[1] for each in (Case(), case))
+    true_rows = rows.remove(pl.col("is_injected"))
     yield "clean", score_rows(clean)
     yield "no repair", (unrepaired := score_rows(rows))
-    yield "model trained on the fault", predict_scores(graph, specialist, model)[:, 1]
-    yield "expired rows kept", score_rows(all_rows)
-    if FAULT_KINDS_BY_MODE[fault.mode] == ("drop",):
-        moved = all_rows.filter(~is_current).sample(fraction=_RATE, seed=0)
-        moved = moved.with_columns(pl.col("timestamp") + _WINDOW_DAY_COUNT * 86_400)
-        yield "expired rows moved into the gap", score_rows(pl.concat([rows, moved]))
-        recurring = moved.join(rows, ["src", "dst"], how="semi")
-        yield "the same for recurring pairs", score_rows(pl.concat([rows, recurring]))
-        repeats = rows.filter(pl.col("day") > 0).sample(fraction=_RATE / (1 - _RATE), seed=0)
-        repeats = repeats.with_columns(pl.col("timestamp").shuffle(0))
-        yield "remaining rows weighted up", score_rows(pl.concat([rows, repeats]))
-    else:
-        probabilities = _predict_phantoms(graph, rows, LinkScorer(graph, parameters, model))
-        yield "hidden from 0.5", (pruned := score_rows(rows.filter(probabilities < 0.5)))
-        yield "hidden from 0.9", score_rows(rows.filter(probabilities < 0.9))
-        yield "both scores averaged", np.sqrt(pruned * unrepaired)
-        draws = np.random.default_rng(0).random((_DRAW_COUNT, rows.height))
-        yield "row weights", sum(score_rows(rows.filter(probabilities < each)) for each in draws)
-        yield "true phantoms hidden", score_rows(rows.filter(~pl.col("is_injected")))
-    for degrees in (graph.out_degree, graph.in_degree):
-        degrees[:] = np.rint(degrees * (clean.height / rows.height))
-    yield "degrees rescaled", predict_scores(graph, parameters, model)[:, 1]
+    yield "model trained on the fault", score_rows(rows, specialist)
+    yield "exactly the phantoms hidden", score_rows(true_rows)
+    yield "and known pairs restored", score_rows(clean.join(true_rows, ["src", "dst"], "semi"))
+    earlier = score_rows(build_window(bank, Case(), LAST_DAY - _DAY_COUNT)[1])
+    yield "blended with the score at the onset", unrepaired**0.8 * earlier**0.2
+    if rows["is_injected"].any():
+        onset = bank.epoch + (LAST_DAY - _DAY_COUNT) * DAY
+        probabilities = _predict_phantoms(rows, accounts["account_id"], onset)
+        yield from _apply_probabilities(
+            lambda is_kept: score_rows(rows.filter(is_kept)), probabilities
+        )
 
 
-def _predict_phantoms(graph: Graph, rows: pl.DataFrame, scorer: LinkScorer) -> np.ndarray:
-    transfers, amount = graph.slice_transfers(0, rows.height), pl.col("amount").abs().log1p()
-    columns = rows.select(
-        amount,
-        pair_size=pl.len().over(pl.min_horizontal("src", "dst"), pl.max_horizontal("src", "dst")),
-        **{end: amount - amount.mean().over(end) for end in ("src", "dst")},
+def _apply_probabilities(
+    score_kept_rows: Callable[[np.ndarray], np.ndarray], probabilities: np.ndarray
+) -> Designs:
+    for limit in (0.5, 0.7, 0.9):
+        yield f"hidden from {limit}", score_kept_rows(probabilities < limit)
+    draws = np.random.default_rng(0).random((_DRAW_COUNT, len(probabilities)))
+    mean = np.mean([score_kept_rows(probabilities < each) for each in draws], axis=0)
+    yield "mean of sampled graphs", mean
+    yield "that mean blended with no repair", mean * score_kept_rows(probabilities <= 1)
+
+
+def _predict_phantoms(rows: pl.DataFrame, account_ids: pl.Series, onset: float) -> np.ndarray:
+    """Return each row's phantom probability, from its pair's and its endpoints' history."""
+    amount, is_old = pl.col("amount").log1p(), pl.col("timestamp") < onset
+    rows = rows.with_columns(
+        pair_size=pl.len().over(pl.min_horizontal("src", "dst"), pl.max_horizontal("src", "dst"))
     )
-    payers, payees = map(scorer.embed_nodes, (transfers.src, transfers.dst))
-    inputs = [columns.to_numpy(), (payers[:, 0] * payees[:, 1]).sum(axis=1)]
-    for nodes in (transfers.src, transfers.dst):
-        inputs += [graph.out_degree[nodes], graph.in_degree[nodes], graph.account_rows[nodes] < 0]
-    is_new, probabilities = rows["day"].to_numpy() > 0, np.zeros(rows.height)
+    is_trusted = is_old | (pl.col("pair_size") > 1)
+    columns = [amount, pl.col("pair_size"), pl.len().over("src", "dst")]
+    for end in ("src", "dst"):
+        usual = (pl.len(), is_old.sum(), is_trusted.sum(), amount.filter(is_trusted).mean())
+        columns += [pl.col(end).is_in(account_ids.implode()), *(each.over(end) for each in usual)]
+    inputs = rows.select(each.alias(str(index)) for index, each in enumerate(columns)).to_numpy()
+    is_new, probabilities = rows["timestamp"].to_numpy() >= onset, np.zeros(rows.height)
     probabilities[is_new] = cross_val_predict(
-        HistGradientBoostingClassifier(max_iter=50, random_state=0),
-        np.column_stack(inputs)[is_new],
+        HistGradientBoostingClassifier(learning_rate=0.2, max_iter=40, random_state=0),
+        inputs[is_new],
         rows["is_injected"].to_numpy()[is_new],
-        cv=2,
+        cv=KFold(2, shuffle=True, random_state=0),
         method="predict_proba",
     )[:, 1]
     return probabilities

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from benchmarks.repair.trials import GlobalModel, Source, Trial, train_model
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.signature import ROW_FAULT_KINDS, FaultKind
+from fedspectra.repair import repair_window
 
 
 def measure_recovery(source: Source, seed: int, faults: Sequence[str] | None) -> list[dict]:
@@ -17,12 +18,16 @@ def measure_recovery(source: Source, seed: int, faults: Sequence[str] | None) ->
             for index, trial in enumerate(source.create_trials(window, fault)):
                 kind = trial.kinds[0] if len(trial.kinds) == 1 else "mixture"
                 results = _repair_corrupted_bank(trial, model, window, is_first_window, index)
-                records += [{"case": kind, "fault": fault} | result for result in results]
+                records += [
+                    {"case": kind, "fault": fault, "bank": index} | result for result in results
+                ]
         for index, trial in enumerate(source.create_trials(window, "wrong_join")):
             results = _repair_healthy_bank(
                 trial, model, window, is_first_window, ROW_FAULT_KINDS[index % 3]
             )
-            records += [{"case": "healthy", "fault": "none"} | result for result in results]
+            records += [
+                {"case": "healthy", "fault": "none", "bank": index} | result for result in results
+            ]
     return [record | {"seed": seed} for record in records]
 
 
@@ -40,13 +45,10 @@ def _repair_corrupted_bank(
             "flagged": (None, diagnosis, flagged),
             "none": (None, diagnosis, None),
             f"{window}, wrong diagnosis": (trusted, wrong_diagnosis, trusted),
-            "flagged, wrong diagnosis": (None, wrong_diagnosis, flagged),
         }
     auprcs = {
         "clean": trial.compute_auprc(model.predict_fraud(clean)),
         "before": trial.compute_auprc(model.predict_fraud(corrupted)),
-        "unadapted_clean": trial.compute_auprc(model.predict_without_adaptation(clean)),
-        "unadapted_before": trial.compute_auprc(model.predict_without_adaptation(corrupted)),
     }
     for history, arguments in histories.items():
         yield _repair_snapshot(trial, model, corrupted, arguments, auprcs) | {"history": history}
@@ -70,8 +72,11 @@ def _repair_healthy_bank(
 
 
 def _repair_snapshot(trial, model, snapshot, arguments, auprcs: dict) -> dict:
-    repaired, result = model.repair_snapshot(snapshot, *arguments)
-    after = (
-        trial.compute_auprc(model.predict_fraud(repaired)) if repaired.overlay else auprcs["before"]
-    )
-    return auprcs | {"after": after, "applied": [change.reason for change in result.changes]}
+    trusted, diagnosis, previous = arguments
+    repair = repair_window(snapshot, trusted, diagnosis, model.parameters, model.spec, previous)
+    overlay = after = auprcs["before"]
+    if repair.graph.overlay:
+        overlay = after = trial.compute_auprc(model.predict_fraud(repair.graph))
+    if repair.residual_fault:
+        after = trial.compute_auprc(model.predict_fraud(repair.graph, repair.residual_fault))
+    return auprcs | {"overlay": overlay, "after": after}

@@ -13,11 +13,10 @@ from benchmarks.quality.consortia import read_public_tables
 from benchmarks.quality.federation import Federation, predict_fraud
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
-from fedspectra.learning import predict_scores
+from fedspectra.learning.distillation import ResidualFault, distill_parameters
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.signature import FaultKind
-from fedspectra.repair import Repair, repair_window
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
@@ -87,17 +86,10 @@ class GlobalModel:
         federation.run_rounds(ROUND_COUNT)
         self.parameters = federation.parameters
 
-    def predict_fraud(self, graph: Graph) -> np.ndarray:
-        return predict_fraud(graph, self.parameters, self.spec)
-
-    def predict_without_adaptation(self, graph: Graph) -> np.ndarray:
-        return predict_scores(graph, self.parameters, self.spec)[:, 1]
-
-    def repair_snapshot(
-        self, snapshot: Graph, trusted: Graph | None, diagnosis: Incident, previous: Graph | None
-    ) -> tuple[Graph, Repair]:
-        result = repair_window(snapshot, trusted, diagnosis, self.parameters, self.spec, previous)
-        return result.graph, result
+    def predict_fraud(self, graph: Graph, fault: ResidualFault | None = None) -> np.ndarray:
+        """Return the scores of `predict`, with the correction for `fault`."""
+        corrected = fault and distill_parameters(graph, self.parameters, self.spec, fault)
+        return predict_fraud(graph, corrected or self.parameters, self.spec)
 
 
 class HeldOutSource:

@@ -14,4 +14,3 @@ def test_records_written_in_any_order_are_read_back(min_released_bytes, tmp_path
         stored.write_records(0, records[:2000])
         np.testing.assert_array_equal(stored.read_records(7, 3000), records[7:3000])
         np.testing.assert_array_equal(stored.load_records(), records)
-        np.testing.assert_array_equal(stored.map_records(), records)

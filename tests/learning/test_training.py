@@ -181,7 +181,8 @@ def test_closed_fraud_accounts_do_not_make_dormant_accounts_suspect():
     accounts, transfers = create_frames(0)
     closed = accounts.head(360).with_columns(pl.col("account_id") + 1000, label=pl.lit(1, pl.Int16))
     dormant = remove_labels(accounts.tail(30)).with_columns(pl.col("account_id") + 2000)
-    graph = build_graph(pl.concat([accounts, closed, dormant]), transfers)
+    cleared = closed.head(60).with_columns(pl.col("account_id") + 500, label=pl.lit(0, pl.Int16))
+    graph = build_graph(pl.concat([accounts, closed, cleared, dormant]), transfers)
     scores = predict_scores(graph, train_federated([graph], round_count=5), MODEL)[:, 1]
     assert scores[-30:].mean() < 0.3 < 0.6 < scores[:600][graph.labels[:600] == 1].mean()
 

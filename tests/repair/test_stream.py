@@ -5,7 +5,9 @@ import pytest
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import Overlay
 from fedspectra.repair import extend_repair, repair_stream
-from fedspectra.repair.stream import merge_incidents
+from fedspectra.repair.changes import Change, Repair, apply_changes
+from fedspectra.repair.pairs import PairClassifier
+from fedspectra.repair.periods import merge_incidents
 from fedspectra.tables import BankSource
 from fedspectra.tables.keys import compute_node_keys
 from tests.repair.exports import (
@@ -112,6 +114,45 @@ def test_copies_from_before_the_estimated_onset_are_hidden_too():
     hidden_rows = get_changed_rows(repair_since_onset(snapshot, "duplicate"), "copy")
 
     assert len(hidden_rows) == pytest.approx(len(injected), rel=0.01)
+
+
+def test_fault_from_the_end_of_the_first_snapshot_leaves_the_history_alone():
+    history = export_days(0, 40, ("amount", "timestamp"))
+    history = pl.concat([history, history.gather_every(50)]).sort("timestamp")
+    rows, _ = corrupt_rows(export_days(40, 44, ("amount", "timestamp")), "duplicate_new_id")
+    snapshot = append_rows(create_graph(history), rows)
+
+    repair = repair_since_onset(snapshot, "duplicate", first_snapshot=1)
+
+    assert min(get_changed_rows(repair, "copy")) > 0.9 * history.height
+
+
+@pytest.mark.parametrize(("dropped_count", "judged_share"), [(0, 0), (60, 0.3), (10_000, 1)])
+def test_refit_judges_only_the_rows_whose_sample_disagrees(
+    dropped_count, judged_share, monkeypatch
+):
+    monkeypatch.setattr("fedspectra.repair.rows.SAMPLE_ROW_COUNT", 3000)
+    rows, _ = corrupt_rows(export_days(40, 60), "duplicate_new_id")
+    snapshot = append_rows(create_graph(export_days(0, 40)), rows)
+    (expected,) = repair_since_onset(snapshot, "duplicate").changes
+    outdated = Change("copy", expected.rows[dropped_count:])
+    current = Repair(apply_changes(snapshot, [outdated], None), (outdated,))
+    classify_range, judged = PairClassifier.classify_range, []
+
+    def record_range(classifier, graph, judged_rows):
+        judged.extend(row for row in judged_rows if row >= snapshot.new_row_start)
+        return classify_range(classifier, graph, judged_rows)
+
+    monkeypatch.setattr(PairClassifier, "classify_range", record_range)
+    incident = create_incident("duplicate", 0.3, started_at=ONSET)
+    graph = repair_stream(snapshot, [incident], PARAMETERS, MODEL, current).graph
+    current.graph.build_overlay_index(snapshot)
+    graph.build_overlay_index(current.graph)
+
+    assert len(judged) / rows.height == pytest.approx(judged_share, abs=0.15)
+    np.testing.assert_array_equal(graph.overlay.removed_rows, expected.rows)
+    kept = graph.gather_transfers(np.arange(graph.node_count), "incoming").transfers.row
+    assert set(kept) == set(range(snapshot.row_count)) - set(expected.rows)
 
 
 def test_closed_incident_leaves_later_rows_alone():

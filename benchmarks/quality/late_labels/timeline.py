@@ -83,7 +83,7 @@ def generate_product_timelines(day_count: int, **options: float) -> list[BankTim
         )
         accounts = bank.snapshots[-1].accounts.drop("label", "labelled_at")
         accounts = accounts.join(truth, "account_id", maintain_order="left")
-        transfers = pl.concat(each.transfers for each in bank.snapshots).drop("transfer_id")
+        transfers = pl.concat(each.transfers for each in bank.snapshots)
         timelines.append(BankTimeline(accounts, transfers, end - day_count * DAY))
     return timelines
 

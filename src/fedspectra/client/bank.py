@@ -11,6 +11,7 @@ from typing import NoReturn
 import uvloop
 
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.correction import CorrectionFitter
 from fedspectra.client.health import Health
 from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.model_cache import load_model_version, save_model_version
@@ -80,6 +81,10 @@ class Client:
     def repairer(self) -> Repairer:
         """Repairs `graphs`."""
         return Repairer(self.graphs, self.config)
+
+    @cached_property
+    def _correction_fitter(self) -> CorrectionFitter:
+        return CorrectionFitter(self.config.state_directory)
 
     async def run(self) -> NoReturn:
         """Take part in every round until cancelled."""
@@ -216,7 +221,12 @@ class Client:
             self._steps.start_step("ingest", partial(ingest_files, source))
 
     def _start_repair(self, model_version: ModelVersion) -> None:
-        repair = partial(self.repairer.update_repair, replace(model_version, entry=self._entry))
+        def repair_graph(decided: ModelVersion) -> None:
+            self.repairer.update_repair(decided)
+            if current := self.graphs.current:
+                self._correction_fitter.update_correction(current, decided)
+
+        repair = partial(repair_graph, replace(model_version, entry=self._entry))
         self._steps.start_step("repair", repair, after="ingest")
 
     def _log_decision(self, version: int, entry: Contributor) -> None:

@@ -18,8 +18,8 @@ from fedspectra.protocol.signature import ROW_FAULT_KINDS
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, is_append, repair_stream, repair_window
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
+from fedspectra.repair.periods import locate_incidents, merge_incidents
 from fedspectra.repair.report import write_repair_report
-from fedspectra.repair.stream import locate_incidents, merge_incidents
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import lock_whole_graph_work
 from fedspectra.tables.write_errors import translate_write_errors
@@ -86,7 +86,8 @@ class Repairer:
         return bool(is_outdated) and time.monotonic() >= self._next_report_time
 
     def _remove_repair(self) -> None:
-        if self._fit_key or self._get_repair().graph.overlay:
+        repair = self._get_repair()
+        if self._fit_key or repair.graph.overlay or repair.residual_fault:
             self._graphs.publish_repair(None)
         self._fit_key = None
         self._delete_reports()
@@ -141,7 +142,8 @@ def _plan_repair(
         ranges, trusted = locate_incidents(snapshot, incidents), None
         is_affected = latest.is_open or any(ranges)
         extent = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
-        fit_repair = partial(repair_stream, snapshot, incidents, *model)
+        current = graphs.current.repair if graphs.current else None
+        fit_repair = partial(repair_stream, snapshot, incidents, *model, current)
     else:
         is_affected = latest.is_open and latest.kind in ROW_FAULT_KINDS
         extent = snapshot.transfer_parts

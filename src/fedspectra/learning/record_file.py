@@ -1,6 +1,5 @@
 """Temporary tables of inference that are too large for anonymous memory."""
 
-import mmap
 import os
 import sys
 import threading
@@ -9,7 +8,6 @@ from typing import BinaryIO
 import numpy as np
 
 from fedspectra.arrays import UInt32Array
-from fedspectra.graph.storage.mappings import map_file
 from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.threads import run_in_parallel
 
@@ -22,16 +20,12 @@ _RELEASE_INTERVAL_BYTES = 1 << 27
 class RecordFile:
     """`record_count` equally long rows of words in an empty `file`, for use from several threads.
 
-    Unless `is_cached`, a large file's pages are dropped from the page cache once they are on disk
+    A large file's pages are dropped from the page cache once they are on disk
     or read, so that they do not displace the graph store.
     """
 
-    def __init__(self, file: BinaryIO, record_count: int, *, is_cached: bool = False) -> None:
-        self._descriptor, self._record_count, self._is_cached = (
-            file.fileno(),
-            record_count,
-            is_cached,
-        )
+    def __init__(self, file: BinaryIO, record_count: int) -> None:
+        self._descriptor, self._record_count = file.fileno(), record_count
         self._file, self._lock, self._word_count = file, threading.Lock(), 0
 
     def write_records(self, start: int, records: UInt32Array) -> None:
@@ -59,13 +53,6 @@ class RecordFile:
         )
         return records
 
-    def map_records(self) -> UInt32Array:
-        """Return all records as a view of the page cache."""
-        mapping = map_file(
-            self._descriptor, 0, self._get_offset(self._record_count), mmap.MAP_PRIVATE
-        )
-        return mapping.view(np.uint32).reshape(self._record_count, self._word_count)
-
     def _get_offset(self, index: int) -> int:
         return index * self._word_count * _WORD_SIZE
 
@@ -77,6 +64,6 @@ class RecordFile:
     def _release_pages(self, start: int, stop: int) -> None:
         """Start writing the dirty pages of these records, and drop the clean ones."""
         is_large = self._get_offset(self._record_count) >= _MIN_RELEASED_BYTES
-        if sys.platform == "linux" and is_large and not self._is_cached:
+        if sys.platform == "linux" and is_large:
             offset, length = self._get_offset(start), self._get_offset(stop - start)
             os.posix_fadvise(self._descriptor, offset, length, os.POSIX_FADV_DONTNEED)

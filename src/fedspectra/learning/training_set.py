@@ -11,6 +11,7 @@ from fedspectra.learning.batch import Batch
 from fedspectra.learning.examples.history import Examples, advance_examples
 from fedspectra.learning.examples.stratum import StoredStratum
 from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.faults import FaultRates
 from fedspectra.learning.inputs.subgraphs import sample_subgraph
 from fedspectra.learning.label_log import LabelLog, update_label_log
 from fedspectra.learning.labels import (
@@ -56,7 +57,7 @@ class TrainingSet:
         self, training: TrainingSpec, generator: np.random.Generator, phantom_rate: float = 0.0
     ) -> Iterator[list[Batch]]:
         """Yield the non-empty batches of each local step. A bank without labels has no step."""
-        builder = self.builder.with_seed(int(generator.integers(2**31))).with_phantoms(phantom_rate)
+        builder = self.builder.with_seed(int(generator.integers(2**31)))
         stored_size = round(self._stored_share * training.batch_size)
         strata, step_count = [], training.local_steps
         if size := training.batch_size - stored_size:
@@ -64,6 +65,7 @@ class TrainingSet:
                 draw_balanced_sample(self._class_rows[0], size, generator)
                 for _ in range(step_count)
             ]
+            builder = builder.with_fault(FaultRates(join_phantom=phantom_rate))
             strata.append(self._build_batches(builder, samples))
         if self._stored and stored_size:
             strata.append(self._stored.draw_training_batches(step_count, stored_size, generator))

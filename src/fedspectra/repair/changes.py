@@ -9,10 +9,10 @@ import numpy as np
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import concatenate_words, gather_values
-from fedspectra.repair.row_filter import FilterReason, RowFilter
-from fedspectra.repair.rows import Rows
+from fedspectra.learning.distillation import ResidualFault
+from fedspectra.repair.row_filter import RowFilter
+from fedspectra.repair.rows import Reason, Rows, Selection
 
-Reason = FilterReason | Literal["backdated", "restored", "imputed"]
 Action = Literal["hidden", "added", "kept"]
 _ACTIONS: dict[Reason, Action] = {"restored": "added", "imputed": "added", "unlikely_pair": "kept"}
 
@@ -44,6 +44,26 @@ class Repair:
     """Judges the rows that a stream appends while its incident is open."""
     unrepaired_share: float | None = None
     """On a stream, the share of the diagnosed faulty rows that remained when it was fitted."""
+    residual_fault: ResidualFault | None = None
+    """The bank's scores are adapted to it."""
+
+    def select_rows(self, rows: range) -> Selection:
+        """Return the hidden and the suspect ones of the snapshot's `rows`, by reason."""
+        bounds = np.array([rows.start, rows.stop], np.uint32)
+        return {
+            change.reason: change.rows[slice(*change.rows.searchsorted(bounds))]
+            for change in self.changes
+            if change.action != "added"
+        }
+
+
+def merge_changes(selections: Sequence[Selection]) -> tuple[Change, ...]:
+    """Return a change per reason that has rows in `selections`, which are in row order."""
+    reasons = dict.fromkeys(reason for each in selections for reason in each if len(each[reason]))
+    return tuple(
+        Change(reason, concatenate_words([each[reason] for each in selections if reason in each]))
+        for reason in reasons
+    )
 
 
 def apply_changes(snapshot: Graph, changes: Sequence[Change], earlier: Graph | None) -> Graph:

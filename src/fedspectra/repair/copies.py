@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray
 from fedspectra.repair.pairs import CLASS_COUNT, REPEATED, SIMULTANEOUS, PairClasses
 from fedspectra.repair.rows import MIN_Z_SCORE
 
@@ -12,9 +13,9 @@ _LAST_COPY_CLASS = CLASS_COUNT - 4
 _FIRST_PERIODIC_CLASS = CLASS_COUNT - 6
 """Delays from 1/64 of the window, which a nightly batch of daily payments has too."""
 _IS_COPY_CLASS = (_CLASSES >= SIMULTANEOUS) & (_CLASSES <= _LAST_COPY_CLASS)
-_MIN_COPY_SHARE = 0.4
+MIN_COPY_SHARE = 0.4
+"""All rows of a class with this share of copies are hidden. A real repeat's original remains."""
 _MIN_REPEATED_SHARE = 0.3
-_MIN_ONSET_SHARE = 0.005
 _RATE_MARGIN = 1.1
 
 
@@ -39,7 +40,7 @@ def estimate_copy_shares(
         scale = counts[is_original].sum() / max(baseline_counts[is_original].sum(), 1)
         expected, first_limited_class = scale * baseline_counts, _FIRST_PERIODIC_CLASS
     excess = (counts - expected) * _IS_COPY_CLASS
-    excess[excess < np.maximum(_MIN_COPY_SHARE * counts, MIN_Z_SCORE * np.sqrt(expected + 1))] = 0
+    excess[excess < np.maximum(MIN_COPY_SHARE * counts, MIN_Z_SCORE * np.sqrt(expected + 1))] = 0
     limit = _RATE_MARGIN * len(classes) * rate / (1 + rate)
     if counts[REPEATED] > _MIN_REPEATED_SHARE * limit:
         limit = 0  # This fault's copies keep their ids.
@@ -47,16 +48,6 @@ def estimate_copy_shares(
     return np.asarray(np.diff(excess.cumsum().clip(max=limit), prepend=0) / np.maximum(counts, 1))
 
 
-def find_copy_onset(earlier: PairClasses, classes: PairClasses) -> int:
-    """Return the index from which the sample `earlier` has copies like the `classes` that follow.
-
-    The result is `len(earlier)` unless `classes` has far more copies than the oldest rows.
-    """
-    is_earlier_copy, is_copy = (
-        (each >= REPEATED) & (each < _FIRST_PERIODIC_CLASS) for each in (earlier, classes)
-    )
-    normal_share = is_earlier_copy[: len(earlier) // 4].sum() / (len(earlier) // 4 + 1)
-    if is_copy.mean() < 2 * normal_share + _MIN_ONSET_SHARE:
-        return len(earlier)
-    excess = np.cumsum(is_earlier_copy - (normal_share + is_copy.mean()) / 2)
-    return int(np.append(0, excess).argmin())
+def is_recent_repeat(classes: PairClasses) -> BoolArray:
+    """Return whether each row repeats an earlier one sooner than a periodic payment would."""
+    return (classes >= REPEATED) & (classes < _FIRST_PERIODIC_CLASS)

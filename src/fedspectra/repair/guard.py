@@ -11,7 +11,8 @@ from fedspectra.learning.labels import draw_balanced_sample, group_labelled_acco
 from fedspectra.learning.validation import compute_precisions
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
-from fedspectra.repair.changes import Action, Change, Reason, apply_changes
+from fedspectra.repair.changes import Action, Change, apply_changes
+from fedspectra.repair.rows import Reason
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,13 @@ import polars as pl
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.totals import Disagreement
-from fedspectra.repair.rows import MIN_Z_SCORE, locate_period, measure_time_range, sample_rows
+from fedspectra.repair.rows import (
+    MIN_Z_SCORE,
+    find_reference_shift,
+    locate_period,
+    measure_time_range,
+    sample_rows,
+)
 from fedspectra.tables.source import CHANNELS
 
 SCHEMA = pl.Schema(
@@ -59,9 +65,7 @@ def find_missing_rows(snapshot: Graph, incident: Incident, trusted: Graph | None
         end = incident.ended_at or max(window[1], incident.detected_at or start)
         if sample.timestamp is not None and np.mean(sample.timestamp % _DAY == 0) > _MAX_DATE_SHARE:
             start, end = start - start % _DAY, end - end % _DAY - 1  # Only whole days compare.
-        cycles = (7 * _DAY, _DAY, 1)
-        shifts = (cycle * ((end - start) // cycle + 1) for cycle in cycles)
-        shift = next((each for each in shifts if start - each >= window[0]), None)
+        shift = find_reference_shift(start, end, window[0])
         if shift is None or end < start:
             return SCHEMA.to_frame()
         observed, expected = (

@@ -26,6 +26,8 @@ SIMULTANEOUS = 3
 """Follows an equal row without delay. Each later class has twice the delay of the one before."""
 CLASS_COUNT = 32
 """The last class has delays from half of the window."""
+_MAX_INDEXED_SHARE = 0.1
+"""For more of the rows, a sequential pass over all rows is faster than the index."""
 
 
 class PairClassifier(NamedTuple):
@@ -51,6 +53,12 @@ class PairClassifier(NamedTuple):
 
         visit_pairs(snapshot, rows, snapshot.row_count, classify_pairs)
         return classes
+
+    def classify_range(self, snapshot: Graph, rows: range) -> PairClasses:
+        """Return the class of each of the consecutive `rows`."""
+        if len(rows) > _MAX_INDEXED_SHARE * snapshot.row_count:
+            return self.classify_snapshot(snapshot)[rows.start : rows.stop]
+        return self.classify_rows(snapshot, np.arange(rows.start, rows.stop, dtype=np.uint32))
 
     def classify_snapshot(self, snapshot: Graph) -> PairClasses:
         """Return the class of every row, reading the snapshot sequentially."""

@@ -1,12 +1,11 @@
 """Selects the copies and phantoms of one fault. It is fitted once, and then applies to any row."""
 
 from dataclasses import dataclass
-from typing import Literal, Self
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.row_keys import draw_uniform
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import concatenate_words
 from fedspectra.kernels.threads import run_in_parallel
@@ -14,19 +13,17 @@ from fedspectra.learning import LinkScorer
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
-from fedspectra.repair.copies import estimate_copy_shares
+from fedspectra.repair.copies import MIN_COPY_SHARE, estimate_copy_shares
 from fedspectra.repair.pairs import ONE_OFF, REPEATED, PairClasses
 from fedspectra.repair.phantoms import PhantomShares, Sample
-from fedspectra.repair.rows import Rows
-
-FilterReason = Literal["repeated_id", "copy", "phantom", "unlikely_pair"]
+from fedspectra.repair.rows import Reason, Rows, Selection
 
 MIN_HIDDEN_SHARE = 0.9
 """A payment to a fraud account looks invented too, and losing one costs about as much as keeping
 nine phantoms (journal/repair-streams.md)."""
 MIN_REPORTED_SHARE = 0.5
 MIN_BASELINE_ROW_COUNT = 1000
-_REASONS: tuple[FilterReason, ...] = ("repeated_id", "copy", "phantom", "unlikely_pair")
+_REASONS: tuple[Reason, ...] = ("repeated_id", "copy", "phantom", "unlikely_pair")
 _CHUNK_ROW_COUNT = 1 << 17
 
 
@@ -58,16 +55,17 @@ class RowFilter:
         return cls(copy_shares, phantom_shares, parameters, model)
 
     def select_rows(
-        self, snapshot: Graph, first_row: int, classes: PairClasses
-    ) -> dict[FilterReason, Rows]:
-        """Return the faulty rows by reason, given the `classes` of the rows from `first_row` on."""
+        self, snapshot: Graph, all_rows: Rows | range, classes: PairClasses
+    ) -> Selection:
+        """Return the faulty ones of the non-empty `all_rows` by reason, given their `classes`."""
         phantoms, scorer = self.phantom_shares, None
         if phantoms.needs_scorer(MIN_REPORTED_SHARE):
             scorer = LinkScorer(snapshot, self.parameters, self.model)
 
         def select_chunk(start: int, stop: int) -> tuple[Rows, ...]:
-            rows = np.arange(first_row + start, first_row + stop, dtype=np.uint32)
-            chunk = classes[start:stop]
+            rows, chunk = all_rows[start:stop], classes[start:stop]
+            if isinstance(rows, range):
+                rows = np.arange(rows.start, rows.stop, dtype=np.uint32)
             one_offs, probabilities = rows[:0], np.empty(0)
             if phantoms.shares.max() >= MIN_REPORTED_SHARE:
                 one_offs = rows[chunk == ONE_OFF]
@@ -75,7 +73,7 @@ class RowFilter:
             is_hidden = probabilities >= MIN_HIDDEN_SHARE
             return (
                 rows[chunk == REPEATED],
-                rows[draw_uniform(rows) < self.copy_shares.take(chunk)],
+                rows[(self.copy_shares >= MIN_COPY_SHARE).take(chunk)],
                 one_offs[is_hidden],
                 one_offs[~is_hidden & (probabilities >= MIN_REPORTED_SHARE)],
             )

@@ -1,6 +1,7 @@
 """Selections and bounded samples of a snapshot's rows."""
 
 from collections.abc import Callable
+from typing import Literal
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -15,6 +16,10 @@ from fedspectra.signature.coverage import find_plausible_times
 
 Rows = NDArray[np.uint32]
 """Ascending row indices."""
+Reason = Literal[
+    "repeated_id", "copy", "phantom", "unlikely_pair", "backdated", "restored", "imputed"
+]
+Selection = dict[Reason, Rows]
 
 SAMPLE_ROW_COUNT = 1 << 16
 CHUNK_ROW_COUNT = 1 << 20
@@ -38,6 +43,20 @@ def sample_rows(rows: range) -> Rows:
     size = min(len(rows), SAMPLE_ROW_COUNT)
     indices = np.random.default_rng(0).choice(len(rows), size, replace=False, shuffle=False)
     return (rows.start + np.sort(indices)).astype(np.uint32)
+
+
+def find_members(rows: Rows, members: Rows) -> BoolArray:
+    """Return whether each of `rows` is among `members`, without reading all of those."""
+    return members.searchsorted(rows) < members.searchsorted(rows, "right")
+
+
+def find_reference_shift(start: float, end: float, window_start: float) -> float | None:
+    """Return how much earlier than `start` to `end` a comparable period is, or None if none fits.
+
+    It has the same hours of an earlier week or, in a short window, of an earlier day.
+    """
+    shifts = (cycle * ((end - start) // cycle + 1) for cycle in (7 * 86_400, 86_400, 1))
+    return next((shift for shift in shifts if start - shift >= window_start), None)
 
 
 def measure_time_range(transfers: Transfers) -> tuple[float, float] | None:

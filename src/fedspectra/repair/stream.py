@@ -1,177 +1,100 @@
 """The repair of appended part files. The rows outside the incidents show what is normal."""
 
-import math
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from dataclasses import replace
+from collections.abc import Sequence
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.gather import concatenate_words
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
-from fedspectra.repair.changes import Change, Reason, Repair, apply_changes
-from fedspectra.repair.copies import find_copy_onset
-from fedspectra.repair.history import find_removed_accounts
-from fedspectra.repair.pairs import PairClasses, PairClassifier
+from fedspectra.repair.changes import Repair, apply_changes, merge_changes
+from fedspectra.repair.pairs import PairClassifier
+from fedspectra.repair.periods import find_onset, locate_incidents
+from fedspectra.repair.residual import count_affected_rows, estimate_residual_fault
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
-from fedspectra.repair.rows import Rows, locate_period, sample_rows
-from fedspectra.repair.window import count_affected_rows
+from fedspectra.repair.rows import Rows, Selection, find_members, measure_time_range, sample_rows
 
-_MARGIN_SECONDS = 1800
-"""An incident's times are estimates, and a replayed row is older than its delivery."""
-_ONSET_MARGIN = 0.25
-"""As a share of an incident's rows. A weak fault begins well before its evidence does."""
-_MAX_GAP = 86_400
-_MAX_INDEXED_SHARE = 0.1
-"""For more of the rows, a sequential pass over all rows is faster than the index."""
+_MAX_CHANGED_SHARE = 0.01
+"""A refit that would change fewer of the selected rows keeps them, and reads only a sample."""
 
 
 def repair_stream(
-    snapshot: Graph, incidents: Sequence[Incident], parameters: Tensors, model: ModelSpec
+    snapshot: Graph,
+    incidents: Sequence[Incident],
+    parameters: Tensors,
+    model: ModelSpec,
+    current: Repair | None = None,
 ) -> Repair:
     """Return `snapshot` without the copies and phantoms of `incidents`, which are in time order.
 
     Nothing stands in for dropped rows: every substitute that was tried lowered the AUPRC
     (journal/repair-streams.md).
+
+    Args:
+        parameters: The global model, whose link head judges pairs of accounts.
+        current: An earlier repair of `snapshot`. Rows are not judged again where a sample of them
+            shows that it still holds.
     """
     ranges = locate_incidents(snapshot, incidents)
     if not any(ranges):
         return Repair(snapshot)
+    if current is None or current.graph.snapshot_id != snapshot.snapshot_id:
+        current = Repair(snapshot)
     classifier = PairClassifier.from_snapshot(snapshot)
     sampled = sample_rows(range(snapshot.row_count))
     classes = classifier.classify_rows(snapshot, sampled)
     # The rows can show an earlier onset than the incidents, of which only the latest are known.
     index, first = next((index, rows) for index, rows in enumerate(ranges) if rows)
     first_classes = classifier.classify_rows(snapshot, sample_rows(first))
-    earlier_classes = classes[sampled < first.start]
-    if (onset := find_copy_onset(earlier_classes, first_classes)) < len(earlier_classes):
+    earlier_rows, incidents = sampled[sampled < first.start], list(incidents)
+    onset = find_onset(classes[: len(earlier_rows)], first_classes)
+    if onset is None and incidents[index].first_snapshot <= 1 and incidents[index].kind != "drop":
+        ranges[index] = range(first.stop)  # The fault spans the history.
+    elif onset is not None and onset < len(earlier_rows):
         ranges[index] = range(sampled[onset], first.stop)
+        if times := measure_time_range(snapshot.read_transfers(sampled[onset:])):
+            incidents[index] = replace(incidents[index], started_at=int(times[0]))
     is_correct = ~np.any([(sampled >= rows.start) & (sampled < rows.stop) for rows in ranges], 0)
     has_baseline = is_correct.sum() >= MIN_BASELINE_ROW_COUNT
     baseline = (sampled[is_correct], classes[is_correct]) if has_baseline else None
 
-    selections: dict[Reason, list[Rows]] = defaultdict(list)
-    open_filter = None
+    selections, open_filter = [], None
     for incident, rows in zip(incidents, ranges, strict=True):
         if not rows:
             continue
-        classes, sampled = _classify_range(snapshot, classifier, rows), sample_rows(rows)
-        sample = sampled, classes[sampled - rows.start]
+        sample = sample_rows(rows), classifier.classify_rows(snapshot, sample_rows(rows))
         row_filter = RowFilter.fit(snapshot, sample, baseline, incident, parameters, model)
         open_filter = row_filter if incident.is_open else None
-        for reason, selected in row_filter.select_rows(snapshot, rows.start, classes).items():
-            selections[reason].append(selected)
-    changes = _merge_selections(selections)
-    graph = apply_changes(snapshot, changes, None)
-    affected_count = sum(map(count_affected_rows, incidents, map(len, ranges)))
-    repaired_share = min((snapshot.row_count - graph.transfer_count) / max(affected_count, 1), 1)
-    return Repair(graph, changes, open_filter, round(1.0 - repaired_share, 1))
+        stop = _find_outdated_stop(
+            rows, sample[0], row_filter.select_rows(snapshot, *sample), current.select_rows(rows)
+        )
+        if outdated := range(rows.start, stop):
+            outdated_classes = classifier.classify_range(snapshot, outdated)
+            selections.append(row_filter.select_rows(snapshot, outdated, outdated_classes))
+        selections.append(current.select_rows(range(stop, rows.stop)))
+    graph = apply_changes(snapshot, changes := merge_changes(selections), None)
+    affected_counts = list(map(count_affected_rows, incidents, map(len, ranges)))
+    hidden_count = snapshot.row_count - graph.transfer_count
+    unrepaired_share = round(1.0 - min(hidden_count / max(sum(affected_counts), 1), 1), 1)
+    residual_fault = estimate_residual_fault(
+        graph,
+        incidents[int(np.argmax(affected_counts))],
+        unrepaired_share * sum(affected_counts),
+        (sampled, classes) if has_baseline else None,
+    )
+    return Repair(graph, changes, open_filter, unrepaired_share, residual_fault)
 
 
-def extend_repair(repair: Repair, snapshot: Graph) -> Repair:
-    """Return `repair` for a later `snapshot`, judging only the appended rows.
-
-    The result has no changes unless appends and expiries alone lead to `snapshot`.
-    """
-    earlier = repair.graph
-    if (expired_count := _count_expired_rows(earlier, snapshot)) is None:
-        return Repair(snapshot)
-    selections: dict[Reason, list[Rows]] = defaultdict(list)
-    for change in repair.changes:
-        if change.action != "added":
-            first = change.rows.searchsorted(np.uint32(expired_count))
-            selections[change.reason].append(change.rows[first:] - np.uint32(expired_count))
-    rows = range(earlier.snapshot_row_count - expired_count, snapshot.row_count)
-    if (row_filter := repair.row_filter) and rows:
-        classes = _classify_range(snapshot, PairClassifier.from_snapshot(snapshot), rows)
-        for reason, selected in row_filter.select_rows(snapshot, rows.start, classes).items():
-            selections[reason].append(selected)
-    changes, additions = _merge_selections(selections), list(_keep_additions(repair, snapshot))
-    graph = apply_changes(snapshot, [*changes, *(carried for _, carried in additions)], earlier)
-    graph.build_overlay_index(earlier)
-    return replace(repair, graph=graph, changes=(*changes, *(each for each, _ in additions)))
-
-
-def is_append(earlier: Graph, snapshot: Graph) -> bool:
-    """Return whether `snapshot` starts with the last part files of `earlier`."""
-    return _count_expired_rows(earlier, snapshot) is not None
-
-
-def merge_incidents(incidents: Sequence[Incident]) -> list[Incident]:
-    """Join `incidents` that follow within a day: the evidence of one fault can fade at night."""
-    merged: list[Incident] = []
-    for incident in incidents:
-        ended_at = merged[-1].ended_at if merged else None
-        if ended_at and incident.started_at and incident.started_at - ended_at < _MAX_GAP:
-            first = merged.pop()
-            onset = {name: getattr(first, name) for name in ("started_at", "first_snapshot")}
-            incident = msgspec.structs.replace(incident, **onset)
-        merged.append(incident)
-    return merged
-
-
-def locate_incidents(snapshot: Graph, incidents: Sequence[Incident]) -> list[range]:
-    """Return the disjoint ranges of the rows that were delivered during each of `incidents`."""
-    ranges, row_count, parts = [range(0)], snapshot.snapshot_row_count, snapshot.transfer_parts
-    for incident in incidents:
-        start, stop = 0, row_count
-        if snapshot.time_kind and (incident.started_at, incident.ended_at) != (None, None):
-            margin = 1 if snapshot.time_kind == "step" else _MARGIN_SECONDS
-            start_time = -math.inf if incident.started_at is None else incident.started_at - margin
-            end_time = math.inf if incident.ended_at is None else incident.ended_at + margin
-            period = locate_period(snapshot, start_time, end_time)
-            start, stop = period.start - int(_ONSET_MARGIN * len(period)), period.stop
-        if incident.first_snapshot <= 1:
-            start = 0  # The fault was there from the first delivery on.
-        elif incident.started_at is None:
-            # Without a time, each snapshot since the onset counts as one part file.
-            part_count = snapshot.snapshot - incident.first_snapshot + 1
-            start = parts[-part_count].start if 0 < part_count < len(parts) else 0
-        start = max(start, ranges[-1].stop)
-        ranges.append(range(start, max(stop, start)))
-    return ranges[1:]
-
-
-def _classify_range(snapshot: Graph, classifier: PairClassifier, rows: range) -> PairClasses:
-    if len(rows) > _MAX_INDEXED_SHARE * snapshot.row_count:
-        return classifier.classify_snapshot(snapshot)[rows.start : rows.stop]
-    return classifier.classify_rows(snapshot, np.arange(rows.start, rows.stop, dtype=np.uint32))
-
-
-def _merge_selections(selections: dict[Reason, list[Rows]]) -> tuple[Change, ...]:
-    changes = (Change(reason, concatenate_words(chunks)) for reason, chunks in selections.items())
-    return tuple(change for change in changes if len(change.rows))
-
-
-def _count_expired_rows(earlier: Graph, snapshot: Graph) -> int | None:
-    """Return the rows of `earlier` before those that `snapshot` starts with, or None if none.
-
-    Parts are compared by content, so the result survives a compaction and a rebuild of the store.
-    """
-    parts = [part for part in earlier.transfer_parts if part.start < part.stop]
-    earlier_digests = [part.digest for part in parts]
-    digests = [part.digest for part in snapshot.transfer_parts if part.start < part.stop]
-    for index, part in enumerate(parts):
-        if (
-            digests[:1] == [part.digest]
-            and earlier_digests[index:] == digests[: len(parts) - index]
-        ):
-            return part.start
-    return None
-
-
-def _keep_additions(repair: Repair, snapshot: Graph) -> Iterator[tuple[Change, Change]]:
-    """Yield each addition without the rows of closed accounts, and again as rows of its graph."""
-    earlier, start = repair.graph, repair.graph.snapshot_row_count
-    for change in repair.changes:
-        if change.action == "added":
-            transfers = earlier.read_transfers(start + np.arange(len(change.rows)), ())
-            is_removed = find_removed_accounts(earlier, snapshot)
-            is_kept = ~(is_removed[transfers.src] | is_removed[transfers.dst])
-            carried = Change(change.reason, transfers.row[is_kept])
-            yield replace(change, rows=change.rows[is_kept]), carried
-            start += len(change.rows)
+def _find_outdated_stop(rows: range, sampled: Rows, selected: Selection, current: Selection) -> int:
+    """Return the first of `rows` from which `current` agrees with `selected` on the `sampled`."""
+    is_changed = np.zeros(len(sampled), np.bool_)
+    for reason, members in selected.items():
+        earlier_members = current.get(reason, members[:0])
+        is_changed |= find_members(sampled, members) != find_members(sampled, earlier_members)
+    is_complete = len(sampled) == len(rows)
+    tolerance = 0 if is_complete else _MAX_CHANGED_SHARE * sum(map(len, selected.values()))
+    index = np.append(0, np.cumsum(is_changed - tolerance / len(sampled))).argmax()
+    # Rare faulty rows continue beyond the last sampled one, so the range gets a margin.
+    return min(rows.start + 2 * int(index) * len(rows) // len(sampled), rows.stop)

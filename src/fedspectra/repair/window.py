@@ -16,6 +16,7 @@ from fedspectra.repair.history import CONFLICTING, MATCHED, UNMATCHED, History
 from fedspectra.repair.imputation import select_imputed_rows
 from fedspectra.repair.pairs import RECURRING, REPEATED, PairClassifier
 from fedspectra.repair.persistence import is_fraud_persistent
+from fedspectra.repair.residual import count_affected_rows, estimate_residual_fault
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
 from fedspectra.repair.rows import sample_rows, select_rows
 
@@ -26,7 +27,6 @@ MAX_ADDED_ROW_COUNT = 1 << 26
 largest bank's store does not fit its page cache."""
 _MIN_CONFLICT_SHARE = 0.01
 _MIN_UNEXPLAINED_SHARE = 0.2
-_MAX_DROP_RATE = 0.9
 
 
 def repair_window(
@@ -74,7 +74,10 @@ def repair_window(
         row_count = min(row_count, MAX_ADDED_ROW_COUNT - added_count)
         if guard.is_significant(row_count) and is_fraud_persistent(history, guard):
             guard.try_change(select_imputed_rows(history, row_count))
-    return Repair(guard.build_graph(), (*guard.changes, *[suspects][: len(suspects.rows)]))
+    graph, changes = guard.build_graph(), (*guard.changes, *[suspects][: len(suspects.rows)])
+    unexplained_count = _count_unexplained_rows(snapshot, fault, guard)
+    residual_fault = estimate_residual_fault(graph, fault, unexplained_count, None)
+    return Repair(graph, changes, residual_fault=residual_fault)
 
 
 def _select_history(
@@ -121,7 +124,7 @@ def _find_wrong_rows(
     conflicts = select_rows(len(statuses), lambda rows: statuses[rows] == CONFLICTING)
     conflict_classes = classes[conflicts]
     classes[(statuses != UNMATCHED) & (classes != REPEATED)] = RECURRING
-    selected = row_filter.select_rows(snapshot, 0, classes)
+    selected = row_filter.select_rows(snapshot, range(len(classes)), classes)
     copies = np.concatenate((selected["copy"], conflicts[conflict_classes > REPEATED]))
     return [
         Change("repeated_id", selected["repeated_id"]),
@@ -140,9 +143,3 @@ def _count_unexplained_rows(snapshot: Graph, fault: Incident, guard: Guard) -> f
     count = affected_count - guard.count_rows("added" if fault.kind == "drop" else "hidden")
     # The rate is an estimate, so a small remainder is its error.
     return count if count > _MIN_UNEXPLAINED_SHARE * affected_count else 0.0
-
-
-def count_affected_rows(fault: Incident, delivered_count: int) -> float:
-    """Return the rows that `fault` has added or dropped, given the rows that were delivered."""
-    ratio = 1 - min(fault.rate, _MAX_DROP_RATE) if fault.kind == "drop" else 1 + fault.rate
-    return abs(delivered_count - delivered_count / ratio)

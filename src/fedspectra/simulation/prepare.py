@@ -5,6 +5,7 @@ from fedspectra.graph.build import build_graph
 from fedspectra.graph.warm_up import compile_graph_kernels
 from fedspectra.learning import create_initial_parameters, predict_scores, train_update
 from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.faults import FaultRates
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.repair import repair_window
@@ -27,7 +28,7 @@ def compile_kernels() -> None:
     model = ModelSpec(feature_names=graph.feature_names)
     parameters = create_initial_parameters(model, seed=0)
     train_update(graph, parameters, model, TrainingSpec(local_steps=1), seed=0)
-    InputBuilder(graph, model).with_phantoms(0.5).sample_transfers(graph.account_nodes)
+    InputBuilder(graph, model).with_fault(FaultRates(0.5)).sample_transfers(graph.account_nodes)
     predict_scores(graph, parameters, model)
     # With a third of the rows as its history, a repair runs every step.
     trusted = build_graph(snapshot.accounts, snapshot.transfers[: graph.transfer_count // 3])

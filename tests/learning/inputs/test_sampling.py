@@ -1,14 +1,11 @@
 import numpy as np
 import polars as pl
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.transfers import Overlay
 from fedspectra.learning.inputs.sampling import FANOUT, TransferSampler, merge_partners
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT
-from fedspectra.learning.record_file import RecordFile
 from tests.learning.small_banks import create_graph
 
 ENDPOINTS = st.integers(0, 7)
@@ -20,8 +17,8 @@ def build_from_rows(rows, account_count):
     return build_graph(accounts, pl.DataFrame(rows, schema, orient="row"))
 
 
-def sample_accounts(graph, phantom_rate=0):
-    return TransferSampler(graph).sample_transfers(graph.account_nodes, 0, phantom_rate)
+def sample_accounts(graph):
+    return TransferSampler(graph).sample_transfers(graph.account_nodes, 0)
 
 
 @settings(deadline=None, derandomize=True)
@@ -43,41 +40,14 @@ def test_edges_are_the_distinct_partners_of_transfers_in_time_order(rows):
         assert graph.account_rows[partners].tolist() == list(dict.fromkeys(expected))
 
 
-@pytest.mark.parametrize("phantom_rate", [0, 1])
-def test_hub_contributes_only_the_fanout(phantom_rate):
+def test_hub_contributes_only_the_fanout():
     graph = build_from_rows([(payer, 0, 0, 1) for payer in range(1, 5000)], account_count=1)
-    assert np.diff(sample_accounts(graph, phantom_rate).offsets, axis=0).tolist() == [[0, FANOUT]]
-
-
-def test_phantoms_add_the_given_rate_of_transfers():
-    graph = create_graph(0)
-    real, noisy = (sample_accounts(graph, rate) for rate in (0, 0.3))
-    assert len(noisy.codes) / len(real.codes) == pytest.approx(1.3, abs=0.03)
-    assert (np.diff(noisy.offsets, axis=0) >= np.diff(real.offsets, axis=0)).all()
+    assert np.diff(sample_accounts(graph).offsets, axis=0).tolist() == [[0, FANOUT]]
 
 
 def test_sample_of_a_node_is_independent_of_its_batch():
     graph = create_graph(0)
     sampler, nodes = TransferSampler(graph), graph.account_nodes
-    part, whole = (sampler.sample_transfers(each, 0, 0) for each in (nodes[7:20], nodes))
+    part, whole = (sampler.sample_transfers(each, 0) for each in (nodes[7:20], nodes))
     indices = np.concatenate([np.arange(*bounds) for bounds in whole.offsets[[7, 20]].T])
     np.testing.assert_equal(part[1:], (whole.codes[indices], whole.partners[indices]))
-
-
-def test_table_gives_the_same_sample_with_hidden_and_added_rows(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedspectra.learning.inputs.sampling._TABLE_CHUNK_SIZE", 1000)
-    graph = create_graph(0)
-    rows = np.arange(0, graph.transfer_count, 3, dtype=np.uint32)
-    graph = graph.with_overlay(Overlay(rows, added=graph.read_transfers(rows + 1)))
-    with (tmp_path / "table").open("w+b") as file:
-        sampler = TransferSampler(graph).with_table(RecordFile(file, graph.row_count))
-        actual = sampler.sample_transfers(graph.account_nodes, 0, 0)
-    assert (tmp_path / "table").stat().st_size == 8 * graph.row_count
-    np.testing.assert_equal(actual, sample_accounts(graph))
-
-
-def test_no_table_is_written_if_few_rows_are_sampled(tmp_path):
-    graph = build_from_rows([(row % 4, row % 3, row, 1) for row in range(1000)], account_count=4)
-    with (tmp_path / "table").open("w+b") as file:
-        TransferSampler(graph).with_table(RecordFile(file, graph.row_count))
-    assert (tmp_path / "table").stat().st_size == 0

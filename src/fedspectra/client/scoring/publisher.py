@@ -10,6 +10,7 @@ import numpy as np
 import polars as pl
 
 from fedspectra.arrays import UInt32Array
+from fedspectra.client.correction import get_correction_time
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.scoring.changes import ChangeTracker
 from fedspectra.client.scoring.directory import SHARD_COUNT, ScoreDirectory
@@ -45,6 +46,7 @@ class ScorePublisher:
         self._graphs, self._output_directory = graphs, output_directory
         stored_graph = graphs.current.graph if graphs.current else None
         self._changes = ChangeTracker(state_directory, stored_graph)
+        self._state_directory, self._correction_time = state_directory, 0
         self._neighbors = NeighborQueue()
         self._current: ScoredGraph | None = None
         self._scorer: AccountScorer | None = None
@@ -75,6 +77,8 @@ class ScorePublisher:
     def _is_outdated(self, model_version: ModelVersion) -> bool:
         if self._graphs.current is not self._current:
             return True
+        if get_correction_time(self._state_directory) != self._correction_time:
+            return True
         return self._scorer is not None and self._scorer.model_version is not model_version
 
     def _are_neighbors_due(self) -> bool:
@@ -87,7 +91,10 @@ class ScorePublisher:
         current = self._graphs.current
         assert current is not None
         graph = current.graph
-        scorer = AccountScorer(graph, model_version, current.derived.examples)
+        self._correction_time = get_correction_time(self._state_directory)
+        scorer = AccountScorer(
+            graph, model_version, current.derived.examples, self._state_directory
+        )
         nodes = sort_distinct(self._changes.find_changed_nodes(graph))
         self._publish_nodes(scorer, nodes)
         self._changes.record_graph(graph)

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
+from fedspectra.client.correction import correct_parameters
 from fedspectra.client.examples import exclude_incidents
 from fedspectra.graph.version import Graph
 from fedspectra.learning import adapt_parameters
@@ -22,21 +23,25 @@ _MAX_LISTED_ID_COUNT = 5
 
 
 class AccountScorer:
-    """`model_version`, adapted to `graph` and its `examples`. Scores depend on nothing else."""
+    """`model_version`, adapted to `graph` and its `examples`.
+
+    `state_directory` takes the temporary files, and has a flagged bank's correction of the model.
+    Scores depend on nothing else.
+    """
 
     def __init__(
         self,
         graph: Graph,
         model_version: ModelVersion,
         examples: Examples | None,
-        temporary_directory: Path | None = None,
+        state_directory: Path | None = None,
     ) -> None:
         self.graph, self.model_version = graph, model_version
         model, training = model_version.policy.model, model_version.policy.training
         self.examples = examples = exclude_incidents(examples, model_version)
-        shared = model_version.averaged_parameters or model_version.parameters
+        shared = correct_parameters(model_version, state_directory)
         self.parameters = parameters = adapt_parameters(graph, shared, model, training, examples)
-        self.predictor = Predictor(graph, parameters, model, examples, temporary_directory)
+        self.predictor = Predictor(graph, parameters, model, examples, state_directory)
 
     def score_rows(self, rows: AccountRows | None = None) -> pl.DataFrame:
         """Return `account_id`, `score`, `model_version` and `scored_at` of `rows`, by default all.

@@ -1,6 +1,7 @@
 """Builds a network's node inputs and blocks from one graph version."""
 
 import copy
+import math
 
 import numpy as np
 import torch
@@ -13,6 +14,12 @@ from fedspectra.kernels.simd import LANE_COUNT
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.bank_labels import Labels, read_bank_labels
 from fedspectra.learning.inputs.cutoff import estimate_degrees_until
+from fedspectra.learning.inputs.faults import (
+    FaultRates,
+    FaultSimulation,
+    draw_simulation,
+    simulate_fault,
+)
 from fedspectra.learning.inputs.features import (
     create_feature_encoder,
     get_encoded_size,
@@ -44,7 +51,6 @@ from fedspectra.learning.inputs.transfer_statistics import (
     NODE_STATISTIC_COUNT,
 )
 from fedspectra.learning.network import Block, NetworkShape
-from fedspectra.learning.record_file import RecordFile
 from fedspectra.protocol.model import ModelSpec
 
 _CHUNK_SIZE = 2048
@@ -88,13 +94,15 @@ class InputBuilder:
         self.graph = graph
         self.shape = get_network_shape(model)
         self._link_input_size = get_link_input_size(model)
-        self._sampler, self._seed, self._phantom_rate = TransferSampler(graph, cutoff), seed, 0.0
+        self._sampler, self._seed = TransferSampler(graph, cutoff), seed
+        self._fault: FaultSimulation | None = None
         self.tables = NodeTables(
             create_feature_encoder(graph, model.feature_names),
             graph.account_rows,
             read_bank_labels(graph, model.class_count).inputs if labels is None else labels,
             (graph.out_degree, graph.in_degree),
             degree_factor=1.0,
+            degree_offset=0.0,
             amount_level=float(np.log2(self._sampler.scale.median_amount) - 6) / 4,
             partner_records=np.empty((0, PARTNER_WORD_COUNT), np.uint32),
         )
@@ -105,16 +113,18 @@ class InputBuilder:
         builder._seed = seed
         return builder
 
-    def with_phantoms(self, rate: float) -> "InputBuilder":
-        """Return a builder that sees `rate` invented transfers per real one, for training."""
-        builder = copy.copy(self)
-        builder._phantom_rate, builder.tables = rate, self.tables._replace(degree_factor=1.0 + rate)
-        return builder
-
-    def with_transfer_table(self, file: RecordFile) -> "InputBuilder":
-        """Return a builder for passes over all nodes. `file` takes a record per row."""
-        builder = copy.copy(self)
-        builder._sampler = self._sampler.with_table(file)
+    def with_fault(
+        self, rates: FaultRates, period: tuple[float, float] = (-math.inf, math.inf)
+    ) -> "InputBuilder":
+        """Return a builder that simulates a fault during `period`, where the window is 0 to 1."""
+        if not any(rates):
+            return self
+        builder, (start, end) = copy.copy(self), np.clip(period, 0, 1).tolist()
+        builder._fault = draw_simulation(self.graph, self._sampler, rates, self._seed, period)
+        builder.tables = self.tables._replace(
+            degree_factor=1.0 + (rates.join_phantom - rates.drop) * (end - start),
+            degree_offset=builder._fault.uniform_phantoms_per_node,
+        )
         return builder
 
     def create_partner_table(self) -> NDArray[np.uint32]:
@@ -136,7 +146,8 @@ class InputBuilder:
 
     def sample_transfers(self, nodes: UInt32Array) -> TransferSample:
         """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
-        return self._sampler.sample_transfers(nodes, self._seed, self._phantom_rate)
+        sample = self._sampler.sample_transfers(nodes, self._seed)
+        return simulate_fault(self._fault, nodes, sample) if self._fault else sample
 
     def sample_edges(self, nodes: UInt32Array) -> Edges:
         """Return the distinct sampled partners of `nodes`, in parallel and in little memory."""

@@ -18,7 +18,7 @@ from fedspectra.learning.inputs.features import (
     prefetch_features,
 )
 from fedspectra.learning.inputs.label_evidence import OWN_SET, SET_COUNT, LabelSets, get_account_bit
-from fedspectra.learning.inputs.sampling import TransferSample, merge_partners, slice_sample
+from fedspectra.learning.inputs.sampling import FANOUT, TransferSample, merge_partners, slice_sample
 from fedspectra.learning.inputs.transfer_statistics import (
     DEGREE_COLUMN,
     NODE_STATISTIC_COUNT,
@@ -45,7 +45,8 @@ class NodeTables(NamedTuple):
     labels: NDArray[np.int16]
     degrees: tuple[UInt32Array, UInt32Array]
     degree_factor: float
-    """Above 1 in training with phantoms."""
+    degree_offset: float
+    """Under a simulated fault, the expected degree is `degree * degree_factor + degree_offset`."""
     amount_level: float
     """Amounts are relative to the bank's median; this input makes absolute thresholds learnable."""
     partner_records: UInt32Array
@@ -54,8 +55,8 @@ class NodeTables(NamedTuple):
 
 @compile_inline_kernel
 def _encode_degree(tables: NodeTables, node: np.uint32, direction: int) -> np.float32:
-    degree = np.int64(tables.degrees[direction][node] * tables.degree_factor + 0.5)
-    return np.float32(encode_count(degree))
+    degree = tables.degrees[direction][node] * tables.degree_factor + tables.degree_offset
+    return np.float32(encode_count(np.int64(degree + 0.5)))
 
 
 @compile_kernel
@@ -191,5 +192,8 @@ def _write_block(
         for direction in range(2):
             column = get_segment_column(inputs, direction) + DEGREE_COLUMN
             inputs[index, column] = _encode_degree(tables, nodes[index], direction)
+            count = sample.offsets[index + 1, direction] - sample.offsets[index, direction]
+            if max(count, tables.degrees[direction][nodes[index]]) < FANOUT:
+                inputs[index, column] = encode_count(count)  # Exact under a simulated fault too.
         if row >= 0 and tables.labels[row] >= 0:
             label_sets[index, tables.labels[row] * SET_COUNT + OWN_SET] = 1

@@ -1,13 +1,11 @@
-"""A transfer's time and amount in one 32-bit code, relative to the bank's window and median.
-
-With its endpoints, a transfer then fits 8 bytes, so sampling it costs one random access.
-"""
+"""A transfer's time and amount in one 32-bit code, relative to the bank's window and median."""
 
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.simd import Vector, to_float
@@ -20,9 +18,6 @@ _MAX_AMOUNT_CODE = (1 << AMOUNT_BIT_COUNT) - 1
 _MAX_TIME_CODE = (1 << 32 - AMOUNT_BIT_COUNT) - 1
 _MIN_AMOUNT, _AMOUNT_STEP = -12.0, 32 / (_MAX_AMOUNT_CODE + 1)
 _MIN_TIME, _TIME_STEP = -0.25, 1.5 / (_MAX_TIME_CODE + 1)
-
-TransferRecords = NDArray[np.uint32]
-"""[transfer, 2]: the code, and `src ^ dst`, from which either endpoint gives the other."""
 
 
 class TransferScale(NamedTuple):
@@ -45,9 +40,19 @@ def estimate_scale(samples: list[Transfers]) -> TransferScale:
     return TransferScale(median_amount, float(start), float(end - start) or 1.0)
 
 
-def encode_transfers(transfers: Transfers, scale: TransferScale) -> TransferRecords:
-    """Return a record for each of `transfers`."""
-    return _encode_columns(transfers.src, transfers.dst, *_get_columns(transfers), scale)
+def encode_transfers(chunks: list[Transfers], scale: TransferScale) -> UInt32Array:
+    """Return the code of each transfer of `chunks`, in one array."""
+    codes, start = np.empty(sum(map(len, chunks)), np.uint32), 0
+    for transfers in chunks:
+        _encode_columns(*_get_columns(transfers), scale, codes[start:])
+        start += len(transfers)
+    return codes
+
+
+def get_first_code(position: float) -> int:
+    """Return the lowest code of a transfer at `position` in the window, which is from 0 to 1."""
+    time_code = np.clip((position - _MIN_TIME) / _TIME_STEP, 0, _MAX_TIME_CODE + 1)
+    return int(time_code) << AMOUNT_BIT_COUNT
 
 
 def _get_columns(transfers: Transfers) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
@@ -60,15 +65,13 @@ def _get_columns(transfers: Transfers) -> tuple[NDArray[np.float32], NDArray[np.
 
 @compile_kernel
 def _encode_columns(
-    payers: NDArray[np.uint32],
-    payees: NDArray[np.uint32],
     amounts: NDArray[np.float32],
     timestamps: NDArray[np.float64],
     scale: TransferScale,
-) -> TransferRecords:
-    words = np.empty(2 * len(payers), np.uint32)
+    codes: UInt32Array,
+) -> None:
     per_window, per_median = 1 / scale.window_length, 1 / scale.median_amount
-    for index in range(len(payers)):
+    for index in range(len(amounts)):
         time = (timestamps[index] - scale.window_start) * per_window
         time = ((time if np.isfinite(time) else 0.5) - _MIN_TIME) * (1 / _TIME_STEP)
         ratio = abs(amounts[index]) * per_median
@@ -77,9 +80,7 @@ def _encode_columns(
         )
         time_code = np.int32(min(max(time + 0.5, 0.0), _MAX_TIME_CODE))
         amount_code = np.int32(min(max(amount + 0.5, 0.0), _MAX_AMOUNT_CODE))
-        words[2 * index] = time_code << AMOUNT_BIT_COUNT | amount_code
-        words[2 * index + 1] = payers[index] ^ payees[index]
-    return words.reshape(len(payers), 2)
+        codes[index] = time_code << AMOUNT_BIT_COUNT | amount_code
 
 
 @compile_inline_kernel

@@ -12,6 +12,7 @@ import uvloop
 
 from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.correction import CorrectionFitter
 from fedspectra.client.participant import Participant
 from fedspectra.client.prediction import score_accounts, write_scores
 from fedspectra.client.repairs import Repairer
@@ -88,6 +89,9 @@ class SimulatedClient(Client):
         repairer = Repairer(self.graphs, self.config)
         repairer.update_repair(model_version)
         assert self.graphs.current is not None
+        CorrectionFitter(self.config.state_directory).update_correction(
+            self.graphs.current, model_version
+        )
         scores = score_accounts(
             self.graphs.current.graph, model_version, self.config.state_directory
         )

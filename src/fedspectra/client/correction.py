@@ -1,0 +1,93 @@
+"""The change to the shared parameters that adapts a bank's scores to its residual fault.
+
+Fitting it takes seconds, so the client does that in the background, and each scorer only adds it.
+"""
+
+import logging
+import time
+from pathlib import Path
+
+import numpy as np
+import safetensors.numpy
+
+from fedspectra.client.scored_graphs import ScoredGraph
+from fedspectra.kernels.threads import use_background_pool
+from fedspectra.learning.distillation import distill_parameters
+from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.tensors import Tensors, decode_tensors
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.system.files import write_atomically
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "correction.safetensors"
+"""Each tensor stacks the shared parameter that the correction was fitted to, and its change."""
+_FIT_DELAY_FACTOR = 20
+"""The correction is fitted at most once per this multiple of the time that it takes."""
+_MAX_RELATIVE_DISTANCE = 0.5
+
+
+class CorrectionFitter:
+    """Keeps the correction in `state_directory` in step with the repair and the model version."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self._path = state_directory / _FILE_NAME
+        self._inputs: object = None
+        self._next_fit_time = 0.0
+
+    def update_correction(self, current: ScoredGraph, model_version: ModelVersion) -> None:
+        """Fit the correction for `current` if that is due, or delete it if no fault remains."""
+        fault, started_at = current.repair.residual_fault, time.monotonic()
+        if fault is None:
+            self._path.unlink(missing_ok=True)
+            self._inputs = None
+            return
+        if (fault, model_version.version) == self._inputs or started_at < self._next_fit_time:
+            return
+        shared, model = _get_shared_parameters(model_version), model_version.policy.model
+        self._inputs = fault, model_version.version
+        with use_background_pool():
+            fitted = distill_parameters(
+                current.graph, shared, model, fault, current.derived.examples
+            )
+        tensors = {name: np.stack([shared[name], fitted[name] - shared[name]]) for name in shared}
+        write_atomically(self._path, safetensors.numpy.save(tensors, {"format_version": "1"}))
+        self._next_fit_time = started_at + _FIT_DELAY_FACTOR * (time.monotonic() - started_at)
+        logger.info(
+            "Repair: the scores allow for %.2f dropped and %.2f invented rows per true row",
+            fault.rates.drop,
+            fault.rates.join_phantom + fault.rates.uniform_phantom,
+        )
+
+
+def correct_parameters(model_version: ModelVersion, state_directory: Path | None) -> Tensors:
+    """Return the parameters that the scores of `model_version` start from.
+
+    They include the correction in `state_directory`, unless that was fitted to very different
+    parameters, as after a rollback.
+    """
+    shared = _get_shared_parameters(model_version)
+    try:
+        stored = state_directory and decode_tensors((state_directory / _FILE_NAME).read_bytes())
+    except (FileNotFoundError, ProtocolError):  # The client's next fit replaces a damaged file.
+        return shared
+    shapes = {name: (2, *values.shape) for name, values in shared.items()}
+    if not stored or {name: values.shape for name, values in stored.items()} != shapes:
+        return shared
+    distance = np.linalg.norm([np.linalg.norm(stored[name][0] - shared[name]) for name in shared])
+    norm = np.linalg.norm([np.linalg.norm(values) for values in shared.values()])
+    if distance > _MAX_RELATIVE_DISTANCE * norm:
+        return shared
+    return {name: values + stored[name][1] for name, values in shared.items()}
+
+
+def get_correction_time(state_directory: Path) -> int:
+    """Return when the correction in `state_directory` was written, or 0 if there is none."""
+    try:
+        return (state_directory / _FILE_NAME).stat().st_mtime_ns
+    except FileNotFoundError:
+        return 0
+
+
+def _get_shared_parameters(model_version: ModelVersion) -> Tensors:
+    return model_version.averaged_parameters or model_version.parameters

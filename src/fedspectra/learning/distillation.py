@@ -1,0 +1,100 @@
+"""Adapts a bank's parameters to the faulty rows that repair cannot identify.
+
+The labels of a fault's period arrive weeks too late. So the fault is simulated in the bank's
+earlier transfers, and the network learns to give the scores that it gives without the fault.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+import torch
+
+from fedspectra.graph.version import Graph
+from fedspectra.learning.bank_labels import Labels, read_bank_labels
+from fedspectra.learning.examples import Examples
+from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.faults import FaultRates
+from fedspectra.learning.inputs.sampling import TransferSampler
+from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraph
+from fedspectra.learning.model import instantiate_model
+from fedspectra.learning.optimizer import Adam
+from fedspectra.protocol.base import Message
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.tensors import Tensors
+
+_DRAW_COUNT = 8
+_ACCOUNTS_PER_DRAW = 8192
+_STEPS_PER_DRAW = 30
+_BATCH_SIZE = 256
+_LEARNING_RATE = 0.004
+_MIN_CLEAN_WINDOW_SHARE = 0.5
+_POWER = 0.5
+
+
+class ResidualFault(Message, frozen=True):
+    """What remains of a fault after its repair. A time of None is beyond the window."""
+
+    rates: FaultRates
+    start_time: float | None = None
+    end_time: float | None = None
+
+
+def distill_parameters(
+    graph: Graph,
+    parameters: Tensors,
+    model: ModelSpec,
+    fault: ResidualFault,
+    examples: Examples | None = None,
+) -> Tensors:
+    """Return parameters that score `graph`, which has `fault`, as `parameters` would without it."""
+    labels = read_bank_labels(graph, model.class_count, examples.log if examples else None)
+    label_counts = (labels.target_counts + labels.pending_counts)[None]
+    teacher, student = (instantiate_model(model, parameters) for _ in range(2))
+    optimizer, generator = (
+        Adam(student.network.parameters(), _LEARNING_RATE),
+        np.random.default_rng(0),
+    )
+    average, step_count = {name: values.copy() for name, values in parameters.items()}, 0
+    for clean, faulty in _draw_subgraphs(
+        graph, model, labels.inputs, fault, teacher.network.hop_count
+    ):
+        with torch.no_grad():
+            targets, scores = (teacher(each, label_counts).softmax(1) for each in (clean, faulty))
+        # The weights depend only on the student's inputs, so the loss needs no correction.
+        weights = scores[:, 1:].sum(1).double().numpy() ** _POWER + 1e-9
+        for _ in range(_STEPS_PER_DRAW):
+            indices = generator.choice(len(weights), _BATCH_SIZE, p=weights / weights.sum())
+            logits = student(faulty.select_accounts(indices), label_counts)
+            optimizer.minimize_loss(torch.nn.functional.cross_entropy(logits, targets[indices]))
+            step_count += 1
+            for name, values in student.named_parameters():
+                average[name] += (values.detach().numpy() - average[name]) * (3 / (step_count + 2))
+    return average
+
+
+def _draw_subgraphs(
+    graph: Graph,
+    model: ModelSpec,
+    labels: Labels,
+    fault: ResidualFault,
+    hop_count: int,
+) -> Iterator[tuple[Subgraph, Subgraph]]:
+    """Yield subgraphs of random accounts, each without and with a simulation of `fault`.
+
+    The transfers before the onset stand for a whole window. If they are too few, the simulation
+    adds to the real fault, and the network learns to undo one of two equal faults.
+    """
+    scale = TransferSampler(graph).scale
+    start, end = (
+        default if time is None else (time - scale.window_start) / scale.window_length
+        for time, default in ((fault.start_time, -math.inf), (fault.end_time, math.inf))
+    )
+    cutoff = fault.start_time if start >= _MIN_CLEAN_WINDOW_SHARE else None
+    builder = InputBuilder(graph, model, labels=labels, cutoff=cutoff)
+    for seed in range(_DRAW_COUNT):
+        size = min(graph.account_count, _ACCOUNTS_PER_DRAW)
+        rows = np.random.default_rng(seed).choice(graph.account_count, size, replace=False)
+        clean = builder.with_seed(seed)
+        faulty = clean.with_fault(fault.rates, (start, end))
+        yield sample_subgraph(clean, rows, hop_count), sample_subgraph(faulty, rows, hop_count)
