@@ -17,9 +17,8 @@ from benchmarks.quality.consortia import PUBLIC_DATASETS, Case
 from benchmarks.quality.fraud import CLEAN_METHODS, FAULT_METHODS, measure_fraud_method
 from benchmarks.quality.node_classification import NODE_METHODS, measure_node_method
 from benchmarks.quality.node_clients import PROTOCOLS
-from benchmarks.repair.__main__ import main as measure_repair
 
-SUITES = ("clean", "faults", "nodes", "repair")
+SUITES = ("clean", "faults", "nodes")
 FIRST_SEED = 10
 CLEAN_CASES = [
     *(Case(name) for name in ("economy", *PUBLIC_DATASETS)),
@@ -90,15 +89,6 @@ def main() -> None:
             }
             results[table.name] = summarize_runs(runs, table.reference)
             print_table(table.name, results[table.name])
-    if "repair" in suites:
-        options = [
-            "windows",
-            f"--workers={arguments.workers}",
-            *(["--quick"] if arguments.quick else []),
-        ]
-        if arguments.data:
-            options.append(f"--data={arguments.data}")
-        results["repair"] = measure_repair(options)
     print(json.dumps(results))
 
 
@@ -118,7 +108,7 @@ def list_tables(suites: Sequence[str], has_public_data: bool, is_quick: bool) ->
         ]
     if "nodes" in suites and has_public_data and not is_quick:
         tables += [
-            Table(name, measure_node_method, name, NODE_METHODS, "fedsdr_gcn") for name in PROTOCOLS
+            Table(name, measure_node_method, name, NODE_METHODS, "fidelity") for name in PROTOCOLS
         ]
     return tables
 

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from benchmarks.quality.robust_rules import ROBUST_RULES
 from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.coordinator.pipeline.aggregation import apply_step, sum_updates
 from fedspectra.graph.version import Graph
@@ -32,8 +31,7 @@ def predict_fraud(graph: Graph, parameters: Tensors, model: ModelSpec) -> np.nda
 class Federation:
     """Every bank reports in every round, and none repairs its graph.
 
-    `rule` is a value of `--aggregation`, or a key of `ROBUST_RULES`. `settings` are those of
-    `WeightingPolicy`.
+    `rule` is a value of `--aggregation`, and `settings` are those of `WeightingPolicy`.
     """
 
     def __init__(
@@ -44,8 +42,7 @@ class Federation:
         training: TrainingSpec | None = None,
         **settings: float,
     ) -> None:
-        self._robust_rule = ROBUST_RULES.get(rule)
-        weighting = WeightingPolicy(aggregation="fedavg" if self._robust_rule else rule, **settings)
+        weighting = WeightingPolicy(aggregation=rule, **settings)
         self._policy = Policy(model=model, training=training or TrainingSpec(), weighting=weighting)
         self._generator = np.random.default_rng(seed)
         self._model = encode_tensors(create_initial_parameters(model, seed))
@@ -93,8 +90,6 @@ class Federation:
             self._versions.append(self.parameters)
 
     def _merge_deltas(self, deltas: Sequence[np.ndarray]) -> np.ndarray:
-        if self._robust_rule:
-            return self._robust_rule(np.stack(deltas))
         value_count = self._layout.value_count
         coefficients = {
             each.client_id: each.weight * each.clip_factor for each in self.contributors

@@ -8,7 +8,6 @@ from sklearn.metrics import average_precision_score
 
 from benchmarks.quality.consortia import Bank, Case, load_banks
 from benchmarks.quality.federation import Federation, predict_fraud
-from benchmarks.quality.robust_rules import ROBUST_RULES
 from benchmarks.quality.trees import predict_with_trees
 from fedspectra.learning import predict_scores
 from fedspectra.protocol.manifest import summarize_validation
@@ -20,18 +19,9 @@ TREE_METHODS = {
     "trees": "aggregates",
     "trees_with_labels": "aggregates_and_labels",
 }
-CLEAN_METHODS = ("fidelity", *TREE_METHODS, "local_only")
-FAULT_METHODS = (
-    "fidelity",
-    "oracle",
-    "fedavg",
-    "fedsdr",
-    *ROBUST_RULES,
-    "local_only",
-    "features_only",
-)
+CLEAN_METHODS = ("fidelity", *TREE_METHODS)
+FAULT_METHODS = ("fidelity", "oracle", "fedavg", "fedsdr")
 _FIRST_SNAPSHOT_ROUND_COUNT = 2
-_LOCAL_ROUND_COUNTS = (3, 3, 6)
 
 Scores = list[np.ndarray]
 
@@ -45,8 +35,6 @@ def measure_fraud_method(
     if method in TREE_METHODS:
         graphs = [bank.graphs[-1] for bank in banks]
         return _evaluate_scores(banks, predict_with_trees(graphs, TREE_METHODS[method], seed))
-    if method == "local_only":
-        return _train_locally(banks, model, seed)
 
     members = [bank for bank in banks if method != "oracle" or not bank.is_corrupted]
     federation = Federation(model, "fedavg" if method == "oracle" else method, seed)
@@ -61,25 +49,12 @@ def measure_fraud_method(
         figures[f"unadapted_{name}"] = value
     if not case.fault:
         figures["validation"] = summarize_validation(federation.contributors).auprc or np.nan
-    if case.fault and method not in ROBUST_RULES:
+    if case.fault:
         contributors = zip(members, federation.contributors, strict=True)
         figures["corrupted_weight"] = sum(
             contributor.weight for bank, contributor in contributors if bank.is_corrupted
         )
     return figures
-
-
-def _train_locally(banks: Sequence[Bank], model: ModelSpec, seed: int) -> dict[str, float]:
-    """Return the figures of the best checkpoint, because a bank alone overfits early."""
-    checkpoints: list[Scores] = [[] for _ in _LOCAL_ROUND_COUNTS]
-    for bank in banks:
-        federation = Federation(model, "fedavg", seed)
-        federation.ingest_snapshots(bank.graphs[-1:])
-        for scores, round_count in zip(checkpoints, _LOCAL_ROUND_COUNTS, strict=True):
-            federation.run_rounds(round_count)
-            scores.append(predict_scores(bank.graphs[-1], federation.parameters, model)[:, 1])
-    figures = [_evaluate_scores(banks, scores) for scores in checkpoints]
-    return {name: max(each[name] for each in figures) for name in figures[0]}
 
 
 def _evaluate_scores(banks: Sequence[Bank], scores: Scores) -> dict[str, float]:

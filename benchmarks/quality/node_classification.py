@@ -6,7 +6,6 @@ import numpy as np
 import polars as pl
 
 from benchmarks.quality.federation import Federation
-from benchmarks.quality.gcn_baselines import train_gcn
 from benchmarks.quality.node_clients import TRAINING, Client, create_clients, measure_accuracies
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
@@ -14,19 +13,16 @@ from fedspectra.learning import adapt_parameters, predict_scores
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.simulation.settings import CONVERGENCE_ROUND_COUNT
 
-NODE_METHODS = ("fidelity", "fidelity_without_edges", "fedsdr_gcn", "fedavg_gcn")
+NODE_METHODS = ("fidelity", "fidelity_without_edges")
 _ROUNDS_PER_EVALUATION = 2
 
 
 def measure_node_method(
     dataset: str, method: str, seed: int, data_directory: Path
 ) -> dict[str, float]:
-    """Return the accuracy at the best validation round; for the product, at the last one too."""
+    """Return the accuracy at the best validation round, and at the last one."""
     clients = create_clients(data_directory / dataset, seed)
     class_count = int(max(client.labels.max() for client in clients)) + 1
-    if method.endswith("_gcn"):
-        return {"accuracy": train_gcn(clients, class_count, method == "fedsdr_gcn", seed)}
-
     graphs = [_convert_client(client, has_edges=method == "fidelity") for client in clients]
     model = ModelSpec(feature_names=graphs[0].feature_names, class_count=class_count)
     federation = Federation(model, "fidelity", seed)

@@ -1,20 +1,11 @@
 import numpy as np
-import pytest
 
 from benchmarks.quality.consortia import Case, load_banks
 from benchmarks.quality.federation import Federation
-from benchmarks.quality.robust_rules import ROBUST_RULES
 from benchmarks.quality.trees import compute_tree_inputs
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.model import ModelSpec
 from tests.learning.small_banks import create_frames
-
-
-@pytest.mark.parametrize("rule", ROBUST_RULES)
-def test_robust_rule_ignores_one_outlier(rule):
-    deltas = np.random.default_rng(0).normal(1, 0.01, (10, 5))
-    deltas[0] = 1000
-    np.testing.assert_allclose(ROBUST_RULES[rule](deltas), 1, atol=0.05)
 
 
 def test_tree_inputs_of_an_account_are_independent_of_its_label():
