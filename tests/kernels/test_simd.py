@@ -1,3 +1,4 @@
+import numba
 import numpy as np
 import pytest
 
@@ -9,14 +10,6 @@ from fedspectra.kernels.compilation import compile_kernel
 def copy_prefix(source, count, target):
     simd.store(target, (0, 1), simd.load(source, 1, count))
     simd.store(target, (1, 1), simd.load(source, 1), count)
-
-
-@compile_kernel
-def summarize_vector(values):
-    vector = simd.load(values, 0)
-    differences = simd.absolute(vector - simd.shift_lanes(vector, 0))
-    positive_count = simd.count_bits(simd.pack_mask(vector > 0))
-    return simd.reduce_sum(differences), simd.reduce_min(2 / vector), positive_count, vector[7]
 
 
 @pytest.mark.parametrize("dtype", [np.int8, np.uint32, np.float32])
@@ -31,8 +24,18 @@ def test_lanes_from_the_count_are_loaded_as_zero_and_not_stored(dtype, count):
     np.testing.assert_array_equal(target, expected)
 
 
-def test_operations_match_numpy():
-    values = np.random.default_rng(0).normal(size=simd.LANE_COUNT).astype(np.float32)
+@pytest.mark.parametrize("lane_count", [12, 32, 80])
+def test_operations_match_numpy(lane_count):
+    load = simd.define_vectors(lane_count)[0]
+
+    @numba.njit
+    def summarize_vector(values):
+        vector = load(values, 0)
+        differences = simd.absolute(vector - simd.shift_lanes(vector, 0))
+        positive_count = simd.count_true_lanes(vector > 0)
+        return simd.reduce_sum(differences), simd.reduce_min(2 / vector), positive_count, vector[7]
+
+    values = np.random.default_rng(0).normal(size=lane_count).astype(np.float32)
     differences = np.abs(np.diff(values, prepend=0))
     expected = (differences.sum(), (2 / values).min(), (values > 0).sum(), values[7])
     np.testing.assert_allclose(summarize_vector(values), expected, rtol=1e-5)

@@ -1,4 +1,4 @@
-"""Explicit SIMD for kernels: a vector of `LANE_COUNT` float32, int32 or boolean lanes.
+"""Explicit SIMD for kernels: vectors of float32, int32 or boolean lanes.
 
 LLVM does not vectorize loops as short as one node's transfers, and does not keep the accumulators
 of a matrix product in registers. It splits these vectors into the registers that the CPU has.
@@ -11,7 +11,7 @@ functions exist only inside kernels, check no bounds, and if lane-wise, accept s
 # mypy: allow-untyped-calls
 
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, TypeAlias
@@ -24,22 +24,22 @@ from numba.extending import lower_builtin, models, register_model
 Vector: TypeAlias = Any
 
 LANE_COUNT = 32
+"""The default width, which affects only speed. `define_vectors` gives any other."""
 
 _INT, _FLOAT, _BOOL = types.int32, types.float32, types.boolean
 _LLVM_ELEMENTS = {_BOOL: ir.IntType(1), _INT: ir.IntType(32), _FLOAT: ir.FloatType()}
-_LANE_INDICES = ir.Constant(ir.VectorType(ir.IntType(32), LANE_COUNT), list(range(LANE_COUNT)))
 
 
 class _VectorType(types.Type):
-    def __init__(self, dtype: Any) -> None:
-        self.dtype = dtype
-        super().__init__(f"Vector({dtype})")
+    def __init__(self, dtype: Any, lane_count: int) -> None:
+        self.dtype, self.lane_count = dtype, lane_count
+        super().__init__(f"Vector({dtype}, {lane_count})")
 
 
 @register_model(_VectorType)
 class _VectorModel(models.PrimitiveModel):
     def __init__(self, manager: Any, vector_type: _VectorType) -> None:
-        llvm_type = ir.VectorType(_LLVM_ELEMENTS[vector_type.dtype], LANE_COUNT)
+        llvm_type = ir.VectorType(_LLVM_ELEMENTS[vector_type.dtype], vector_type.lane_count)
         super().__init__(manager, vector_type, llvm_type)
 
 
@@ -50,8 +50,12 @@ def _promote(*operands: Any, dtype: Any = None) -> Any:
         dtype = _FLOAT
     elif dtype is None:
         dtype = _INT if any(isinstance(element, types.Integer) for element in elements) else _BOOL
-    is_vector = any(isinstance(operand, _VectorType) for operand in operands)
-    return _VectorType(dtype) if is_vector else dtype
+    vectors = [operand for operand in operands if isinstance(operand, _VectorType)]
+    return _VectorType(dtype, vectors[0].lane_count) if vectors else dtype
+
+
+def _create_constant(values: Sequence[int]) -> Any:
+    return ir.Constant(ir.VectorType(ir.IntType(32), len(values)), list(values))
 
 
 class _Call:
@@ -60,6 +64,7 @@ class _Call:
     def __init__(self, context: Any, builder: Any, call_signature: Any, values: Any) -> None:
         self.context, self.builder, self.values = context, builder, values
         self.types, self.result_type = call_signature.args, call_signature.return_type
+        self.lane_count = getattr(_promote(self.result_type, *self.types), "lane_count", LANE_COUNT)
         self.is_float = any(
             getattr(each, "dtype", each) in types.real_domain for each in self.types
         )
@@ -73,7 +78,9 @@ class _Call:
             if not isinstance(target, _VectorType):
                 return value
             first = self.builder.insert_element(llvm_type(None), value, cgutils.int32_t(0))
-            return self.builder.shuffle_vector(first, first, _LANE_INDICES.type(None))
+            return self.builder.shuffle_vector(
+                first, first, _create_constant([0] * self.lane_count)
+            )
         if source == target:
             return value
         instruction = {
@@ -92,7 +99,7 @@ class _Call:
     def call_intrinsic(self, name: str, result: Any, overload: Any, *arguments: Any) -> Any:
         """Call `llvm.NAME` in its variant for the LLVM type `overload`."""
         is_vector = isinstance(overload, ir.VectorType)
-        suffix = f"v{LANE_COUNT}{overload.element.intrinsic_name}" if is_vector else None
+        suffix = f"v{self.lane_count}{overload.element.intrinsic_name}" if is_vector else None
         name = f"llvm.{name}.{suffix or overload.intrinsic_name}" + ".p0" * ("masked" in name)
         function_type = ir.FunctionType(result, [argument.type for argument in arguments])
         function = cgutils.get_or_insert_function(self.builder.module, function_type, name)
@@ -110,7 +117,7 @@ class _Call:
             ]
         indices = [self.context.cast(self.builder, *pair, types.intp) for pair in pairs]
         pointer = cgutils.get_item_pointer(self.context, self.builder, array_type, array, indices)
-        stored_type = ir.VectorType(self.context.get_data_type(array_type.dtype), LANE_COUNT)
+        stored_type = ir.VectorType(self.context.get_data_type(array_type.dtype), self.lane_count)
         return self.builder.bitcast(pointer, stored_type.as_pointer()), stored_type
 
     @contextmanager
@@ -119,12 +126,12 @@ class _Call:
 
         A masked access is fast only with AVX-512.
         """
-        counts = _LANE_INDICES.type([LANE_COUNT] * LANE_COUNT)
+        counts = _create_constant([self.lane_count] * self.lane_count)
         if index < len(self.values):
-            counts = self.convert_argument(index, _VectorType(_INT))
+            counts = self.convert_argument(index, _VectorType(_INT, self.lane_count))
         count = self.builder.extract_element(counts, cgutils.int32_t(0))
-        is_whole = self.builder.icmp_signed(">=", count, count.type(LANE_COUNT))
-        mask = self.builder.icmp_signed("<", _LANE_INDICES, counts)
+        is_whole = self.builder.icmp_signed(">=", count, count.type(self.lane_count))
+        mask = self.builder.icmp_signed("<", _create_constant(range(self.lane_count)), counts)
         with self.builder.if_else(is_whole) as branches:
             yield (*branches, mask)
 
@@ -208,7 +215,7 @@ def _generate_load(call: _Call) -> Any:
 
 def _generate_store(call: _Call) -> Any:
     pointer, stored_type = call.get_pointer()
-    vector = call.convert_argument(2, _VectorType(_promote(call.types[0])))
+    vector = call.convert_argument(2, _VectorType(_promote(call.types[0]), call.lane_count))
     vector = call.builder.trunc(vector, stored_type)
     with call.branch_on_count(3) as (whole, partial_vector, mask):
         with whole:
@@ -217,6 +224,30 @@ def _generate_store(call: _Call) -> Any:
             arguments = (vector, pointer, cgutils.int32_t(1), mask)
             call.call_intrinsic("masked.store", ir.VoidType(), stored_type, *arguments)
     return call.context.get_dummy_value()
+
+
+def _generate_lane_count(call: _Call) -> Any:
+    count = call.builder.ctpop(call.builder.bitcast(call.values[0], ir.IntType(call.lane_count)))
+    resize = call.builder.zext if call.lane_count <= 32 else call.builder.trunc
+    return resize(count, _LLVM_ELEMENTS[_INT])
+
+
+def define_vectors(lane_count: int) -> tuple[Callable[..., Vector], ...]:
+    """Return the functions that create vectors of `lane_count` lanes. All others take any width.
+
+    They are `load(array, index[, count])`, `broadcast(value)` and `get_lane_indices()`. `load`
+    reads from `array[index]` on, and lanes from `count` up are 0. The array has float32, 32-bit
+    integer or int8 elements, and its last axis is contiguous.
+    """
+
+    def infer_type(source: Any = _INT, *_: Any) -> Any:
+        return _VectorType(_promote(source), lane_count)
+
+    return (
+        _define_function(infer_type, _generate_load),
+        _define_function(infer_type, lambda call: call.convert_argument(0)),
+        _define_function(infer_type, lambda _: _create_constant(range(lane_count))),
+    )
 
 
 for _name, _instructions in {
@@ -240,17 +271,9 @@ _register(
     (_VectorType, types.Integer),
 )
 
-load = _define_function(lambda array, *_: _VectorType(_promote(array)), _generate_load)
-"""`load(array, index[, count])` reads from `array[index]` on. Lanes from `count` up are 0.
-
-The array has float32, 32-bit integer or int8 elements, and its last axis is contiguous.
-"""
+load, broadcast, get_lane_indices = define_vectors(LANE_COUNT)
 store = _define_function(lambda *_: types.none, _generate_store)
 """`store(array, index, vector[, count])` writes all lanes, or the first `count`."""
-broadcast = _define_function(
-    lambda value: _VectorType(_promote(value)), lambda call: call.convert_argument(0)
-)
-get_lane_indices = _define_function(lambda: _VectorType(_INT), lambda _: _LANE_INDICES)
 to_float = _define_function(partial(_promote, dtype=_FLOAT), lambda call: call.convert_argument(0))
 to_integer = _define_function(partial(_promote, dtype=_INT), lambda call: call.convert_argument(0))
 view_as_float = _define_function(partial(_promote, dtype=_FLOAT), _generate_bitcast)
@@ -266,15 +289,14 @@ absolute = _define_function(_promote, partial(_generate_lane_wise, "fabs"))
 floor = _define_function(_promote, partial(_generate_lane_wise, "floor"))
 multiply_add = _define_function(_promote, partial(_generate_lane_wise, "fmuladd"))
 count_bits = _define_function(_promote, partial(_generate_lane_wise, "ctpop"))
-pack_mask = _define_function(lambda _: types.uint32, _generate_bitcast)
-"""`pack_mask(mask)` returns an integer whose bit i is lane i."""
+count_true_lanes = _define_function(lambda _: _INT, _generate_lane_count)
 reduce_sum = _define_function(lambda v: v.dtype, partial(_generate_reduction, "add", "fadd"))
 reduce_min = _define_function(lambda v: v.dtype, partial(_generate_reduction, "smin", "fmin"))
 reduce_max = _define_function(lambda v: v.dtype, partial(_generate_reduction, "smax", "fmax"))
 shift_lanes = _define_function(
     _promote,
     lambda call: call.builder.shuffle_vector(
-        *call.convert_arguments(), _LANE_INDICES.type([LANE_COUNT, *range(LANE_COUNT - 1)])
+        *call.convert_arguments(), _create_constant([call.lane_count, *range(call.lane_count - 1)])
     ),
 )
 """`shift_lanes(vector, first)` moves each lane up by one, and puts `first` in lane 0."""

@@ -167,7 +167,7 @@ def _sample_positions(degree: int, state: np.uint64, size: int, chosen: NDArray[
         candidate = np.int64(((state >> np.uint64(32)) * np.uint64(limit + 1)) >> np.uint64(32))
         matches = 0
         for block in range(0, count, simd.LANE_COUNT):
-            matches |= simd.pack_mask(simd.load(chosen, block) == candidate + _MIN_INT32)
+            matches |= simd.count_true_lanes(simd.load(chosen, block) == candidate + _MIN_INT32)
         inserted, previous = (limit if matches else candidate) + _MIN_INT32, _MIN_INT32
         # Insertion without a branch, which would be mispredicted once per sampled row.
         for block in range(0, count + 1, simd.LANE_COUNT):

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from fedspectra.arrays import UInt32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import allocate_records
-from fedspectra.kernels.simd import LANE_COUNT
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.bank_labels import Labels, read_bank_labels
 from fedspectra.learning.inputs.cutoff import estimate_degrees_until
@@ -26,6 +25,7 @@ from fedspectra.learning.inputs.features import (
     get_sketch_size,
 )
 from fedspectra.learning.inputs.label_evidence import (
+    PADDING_SIZE,
     LabelSets,
     get_evidence_size,
     write_edge_inputs,
@@ -202,7 +202,7 @@ class InputBuilder:
             np.zeros((1, size - EDGE_STATISTIC_COUNT), np.uint32),
             np.zeros(edge_count, np.uint32),
         )
-        columns = np.empty((size, edge_count + LANE_COUNT), np.float32)
+        columns = np.empty((size, edge_count + PADDING_SIZE), np.float32)
         write_edge_inputs(
             targets, self.tables.account_rows, sample, edges, label_sets, indices, columns
         )

@@ -10,20 +10,13 @@ from fedspectra.arrays import Float32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import prefetch
-from fedspectra.kernels.simd import (
-    LANE_COUNT,
-    Vector,
-    absolute,
-    broadcast,
-    get_lane_indices,
-    load,
-    store,
-    where,
-)
+from fedspectra.kernels.simd import Vector, absolute, define_vectors, store, where
 from fedspectra.learning.inputs.approximations import approximate_sine, compress_tails
 from fedspectra.protocol.errors import InputError
 
-MAX_SKETCH_SIZE = LANE_COUNT
+MAX_SKETCH_SIZE = 32
+"""Trained models depend on this value. A vector has a lane for each column of a sketch."""
+load, broadcast, get_lane_indices = define_vectors(MAX_SKETCH_SIZE)
 MAX_NARROW_FEATURE_COUNT = 128
 _MAX_SAMPLE_ROW_COUNT = 4096
 _MAX_SAMPLE_CELL_COUNT = 1 << 22
@@ -64,7 +57,7 @@ def create_feature_encoder(graph: Graph, feature_names: tuple[str, ...]) -> Feat
     features, count = graph.features, len(feature_names)
     columns = _find_columns(graph.feature_names, feature_names)
     center, inverse_scale = _estimate_location_and_scale(features)
-    coefficients = np.zeros((3, count + LANE_COUNT), np.float32)
+    coefficients = np.zeros((3, count + MAX_SKETCH_SIZE), np.float32)
     coefficients[:, :count] = center[columns], inverse_scale[columns], _get_sketch_weights(count)
     is_ordered = graph.feature_names[:count] == tuple(feature_names)
     return FeatureEncoder(features, columns, is_ordered, coefficients)
@@ -141,7 +134,7 @@ def _load_features(encoder: FeatureEncoder, row: int, start: int) -> tuple[Vecto
 
     A z-score is linear within two deviations, and 0 for a missing value.
     """
-    count = min(len(encoder.columns) - start, LANE_COUNT)
+    count = min(len(encoder.columns) - start, MAX_SKETCH_SIZE)
     if encoder.is_ordered:
         values = load(encoder.features, (row, start), count)
     else:
@@ -165,7 +158,7 @@ def compute_sketch(encoder: FeatureEncoder, row: int) -> Vector:
     multiply the model's size.
     """
     sketch = broadcast(0.0)
-    for start in range(0, len(encoder.columns) * (row >= 0), LANE_COUNT):
+    for start in range(0, len(encoder.columns) * (row >= 0), MAX_SKETCH_SIZE):
         sketch += _load_features(encoder, row, start)[1] * load(encoder.coefficients, (2, start))
     return sketch
 
@@ -175,7 +168,7 @@ def encode_accounts(encoder: FeatureEncoder, rows: NDArray[np.int32], output: Fl
     """Write the encoded features of account `rows` to zeroed `output`. Row -1 is skipped."""
     count = len(encoder.columns)
     for index, row in enumerate(rows):
-        for start in range(0, count * (row >= 0), LANE_COUNT):
+        for start in range(0, count * (row >= 0), MAX_SKETCH_SIZE):
             values, scores = _load_features(encoder, row, start)
             store(output, (index, start), scores, count - start)
             if count > MAX_NARROW_FEATURE_COUNT:

@@ -12,13 +12,14 @@ from fedspectra.arrays import UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.learning.inputs.approximations import encode_count
-from fedspectra.learning.inputs.sampling import Edges, TransferSample
+from fedspectra.learning.inputs.sampling import FANOUT, Edges, TransferSample
 from fedspectra.learning.inputs.transfer_statistics import EDGE_STATISTIC_COUNT, summarize_edges
 
 LabelSets = NDArray[np.uint32]
 """[node, 3 * class]. Per class: the labelled payees, the labelled payers, and the node itself."""
 
 SET_COUNT, OWN_SET = 3, 2
+PADDING_SIZE = max(FANOUT, simd.LANE_COUNT)
 
 
 def get_evidence_size(class_count: int) -> int:
@@ -44,7 +45,7 @@ def write_edge_inputs(
 ) -> None:
     """Write each edge's statistics, then the evidence of `label_sets[indices[edge]]`.
 
-    `edge_inputs` has a column per edge, and `LANE_COUNT` more that are overwritten.
+    `edge_inputs` has a column per edge, and `PADDING_SIZE` more that are overwritten.
     """
     summarize_edges(sample, edges, edge_inputs)
     output = edge_inputs[EDGE_STATISTIC_COUNT:]

@@ -13,8 +13,10 @@ from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.features import (
     MAX_SKETCH_SIZE,
     FeatureEncoder,
+    broadcast,
     compute_sketch,
     encode_accounts,
+    load,
     prefetch_features,
 )
 from fedspectra.learning.inputs.label_evidence import OWN_SET, SET_COUNT, LabelSets, get_account_bit
@@ -112,11 +114,11 @@ def _summarize_partners(
             prefetch_burst(records, indices, prefetched_count)
             prefetched_count += PREFETCH_BURST
         node, direction = np.uint64(segment >> 1), np.uint32(segment & 1)
-        sketch = simd.broadcast(0.0)
+        sketch = broadcast(0.0)
         account_count = out_degree_sum = in_degree_sum = max_degree = np.float32(0)
         for edge in range(np.uint64(start), np.uint64(stop)):
             index = indices[edge]
-            sketch = simd.multiply_add(simd.load(codes, (index, 0)), values[index, _SCALE], sketch)
+            sketch = simd.multiply_add(load(codes, (index, 0)), values[index, _SCALE], sketch)
             account_count += values[index, _IS_ACCOUNT]
             out_degree_sum += values[index, _DEGREES]
             in_degree_sum += values[index, _DEGREES + 1]

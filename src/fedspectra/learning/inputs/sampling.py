@@ -9,13 +9,7 @@ from fedspectra.arrays import UInt32Array
 from fedspectra.graph.transfers import Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.kernels.simd import (
-    LANE_COUNT,
-    count_bits,
-    get_lane_indices,
-    load,
-    pack_mask,
-)
+from fedspectra.kernels.simd import count_true_lanes, define_vectors
 from fedspectra.learning.inputs.cutoff import sample_until
 from fedspectra.learning.inputs.transfer_codes import (
     AMOUNT_BIT_COUNT,
@@ -26,7 +20,8 @@ from fedspectra.learning.inputs.transfer_codes import (
 
 FANOUT = 32
 """Sampled transfers per node and direction. Trained models depend on this value."""
-assert FANOUT <= LANE_COUNT, "the kernels hold the transfers of one direction in one vector"
+# A vector has a lane for each sampled transfer of one node and direction.
+load, broadcast, get_lane_indices = define_vectors(FANOUT)
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 _CALIBRATION_ACCOUNT_COUNT = 1024
 
@@ -107,11 +102,11 @@ def sort_by_time(sample: TransferSample) -> None:
         codes = load(sample.codes, start, count)
         times = codes >> AMOUNT_BIT_COUNT
         next_times = load(sample.codes, start + 1, count - 1) >> AMOUNT_BIT_COUNT
-        if pack_mask((next_times < times) & (get_lane_indices() < count - 1)):
+        if count_true_lanes((next_times < times) & (get_lane_indices() < count - 1)):
             partners = load(sample.partners, start, count)
-            keys = times * LANE_COUNT + get_lane_indices()
+            keys = times * FANOUT + get_lane_indices()
             for lane in range(count):
-                rank = count_bits(pack_mask((keys < keys[lane]) & (get_lane_indices() < count)))
+                rank = count_true_lanes((keys < keys[lane]) & (get_lane_indices() < count))
                 sample.codes[start + rank] = codes[lane]
                 sample.partners[start + rank] = partners[lane]
 
@@ -125,10 +120,10 @@ def merge_partners(sample: TransferSample) -> Edges:
     offsets[0] = edge_count = 0
     for segment in range(len(offsets) - 1):
         start, count = get_transfer_range(sample, segment)
-        partners = load(sample.partners, start, count)
+        lanes, partners = get_lane_indices(), load(sample.partners, start, count)
         for lane in range(count):
             partner = sample.partners[np.uint64(start + lane)]
             distinct[np.uint64(edge_count)] = partner
-            edge_count += pack_mask(partners == partner) & ((1 << lane) - 1) == 0
+            edge_count += count_true_lanes((partners == partner) & (lanes < lane)) == 0
         offsets[segment + 1] = edge_count
     return Edges(offsets, distinct[:edge_count])

@@ -11,9 +11,17 @@ import numpy as np
 from fedspectra.arrays import Float32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.kernels.simd import LANE_COUNT, Vector, broadcast, load, store, where
+from fedspectra.kernels.simd import Vector, store, where
 from fedspectra.learning.inputs.approximations import approximate_log2, encode_count
-from fedspectra.learning.inputs.sampling import Edges, TransferSample, get_transfer_range
+from fedspectra.learning.inputs.sampling import (
+    FANOUT,
+    Edges,
+    TransferSample,
+    broadcast,
+    get_lane_indices,
+    get_transfer_range,
+    load,
+)
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT, decode_amounts, decode_times
 
 SEGMENT_STATISTIC_COUNT = 25
@@ -54,7 +62,7 @@ def _compare_transfers(
 ) -> tuple[_Transfers, Vector]:
     """Return the transfers of a non-empty `segment`, and which `partners` are reciprocal."""
     start, count = get_transfer_range(sample, segment)
-    lanes, codes = simd.get_lane_indices(), load(sample.codes, start, count)
+    lanes, codes = get_lane_indices(), load(sample.codes, start, count)
     amounts, times = decode_amounts(codes), decode_times(codes)
     next_times = decode_times(load(sample.codes, start + 1, count - 1))
     previous_times = simd.shift_lanes(times, -2.0)
@@ -91,7 +99,7 @@ def _compare_transfers(
 @compile_inline_kernel
 def _compute_moments(values: Vector, count: int) -> tuple[np.float32, np.float32]:
     """Return the mean and the standard deviation of the first `count` lanes."""
-    is_used, share = simd.get_lane_indices() < count, np.float32(1) / np.float32(count)
+    is_used, share = get_lane_indices() < count, np.float32(1) / np.float32(count)
     mean = simd.reduce_sum(where(is_used, values, 0)) * share
     deviations = where(is_used, values - mean, 0)
     return mean, np.sqrt(simd.reduce_sum(deviations * deviations) * share)
@@ -103,7 +111,7 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Float32Array) 
 
     The columns at `DEGREE_COLUMN` and `PARTNER_COLUMN` are left to `write_node_inputs`.
     """
-    one, lanes = np.float32(1), simd.get_lane_indices()
+    one, lanes = np.float32(1), get_lane_indices()
     for segment in range(len(edges.offsets) - 1):
         start, count = get_transfer_range(sample, segment)
         if count == 0:
@@ -125,8 +133,8 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Float32Array) 
 
         is_transfer, is_edge = lanes < count, lanes < edge_count
         per_edge, per_transfer = one / np.float32(edge_count), one / np.float32(count)
-        one_off_count = simd.count_bits(simd.pack_mask(is_edge & (repeat_counts == 1)))
-        reciprocal_count = simd.count_bits(simd.pack_mask(is_edge & (is_reciprocal == 1)))
+        one_off_count = simd.count_true_lanes(is_edge & (repeat_counts == 1))
+        reciprocal_count = simd.count_true_lanes(is_edge & (is_reciprocal == 1))
         mean_amount, amount_deviation = _compute_moments(amounts, count)
         mean_time, time_deviation = _compute_moments(times, count)
         statistics = (
@@ -171,9 +179,9 @@ def get_segment_column(output: Float32Array, segment: int) -> int:
 def summarize_edges(sample: TransferSample, edges: Edges, output: Float32Array) -> None:
     """Write the first `EDGE_STATISTIC_COUNT` rows of `output`, which has a column per edge.
 
-    It overwrites up to `LANE_COUNT` more columns.
+    It overwrites up to `FANOUT` more columns.
     """
-    values = np.empty((5, LANE_COUNT), np.float32)
+    values = np.empty((5, FANOUT), np.float32)
     for segment in range(len(edges.offsets) - 1):
         start, count = get_transfer_range(sample, segment)
         if count == 0:
