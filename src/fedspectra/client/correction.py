@@ -24,7 +24,8 @@ _FILE_NAME = "correction.safetensors"
 """Each tensor stacks the shared parameter that the correction was fitted to, and its change."""
 _FIT_DELAY_FACTOR = 20
 """The correction is fitted at most once per this multiple of the time that it takes."""
-_MAX_RELATIVE_DISTANCE = 0.5
+_MAX_RELATIVE_DISTANCE = 0.75
+"""About 100 rounds of training, after which a correction still has most of its gain."""
 
 
 class CorrectionFitter:

@@ -10,7 +10,8 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
 from fedspectra.repair.copies import is_recent_repeat
 from fedspectra.repair.pairs import ONE_OFF, PairClasses
-from fedspectra.repair.rows import MIN_Z_SCORE, locate_period
+from fedspectra.repair.phantoms import Sample
+from fedspectra.repair.rows import MIN_Z_SCORE, locate_period, measure_time_range
 
 _MARGIN_SECONDS = 1800
 """An incident's times are estimates, and a replayed row is older than its delivery."""
@@ -56,17 +57,42 @@ def locate_incidents(snapshot: Graph, incidents: Sequence[Incident]) -> list[ran
     return ranges[1:]
 
 
-def find_onset(earlier: PairClasses, classes: PairClasses) -> int | None:
-    """Return the index from which the sample `earlier` resembles the `classes` that follow it.
+def correct_onset(
+    snapshot: Graph, incident: Incident, rows: range, sample: Sample, faulty: PairClasses
+) -> tuple[Incident, range]:
+    """Return `incident` and its `rows`, from an earlier onset if the rows before show the fault.
 
-    It is None unless `classes` has clearly more copies or one-off pairs than the oldest rows.
+    A bank learns only its latest incidents, and nothing from before its first snapshot.
+
+    Args:
+        sample: Of all rows of `snapshot`.
+        faulty: The classes of a sample of `rows`.
     """
+    sampled, classes = sample
+    earlier_count, count = sampled.searchsorted([rows.start, rows.stop])
+    onset = _find_onset(classes[:count], earlier_count, faulty)
+    if onset is None and incident.first_snapshot <= 1 and incident.kind != "drop":
+        return msgspec.structs.replace(incident, started_at=None), range(rows.stop)
+    if onset is None or onset == count:
+        return incident, rows
+    times = measure_time_range(snapshot.read_transfers(sampled[onset:count]))
+    if times and incident.started_at is not None and times[0] < incident.started_at:
+        incident = msgspec.structs.replace(incident, started_at=int(times[0]))
+    return incident, range(min(sampled[onset], rows.start), rows.stop)
+
+
+def _find_onset(classes: PairClasses, earlier_count: int, faulty: PairClasses) -> int | None:
+    """Return the index from which the sample `classes` resembles an incident's sample `faulty`.
+
+    `classes` ends with the incident, and has `earlier_count` rows before it. The result is None
+    unless `faulty` has clearly more copies or one-off pairs than the oldest of those.
+    """
+    oldest = classes[: earlier_count // 4]
+    row_count = min(len(faulty), len(oldest) + 1, _MAX_INDEPENDENT_ROW_COUNT)
     for is_suspect in (is_recent_repeat, lambda each: each == ONE_OFF):
-        is_earlier_suspect, share = is_suspect(earlier), is_suspect(classes).mean()
-        oldest = is_earlier_suspect[: len(earlier) // 4]
-        usual_share = (oldest.sum() + share) / (len(oldest) + 1)
-        row_count = min(len(classes), len(oldest) + 1, _MAX_INDEPENDENT_ROW_COUNT)
+        share = is_suspect(faulty).mean()
+        usual_share = (is_suspect(oldest).sum() + share) / (len(oldest) + 1)
         if share - usual_share > MIN_Z_SCORE * math.sqrt(share * (1 - usual_share) / row_count):
-            excess = np.cumsum(is_earlier_suspect - (usual_share + share) / 2)
+            excess = np.cumsum(is_suspect(classes) - (usual_share + share) / 2)
             return int(np.append(0, excess).argmin())
     return None

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
@@ -11,10 +10,10 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 from fedspectra.repair.changes import Repair, apply_changes, merge_changes
 from fedspectra.repair.pairs import PairClassifier
-from fedspectra.repair.periods import find_onset, locate_incidents
+from fedspectra.repair.periods import correct_onset, locate_incidents
 from fedspectra.repair.residual import count_affected_rows, estimate_residual_fault
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
-from fedspectra.repair.rows import Rows, Selection, find_members, measure_time_range, sample_rows
+from fedspectra.repair.rows import Rows, Selection, find_members, sample_rows
 
 _MAX_CHANGED_SHARE = 0.01
 """A refit that would change fewer of the selected rows keeps them, and reads only a sample."""
@@ -45,17 +44,11 @@ def repair_stream(
     classifier = PairClassifier.from_snapshot(snapshot)
     sampled = sample_rows(range(snapshot.row_count))
     classes = classifier.classify_rows(snapshot, sampled)
-    # The rows can show an earlier onset than the incidents, of which only the latest are known.
-    index, first = next((index, rows) for index, rows in enumerate(ranges) if rows)
-    first_classes = classifier.classify_rows(snapshot, sample_rows(first))
-    earlier_rows, incidents = sampled[sampled < first.start], list(incidents)
-    onset = find_onset(classes[: len(earlier_rows)], first_classes)
-    if onset is None and incidents[index].first_snapshot <= 1 and incidents[index].kind != "drop":
-        ranges[index] = range(first.stop)  # The fault spans the history.
-    elif onset is not None and onset < len(earlier_rows):
-        ranges[index] = range(sampled[onset], first.stop)
-        if times := measure_time_range(snapshot.read_transfers(sampled[onset:])):
-            incidents[index] = replace(incidents[index], started_at=int(times[0]))
+    incidents, index = list(incidents), next(index for index, rows in enumerate(ranges) if rows)
+    faulty_classes = classifier.classify_rows(snapshot, sample_rows(ranges[index]))
+    incidents[index], ranges[index] = correct_onset(
+        snapshot, incidents[index], ranges[index], (sampled, classes), faulty_classes
+    )
     is_correct = ~np.any([(sampled >= rows.start) & (sampled < rows.stop) for rows in ranges], 0)
     has_baseline = is_correct.sum() >= MIN_BASELINE_ROW_COUNT
     baseline = (sampled[is_correct], classes[is_correct]) if has_baseline else None

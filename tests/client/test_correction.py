@@ -1,0 +1,73 @@
+from dataclasses import replace
+
+import pytest
+from msgspec.structs import replace as replace_fields
+
+from fedspectra.client.correction import CorrectionFitter, correct_parameters, get_correction_time
+from fedspectra.client.prediction import score_accounts
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.scoring.publisher import ScorePublisher
+from fedspectra.learning import create_initial_parameters
+from tests.client.bank_files import DUPLICATE_DIAGNOSIS
+from tests.client.scoring.published import has_scores
+
+
+@pytest.fixture
+def state_directory(tmp_path):
+    return tmp_path / "state"
+
+
+@pytest.fixture
+def graphs(state_directory, files, monkeypatch):
+    """A stream that is flagged for phantoms, none of which the repair can identify."""
+    monkeypatch.setattr("fedspectra.learning.distillation._DRAW_COUNT", 1)
+    graphs = ScoredGraphs(state_directory)
+    files.ingest_into(graphs)
+    files.append_part()
+    files.ingest_into(graphs)
+    files.update_repair(graphs, replace_fields(DUPLICATE_DIAGNOSIS, kind="phantom"))
+    return graphs
+
+
+def test_predict_and_live_scores_have_the_correction_until_the_flag_ends(
+    files, graphs, state_directory, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("fedspectra.client.scoring.publisher._compute_interval", lambda *_: 0)
+    version, fitter = files.create_version(1), CorrectionFitter(state_directory)
+    publisher = ScorePublisher(graphs, state_directory, tmp_path / "scores")
+
+    def compute_scores():
+        while publisher.is_due(version):
+            publisher.publish_scores(version)
+        scores = score_accounts(graphs.current.graph, version, state_directory)
+        assert has_scores(tmp_path / "scores", scores)
+        return scores
+
+    uncorrected = compute_scores()
+    fitter.update_correction(graphs.current, version)
+    assert not compute_scores().equals(uncorrected)
+
+    files.update_repair(graphs, diagnosis=None)
+    fitter.update_correction(graphs.current, version)
+    assert compute_scores().equals(uncorrected)
+
+
+def test_correction_is_not_fitted_again_for_every_version(files, graphs, state_directory):
+    fitter, times = CorrectionFitter(state_directory), set()
+
+    for version in (1, 2):
+        fitter.update_correction(graphs.current, files.create_version(version))
+        times.add(get_correction_time(state_directory))
+
+    assert len(times) == 1 and 0 not in times
+
+
+def test_correction_is_ignored_if_damaged_or_for_other_parameters(files, graphs, state_directory):
+    version = files.create_version(1)
+    CorrectionFitter(state_directory).update_correction(graphs.current, version)
+    other = replace(version, parameters=create_initial_parameters(files.policy.model, seed=1))
+
+    assert correct_parameters(version, state_directory) is not version.parameters
+    assert correct_parameters(other, state_directory) is other.parameters
+    (state_directory / "correction.safetensors").write_bytes(b"damaged")
+    assert correct_parameters(version, state_directory) is version.parameters

@@ -1,0 +1,60 @@
+import numpy as np
+import polars as pl
+import pytest
+
+from benchmarks.quality.late_labels.tuning_ledger import LedgerSettings, generate_timelines
+from fedspectra.graph.build import build_graph
+from fedspectra.repair import repair_stream
+from fedspectra.simulation.injection import Fault, inject_fault
+from tests.repair.exports import DAY, MODEL, PARAMETERS, create_incident
+
+(BANK,) = generate_timelines(LedgerSettings(bank_sizes=(6000,), day_count=28))
+
+
+def estimate_fault(mode, kind, first_day=21, diagnosed_day=21):
+    """Return the residual fault of a stream with 30% of `mode` from `first_day` on."""
+    accounts, rows = BANK.export_tables(28)
+    is_faulty = pl.col("timestamp") >= BANK.epoch + first_day * DAY
+    if mode:
+        faulty = inject_fault(rows.filter(is_faulty), accounts["account_id"], Fault(mode, 0.3), 0)
+        rows = pl.concat([rows.remove(is_faulty), faulty])
+    onset = {"started_at": int(BANK.epoch + diagnosed_day * DAY)}
+    incident = create_incident(kind, 0.3, **(onset if diagnosed_day else {"first_snapshot": 1}))
+    return repair_stream(build_graph(accounts, rows), [incident], PARAMETERS, MODEL).residual_fault
+
+
+@pytest.mark.parametrize(
+    ("mode", "kind", "expected_rates"),
+    [
+        ("random_drop", "drop", (0.3, 0, 0)),
+        ("join_fanout", "phantom", (0, 0.3, 0)),
+        ("uniform_phantom", "phantom", (0, 0, 0.3)),
+        ("wrong_join", "phantom", (0.3, 0.3, 0)),
+        ("duplicate_and_drop", "duplicate", (0.15, 0, 0)),
+    ],
+)
+def test_rates_are_measured_from_the_rows(mode, kind, expected_rates):
+    np.testing.assert_allclose(estimate_fault(mode, kind).rates, expected_rates, atol=0.08)
+
+
+@pytest.mark.parametrize("mode", [None, "duplicate_jittered"])
+@pytest.mark.parametrize("kind", ["duplicate", "phantom", "drop"])
+def test_healthy_or_fully_repaired_stream_has_no_residual_fault(mode, kind):
+    assert estimate_fault(mode, kind) is None
+
+
+def test_short_incident_has_no_residual_fault():
+    assert estimate_fault("wrong_join", "phantom", first_day=27.8, diagnosed_day=27.8) is None
+
+
+def test_onset_before_the_diagnosed_one_is_found_in_the_rows():
+    fault = estimate_fault("join_fanout", "phantom", first_day=18, diagnosed_day=25)
+
+    assert (fault.start_time - BANK.epoch) / DAY == pytest.approx(18, abs=0.3)
+
+
+def test_fault_that_spans_the_history_has_the_diagnosed_rate():
+    fault = estimate_fault("uniform_phantom", "phantom", first_day=0, diagnosed_day=0)
+
+    assert fault.start_time is None
+    np.testing.assert_allclose(fault.rates, (0, 0, 0.3), atol=0.05)
