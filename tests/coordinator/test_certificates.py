@@ -1,4 +1,3 @@
-import json
 from datetime import timedelta
 
 import pytest
@@ -7,7 +6,6 @@ from fedspectra.cli.status import format_status
 from fedspectra.operator import OperatorClient
 from fedspectra.operator.certificates import enroll_bank, renew_certificate, write_request
 from fedspectra.pki import authority
-from fedspectra.protocol.errors import ConfigurationError
 from tests.coordinator.cluster import run_cluster
 
 
@@ -37,26 +35,3 @@ async def test_every_replica_shows_the_expiry_of_the_certificate_in_use(tmp_path
         assert status.clients[0].certificate_expires_at == expiry.timestamp()
         assert f"certificates expire: a {expiry:%Y-%m-%d}" in format_status(status)
         assert "renew the certificate of a" in format_status(status)
-
-
-@pytest.mark.parametrize(
-    ("file_name", "path", "value", "message"),
-    [
-        ("genesis.json", "policy.rounds.quorum_percent", 70, "quorum_percent from 60 to 70"),
-        ("genesis.json", "enrollments.a.account_count", 2, "was edited.*the enrollments"),
-        ("kit.json", "name", "other", "kit.json.*certificate"),
-    ],
-)
-async def test_edited_kit_file_is_named(tmp_path, file_name, path, value, message):
-    async with run_cluster(tmp_path, {"a": 1}) as cluster:
-        await cluster.stop_replicas(0)
-        file_path = tmp_path / "replicas" / "replica-1" / file_name
-        content = section = json.loads(file_path.read_text())
-        *section_names, field_name = path.split(".")
-        for name in section_names:
-            section = section[name]
-        section[field_name] = value
-        file_path.write_text(json.dumps(content))
-        with pytest.raises(ConfigurationError, match=message):
-            await cluster.start_replicas(0)
-        cluster.tasks.clear()

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from fedspectra.coordinator import audit, genesis
 from fedspectra.coordinator.certificates import CertificateRegistry
@@ -17,6 +18,7 @@ from fedspectra.coordinator.etcd.member_rule import PLACEHOLDER_URL
 from fedspectra.coordinator.etcd.membership import list_members, remove_members
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
 from fedspectra.coordinator.incidents.log import IncidentLog
+from fedspectra.coordinator.kit_check import check_kit_replicas
 from fedspectra.coordinator.load.leadership import transfer_leadership_while_slow
 from fedspectra.coordinator.load.links import LoadReport
 from fedspectra.coordinator.load.monitor import LoadMonitor
@@ -114,6 +116,8 @@ class Replica:
                 tasks.create_task(transfer_leadership_while_slow(self.member, self.health))
                 while not self.metadata.is_initialized:
                     await _retry_until_done("initializing the cluster", self._initialize_cluster)
+                check = partial(check_kit_replicas, self.config, self.member.gateway, self.metadata)
+                await _retry_until_done("checking its kit", check)
                 revocations = RevocationMirror(self.config, self.member.gateway, self.metadata)
                 await _retry_until_done("checking revocations", revocations.repeat_lost_revocations)
                 tasks.create_task(revocations.run())
