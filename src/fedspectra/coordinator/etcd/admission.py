@@ -39,7 +39,7 @@ from fedspectra.protocol.kit import KIT_FILE
 
 logger = logging.getLogger(__name__)
 
-SILENT_REPLICA_TIMEOUT = 8.0
+SILENT_REPLICA_TIMEOUT = 6.0
 """How long a new process waits for a silent replica before it helps to form a quorum. That replica
 may hold a restore, which the quorum would cancel. No committed write depends on this value."""
 BLOCKED_TIMEOUT = 2.0
