@@ -17,7 +17,11 @@ from fedspectra.coordinator.incidents.notifier import Notifier
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError
-from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.system.allocator import (
+    disable_heap_trimming,
+    release_free_memory,
+    share_malloc_arena,
+)
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
@@ -46,6 +50,7 @@ def serve_replica(config: ReplicaConfig) -> None:
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve as one replica, with its etcd member, until cancelled."""
     share_malloc_arena()
+    disable_heap_trimming()
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -74,6 +79,7 @@ async def serve_https(replica: Replica) -> None:
 
 def _collect_garbage_periodically() -> None:
     gc.collect()
+    release_free_memory()  # TLS buffers and bodies fragment the heap.
     asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL, _collect_garbage_periodically)
 
 

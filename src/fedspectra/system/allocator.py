@@ -19,8 +19,7 @@ def share_malloc_arena() -> None:
     third of a client's memory at 4M accounts (journal/graph-kernels.md), and makes a replica's
     memory grow in steps until every thread has had such an array (journal/fault-harness.md).
     """
-    if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+    _call_glibc("mallopt", _M_ARENA_MAX, 1)
 
 
 @contextmanager
@@ -43,15 +42,26 @@ def retain_freed_memory() -> Iterator[None]:
 
     Otherwise each chunk of a long pass faults its temporary arrays in again.
     """
-    if platform.libc_ver()[0] != "glibc":
-        yield
-        return
-    library = ctypes.CDLL(None)
-    library.mallopt(_M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD)
-    library.mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
+    disable_heap_trimming()
     try:
         yield
     finally:
         # Both thresholds now have the values that glibc's own adjustment reaches.
-        library.mallopt(_M_TRIM_THRESHOLD, 2 * _MAX_MMAP_THRESHOLD)
-        library.malloc_trim(0)
+        _call_glibc("mallopt", _M_TRIM_THRESHOLD, 2 * _MAX_MMAP_THRESHOLD)
+        release_free_memory()
+
+
+def disable_heap_trimming() -> None:
+    """Make glibc keep freed blocks of up to 32 MiB for reuse, until `release_free_memory`."""
+    _call_glibc("mallopt", _M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD)
+    _call_glibc("mallopt", _M_TRIM_THRESHOLD, 2**31 - 1)
+
+
+def release_free_memory() -> None:
+    """Return all free pages to the system. `free` returns only those at the top of the heap."""
+    _call_glibc("malloc_trim", 0)
+
+
+def _call_glibc(function_name: str, *arguments: int) -> None:
+    if platform.libc_ver()[0] == "glibc":
+        getattr(ctypes.CDLL(None), function_name)(*arguments)

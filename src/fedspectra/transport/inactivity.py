@@ -40,6 +40,7 @@ class InactivityTimer:
     def __exit__(self, error_type: object, *_: object) -> None:
         self._handle.cancel()
         _CURRENT_TIMER.reset(self._token)
+        del self._handle  # Its context refers to this timer, which would be a reference cycle.
         if error_type and self._monitor:
             self._monitor.abort_connection()
 
