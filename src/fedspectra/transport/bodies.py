@@ -1,6 +1,8 @@
-"""Passing a message body to aiohttp without a copy of all of it per connection."""
+"""Passing a message body to and from aiohttp without a copy of all of it per connection."""
 
 from collections.abc import AsyncIterator, Sequence
+
+from aiohttp import StreamReader
 
 from fedspectra.protocol.base import Buffer
 
@@ -14,6 +16,14 @@ def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
     buffer that the connection keeps.
     """
     return b"".join(parts) if sum(map(len, parts)) <= _CHUNK_BYTES else _iterate_chunks(parts)
+
+
+async def read_chunks(stream: StreamReader) -> list[bytes]:
+    """Return a body in the pieces in which it arrived. aiohttp's `read` would copy it twice."""
+    chunks = []
+    while not stream.at_eof():  # `iter_chunks` never ends on an empty body.
+        chunks.append((await stream.readchunk())[0])
+    return chunks
 
 
 async def _iterate_chunks(parts: Sequence[Buffer]) -> AsyncIterator[Buffer]:

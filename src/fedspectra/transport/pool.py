@@ -12,7 +12,7 @@ from yarl import URL
 from fedspectra.protocol.base import Buffer
 from fedspectra.protocol.kit import format_url
 from fedspectra.protocol.wire import USER_AGENT
-from fedspectra.transport.bodies import create_payload
+from fedspectra.transport.bodies import create_payload, read_chunks
 from fedspectra.transport.inactivity import InactivityTimer, TimedResponse
 
 _KEEPALIVE_TIMEOUT = 50.0
@@ -89,7 +89,8 @@ class ConnectionPool:
                         proxy=self._proxy,
                         allow_redirects=False,
                     ) as response:
-                        return Response(response.status, response.headers, await response.read())
+                        content = b"".join(await read_chunks(response.content))
+                        return Response(response.status, response.headers, content)
         except TimeoutError:
             raise TimeoutError(f"nothing received for {inactivity_timeout:g} s") from None
         except aiohttp.ClientError as error:

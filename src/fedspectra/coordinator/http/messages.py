@@ -13,6 +13,7 @@ from fedspectra.pki.identity import get_peer_identity
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.limits import MAX_CONTROL_BYTES
 from fedspectra.protocol.wire import ErrorReply, RejectedError, RejectionCode
+from fedspectra.transport.bodies import read_chunks
 
 JSON_TYPE = "application/json"
 
@@ -77,7 +78,7 @@ class Request:
         timeout = _UPLOAD_GRACE_PERIOD + self.content_length / _MIN_UPLOAD_BYTES_PER_SECOND
         try:
             async with asyncio.timeout(timeout):
-                parts = [part async for part in self._content.iter_any()]
+                parts = await read_chunks(self._content)
         except (TimeoutError, ConnectionError):
             message = f"{self.content_length} bytes did not arrive within {timeout:.0f} s"
             raise UnavailableError(message) from None

@@ -12,11 +12,14 @@ from collections import deque
 from enum import IntEnum
 
 INITIAL_LIMIT = 512 << 10
+MAX_REMOTE_LIMIT = 4 << 20
+"""A link that slows down at the peak must still drain this much."""
+MAX_LOCAL_LIMIT = 64 << 20
+"""Within one site, the limit only bounds the work in one iteration of the event loop."""
 MIN_TRANSFER_COUNT = 2
 """So many transfers may be in progress, whatever the limit."""
 
 _MIN_LIMIT = 64 << 10
-_MAX_LIMIT = 64 << 20
 _TRANSFER_TIMEOUT = 10.0
 _IDLE_PERIOD = 1.0
 _FAST_GAIN = 1.0
@@ -41,6 +44,7 @@ class TransferWindow:
 
     def __init__(self) -> None:
         self.limit = float(INITIAL_LIMIT)
+        self.max_limit = MAX_REMOTE_LIMIT
         self.active_bytes = 0
         self.waiters: deque[tuple[str, int, float, asyncio.Future[None]]] = deque()
         self._active: dict[str, tuple[int, asyncio.Handle]] = {}
@@ -80,7 +84,9 @@ class TransferWindow:
 
     def _set_limit(self, limit: float) -> None:
         transfer_bytes = self.waiters[0][1] if self.waiters else 0
-        self.limit = min(max(limit, MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT), _MAX_LIMIT)
+        self.limit = min(
+            max(limit, MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT), self.max_limit
+        )
         self._admit_waiters()
 
     def _admit_waiters(self) -> None:
