@@ -6,7 +6,7 @@ from fedspectra.detection.encoding import create_initial_state, decode_state, en
 from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.evidence import Evidence, Interval, Score
-from fedspectra.protocol.released_entry import convert_to_released_entry
+from fedspectra.protocol.released_replies import convert_to_released_entry
 from fedspectra.weighting import weigh_round
 from tests.weighting.rounds import create_contribution, create_policy
 

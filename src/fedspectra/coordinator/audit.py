@@ -1,5 +1,6 @@
 """The audit log: one etcd key per operator change, written in the change's own transaction."""
 
+import asyncio
 from collections.abc import Sequence
 
 import msgspec
@@ -9,6 +10,30 @@ from fedspectra.coordinator.etcd.operations import Compare, KeyValue, Put
 from fedspectra.protocol.operator import AuditRecord
 
 _AUDIT_PREFIX = "/fedspectra/audit/"
+
+
+class AuditLog:
+    """A copy of the log in `records`, which only reads what was appended since its last read."""
+
+    def __init__(self, gateway: EtcdGateway) -> None:
+        self.records: list[AuditRecord] = []
+        self.revoked_observers: set[str] = set()
+        self.revision = 0
+        """The etcd revision of the copy, or 0 before the first `refresh`."""
+        self._gateway = gateway
+        self._lock = asyncio.Lock()
+
+    async def refresh(self) -> None:
+        """Add the records that the member has applied since the previous call."""
+        async with self._lock:
+            result = await self._gateway.read_range(
+                _AUDIT_PREFIX, prefix=True, min_mod_revision=self.revision + 1
+            )
+            self.records += (records := _decode_records(result.items))
+            self.revoked_observers |= {
+                each.subject for each in records if each.action == "revoke-observer"
+            }
+            self.revision = max(self.revision, result.revision)
 
 
 def create_audit_entry(operation_id: str, records: Sequence[AuditRecord]) -> Put:

@@ -68,6 +68,7 @@ class Replica:
             config.name, config.configuration, self.metadata, self._create_heartbeat, self.load
         )
         self.certificates = CertificateRegistry(self.member.gateway, config.kit_directory)
+        self.audit_log = audit.AuditLog(self.member.gateway)
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
@@ -157,7 +158,8 @@ class Replica:
     async def read_incidents(self) -> list[IncidentReport]:
         """Return every incident up to the chain's latest version, with its acknowledgement."""
         await self.incidents.wait_until_current()
-        return self.incidents.list_reports(await audit.read_audit_log(self.member.gateway))
+        await self.audit_log.refresh()
+        return self.incidents.list_reports(self.audit_log.records)
 
     def get_status(self) -> ClusterStatus:
         """Return the cluster as this replica sees it."""
@@ -178,9 +180,7 @@ class Replica:
             for heartbeat in [health.heartbeats.get(address.name)]
         )
         # After a restart, the chain has no entry of a bank that has been absent for long.
-        flagged_banks = {
-            each.bank_id for each in self.incidents.list_reports() if each.ended_at is None
-        }
+        flagged_banks = set(self.incidents.open_incidents.values())
         clients = tuple(
             ClientStatus(
                 client_id=client_id,

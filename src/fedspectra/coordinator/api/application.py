@@ -4,7 +4,6 @@ import asyncio
 from collections import defaultdict
 from functools import partial
 
-from fedspectra.coordinator import audit
 from fedspectra.coordinator.api import (
     configuration,
     incidents,
@@ -76,7 +75,6 @@ class Application:
         self.progress = ProgressReporter()
         self._steering = BankSteering(replica.config.name, replica.load.slowness)
         self._replica = replica
-        self._revoked_observers: set[str] | None = None
         self._context = ApiContext(replica)
         self._limiters: defaultdict[str, RateLimiter] = defaultdict(RateLimiter)
 
@@ -170,14 +168,12 @@ class Application:
     async def _handle_observer(
         self, handler: Handler, context: ApiContext, request: Request
     ) -> Response:
+        audit_log = self._replica.audit_log
         if self._replica.is_ready:
-            records = await audit.read_audit_log(self._replica.member.gateway)
-            self._revoked_observers = {
-                each.subject for each in records if each.action == "revoke-observer"
-            }
-        elif self._revoked_observers is None:
+            await audit_log.refresh()
+        elif not audit_log.revision:
             raise UnavailableError(self._replica.describe_unreadiness())
-        if request.identity.name in self._revoked_observers:
+        if request.identity.name in audit_log.revoked_observers:
             raise RejectedError(
                 "forbidden",
                 f"observer {request.identity.name!r} is revoked. Create one with another name.",

@@ -1,10 +1,9 @@
 """Health, readiness and status."""
 
-from msgspec.structs import replace
-
 from fedspectra.coordinator.api.context import ALL_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.released_replies import select_released_fields
 
 ROUTES = RouteTable()
 
@@ -27,24 +26,4 @@ async def get_readiness(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("GET", "/v1/status", *ALL_ROLES)
 async def get_status(context: ApiContext, request: Request) -> Response:
     status = context.replica.get_status()
-    if not request.release:
-        # Release 0.1 refuses a reply with fields that it does not know.
-        status = replace(
-            status,
-            duplicate_clients=(),
-            replicas=tuple(
-                replace(each, release=None, slow_cause=None) for each in status.replicas
-            ),
-            clients=tuple(
-                replace(
-                    each,
-                    diagnosis=None,
-                    release=None,
-                    monitoring_limit=None,
-                    reported_account_count=None,
-                    certificate_expires_at=None,
-                )
-                for each in status.clients
-            ),
-        )
-    return create_json_response(status)
+    return create_json_response(status if request.release else select_released_fields(status))

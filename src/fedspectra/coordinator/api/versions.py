@@ -17,7 +17,7 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
 from fedspectra.protocol.policy import encode_bank_policy
-from fedspectra.protocol.released_entry import convert_to_released_entry
+from fedspectra.protocol.released_replies import convert_to_released_entry
 from fedspectra.protocol.wire import (
     ADMISSION_HEADER,
     CONFIRMATION_PATH,

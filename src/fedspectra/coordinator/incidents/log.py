@@ -49,6 +49,8 @@ class IncidentLog:
 
     def __init__(self, path: Path, chain: VersionChain, store: ReplicatedStore) -> None:
         self.advanced = Signal()
+        self.open_incidents: dict[str, ClientId] = {}
+        """The bank of each incident that has not ended, by incident id."""
         self.path, self._chain, self._store = path, chain, store
         self._index = _Index()
 
@@ -82,6 +84,7 @@ class IncidentLog:
     async def run(self) -> NoReturn:
         """Index each version of the chain, until cancelled."""
         self._index = await self._load_index()
+        self._track_open_incidents(self._index.reports.values())
         self.advanced.notify()
         versions = self._chain.versions
         while True:
@@ -96,7 +99,9 @@ class IncidentLog:
         header, index = await self._chain.read_header(version), self._index
         try:
             content = await self._store.read_blob(header.manifest_digest)
-            index.reports |= await asyncio.to_thread(find_changed_reports, index.reports, content)
+            changes = await asyncio.to_thread(find_changed_reports, index.reports, content)
+            index.reports |= changes
+            self._track_open_incidents(changes.values())
         except BlobNotFoundError as error:
             logger.warning("the incident log skips version %d: %s", version, error)
         index.version, index.header_digest = version, self._chain.find_header_digest(version)
@@ -107,6 +112,13 @@ class IncidentLog:
                 await asyncio.to_thread(
                     self.path.write_bytes, compute_digest(content).encode() + content
                 )
+
+    def _track_open_incidents(self, reports: Iterable[IncidentReport]) -> None:
+        for report in reports:
+            if report.ended_at is None:
+                self.open_incidents[report.incident_id] = report.bank_id
+            else:
+                self.open_incidents.pop(report.incident_id, None)
 
     async def _load_index(self) -> _Index:
         """Return the cached index. A peer's saves reading every manifest of a long history."""
