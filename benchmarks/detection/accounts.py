@@ -1,11 +1,13 @@
 """Run `python -m benchmarks.detection.accounts [--quick]` for faults of labels and features.
 
-Each bank of a generated consortium has each fault in turn, while the others are healthy.
+Each bank of a generated consortium has each fault in turn, while the others are healthy. Healthy
+streams with late labels, fraud waves and a new fraud pattern give the false incidents.
 """
 
 import argparse
 import json
 from collections import defaultdict
+from dataclasses import replace
 
 import polars as pl
 
@@ -15,6 +17,7 @@ from fedspectra.graph.build import build_graph
 from fedspectra.signature import compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.simulation.generation.settings import STREAM_DEFAULTS
 from fedspectra.weighting import create_initial_state, weigh_round
 
 FAULTS = {
@@ -22,7 +25,8 @@ FAULTS = {
     "inverted_labels": (1 - pl.col("label")).alias("label"),
     "zero_feature": pl.col("balance") * 0,
 }
-SEEDS = range(9200, 9203)
+SEEDS = range(9400, 9403)
+WINDOW_DAY_COUNT = 28
 
 
 def measure_accounts(snapshot, *columns):
@@ -64,13 +68,46 @@ def list_outcomes(seed, bank_count):
         yield from (("healthy", each.flagged) for each in result.contributors)
 
 
+def list_stream_outcomes(seed, bank_count, day_count):
+    """Yield a name and whether the bank is flagged, for every day of every bank's stream."""
+    settings = replace(
+        STREAM_DEFAULTS,
+        bank_count=bank_count,
+        min_account_count=2000,
+        size_ratio=10,
+        snapshot_count=day_count,
+        step_share=1 / WINDOW_DAY_COUNT,
+        columns=("amount", "timestamp"),
+        event_share=0.6,
+        faults=FaultSettings(corrupted_share=0),
+        seed=seed,
+    )
+    histories = [list(measure_stream(bank.snapshots)) for bank in generate_consortium(settings)]
+    state = create_initial_state()
+    for version, reports in enumerate(zip(*histories, strict=True)):
+        result = weigh_reports(reports, state, version)
+        state = result.state
+        yield from (("healthy_stream_days", each.flagged) for each in result.contributors)
+
+
+def measure_stream(snapshots):
+    """Yield the report of the sliding window after each of a bank's appended `snapshots`."""
+    rows = snapshots[0].transfers.clear()
+    for snapshot in snapshots:
+        start_time = snapshot.due_at - WINDOW_DAY_COUNT * 86_400
+        rows = pl.concat([rows, snapshot.transfers]).filter(pl.col("timestamp") >= start_time)
+        yield measure_accounts(replace(snapshot, transfers=rows))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="6 banks and one seed")
-    seeds, bank_count = (SEEDS[:1], 6) if parser.parse_args().quick else (SEEDS, 20)
+    is_quick = parser.parse_args().quick
+    seeds, bank_count, day_count = (SEEDS[:1], 6, 3) if is_quick else (SEEDS, 20, 100)
     flags = defaultdict(list)
     for seed in seeds:
-        for name, is_flagged in list_outcomes(seed, bank_count):
+        stream_outcomes = list_stream_outcomes(seed, bank_count, day_count)
+        for name, is_flagged in (*list_outcomes(seed, bank_count), *stream_outcomes):
             flags[name].append(is_flagged)
     print(json.dumps({name: [sum(each), len(each)] for name, each in flags.items()}))
 

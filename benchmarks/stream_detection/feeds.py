@@ -1,7 +1,7 @@
 """A bank's stream with its ground truth, and the reader of a dataset directory."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -49,6 +49,8 @@ class Feed:
     """A benign event that the benchmark has added."""
     account_counts: tuple[int, ...] | None = None
     """How many of `account_ids` the accounts table has after each step, if not all."""
+    accounts: pl.DataFrame | None = None
+    """The accounts table with its features and labels, in the order of `account_ids`."""
 
     def list_part_stops(self) -> list[int]:
         """Return the number of rows that have been delivered after each step, from step 0."""
@@ -60,9 +62,10 @@ def read_feed(bank_directory: Path) -> Feed:
     """Read `DATASET/banks/BANK_ID`, and that bank's incidents in `DATASET/truth.json`."""
     paths = sorted(bank_directory.glob("*/*transfers.parquet"))
     parts = [pl.read_parquet(path).with_columns(step=step) for step, path in enumerate(paths)]
-    accounts = pl.read_parquet(paths[0].with_name("accounts.parquet"), columns=["account_id"])
+    accounts = pl.read_parquet(paths[0].with_name("accounts.parquet"))
     truth = json.loads((bank_directory.parents[1] / "truth.json").read_text())
-    return create_feed(truth, bank_directory.name, accounts["account_id"], pl.concat(parts))
+    feed = create_feed(truth, bank_directory.name, accounts["account_id"], pl.concat(parts))
+    return replace(feed, accounts=accounts)
 
 
 def create_feed(truth: dict, bank_id: str, account_ids: pl.Series, transfers: pl.DataFrame) -> Feed:

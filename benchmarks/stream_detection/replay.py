@@ -8,6 +8,7 @@ import numpy as np
 import polars as pl
 
 from benchmarks.stream_detection.feeds import Feed
+from benchmarks.stream_detection.signatures import iter_signature_fields
 from benchmarks.stream_detection.totals import count_feed_totals, list_members
 from benchmarks.stream_detection.volume_monitor import score_volume_monitor
 from fedspectra.detection.accumulation import RoundContext, add_evidence
@@ -56,20 +57,22 @@ def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
     graph.account_count = account_counts[0]
     first_time = float(probe_times(graph, 0, stops[0]).min())
     monitor, intervals = StreamMonitor.fit(graph, stops[0], ())
-    bank, contributions = BankState(), [_create_contribution(feed, 0)]
+    signatures = iter_signature_fields(feed, first_time)
+    bank, contributions = BankState(), [_create_contribution(feed, 0, **next(signatures))]
     for step in range(1, len(stops)):
         graph.snapshot, graph.account_count = step + 1, account_counts[step]
         intervals += monitor.add_rows(graph, stops[step - 1], stops[step], bank.incidents)
         window_start = first_time + step * SLOT_SECONDS
         report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(window_start))
         evidence = {STREAM_SOURCE: report.select_evidence(bank.cursors.get(STREAM_SOURCE))}
-        contributions.append(_create_contribution(feed, step, evidence=evidence, feed=report.feed))
+        fields = next(signatures) | {"evidence": evidence, "feed": report.feed}
+        contributions.append(_create_contribution(feed, step, **fields))
         del intervals[:-1]
         add_evidence(bank, evidence, RoundContext(step))
         if monitor.is_fit_due(window_start, bank.incidents):
             start = (feed.transfers["timestamp"] < window_start).sum()
             monitor, _ = StreamMonitor.fit(graph, stops[step], bank.incidents, start)
-    without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame())
+    without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame(), accounts=None)
     totals = count_feed_totals(feed, graph, member_ids) if member_ids else []
     return BankRun(without_rows, contributions, score_volume_monitor(feed), totals)
 
@@ -113,8 +116,6 @@ def _create_contribution(feed: Feed, step: int, /, **fields) -> Contribution:
         graph_version="",
         account_count=len(feed.account_ids),
         snapshot=step + 1,
-        snapshot_id="",
-        scores={},
         repaired_scores=None,
         update_norm=1.0,
         validation=ValidationMetrics(auprc=None, loss=None),

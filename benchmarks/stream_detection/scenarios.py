@@ -63,12 +63,14 @@ def generate_feeds(seed: int, bank_count: int, step_count: int, **settings) -> I
         parts = [each.transfers.with_columns(step=step) for step, each in enumerate(bank.snapshots)]
         rows = pl.concat(parts, rechunk=True).drop(["transfer_id"][: index % 2])
         history = bank.snapshots[0]
-        account_ids = bank.snapshots[-1].accounts["account_id"]
+        accounts = bank.snapshots[-1].accounts
+        account_ids = accounts["account_id"]
         event = next(
             (each.event for each in bank.snapshots if each.event not in (None, "payday")), None
         )
         counts = tuple(len(each.accounts) for each in bank.snapshots)
-        yield Feed(bank.bank_id, account_ids, rows, step_count, history.due_at, (), event, counts)
+        feed = Feed(bank.bank_id, account_ids, rows, step_count, history.due_at, (), event, counts)
+        yield replace(feed, accounts=accounts)
 
 
 def apply_scenario(feed: Feed, bank_index: int, seed: int) -> Feed:

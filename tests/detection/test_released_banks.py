@@ -54,12 +54,13 @@ def test_parts_that_arrive_twice_are_flagged_until_they_stop():
 @pytest.mark.parametrize(("release", "is_flagged"), [(None, False), ("0.2.0", True)])
 def test_change_of_the_time_unit_is_no_fault_at_the_upgrade(release, is_flagged):
     consortium = Consortium()
+    scores = {"degree_laplacian": 1, "accounts": 9, "relative_volume": 0, "sampled_rows": 4**8}
     for snapshot, gaps in enumerate([0, 0, 0, 0.3], 1):
         contribution = create_contribution(
             "bank",
             snapshot=snapshot,
             snapshot_id=str(snapshot),
-            scores={"degree_laplacian": 1, "accounts": 9, "sampled_rows": 4**8, "time_gaps": gaps},
+            scores=scores | {"time_gaps": gaps},
             release="0.2.0" if snapshot == 4 else release,
         )
         for _ in range(2):

@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, FeedStatus, Interval, Score
+from fedspectra.protocol.wire import RELEASE
 from tests.weighting.rounds import PHANTOMS, RANDOM_DROP, REPLAY, Consortium, list_flagged
 
 
@@ -171,12 +172,13 @@ def test_repaired_bank_stays_flagged_and_regains_trust_only_with_clean_scores(
     assert (contributor.flagged, contributor.trust) == (True, trust)
 
 
-@pytest.mark.parametrize(("volume", "kind"), [(-0.3, "drop"), (0, "phantom")])
-def test_lost_pairs_are_a_drop_only_if_the_volume_falls(volume, kind):
-    consortium, common = Consortium(), {"pair_retention": -0.1}
+@pytest.mark.parametrize(("persistence", "kind"), [(0, "drop"), (-0.3, "phantom")])
+def test_lost_pairs_are_a_drop_only_if_no_new_pairs_replace_them(persistence, kind):
+    consortium, common = Consortium(), {"pair_retention": -0.1, "pair_persistence": -0.1}
     consortium.run_snapshots(3, common=common)
+    changes = {4: {"pair_retention": -0.3, "pair_persistence": persistence}}
     for _ in range(3):
-        consortium.ingest_snapshot({4: {"pair_retention": -0.3, "relative_volume": volume}}, common)
+        consortium.ingest_snapshot(changes, common)
         assert consortium.run_round()[4].diagnosis.kind == kind
 
 
@@ -184,4 +186,30 @@ def test_delayed_copies_are_flagged_among_banks_with_many_identical_rows():
     shares = [0.0, 0.004, 0.008, 0.012, 0.04] * 24
     changes = dict(enumerate({"identical_rows": each, "near_copies": each} for each in shares))
     changes[1]["near_copies"] += 0.1
-    assert Consortium(len(shares)).run_snapshots(1, changes) == [[1]]
+    consortium = Consortium(len(shares))
+    consortium.run_snapshots(1, changes)
+    assert list_flagged(consortium.run_round()) == [1]
+
+
+@pytest.mark.parametrize("name", ["identical_rows", "id_gaps", "time_gaps"])
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_copies_and_gaps_in_a_first_window_are_flagged_only_if_no_stream_follows(name, is_stream):
+    consortium = Consortium()
+    assert consortium.run_snapshots(1, {4: {name: 0.3}}, {name: 0}) == [[]]
+    contributions = consortium.list_contributions()
+    # A large bank's first appends have no evidence, because it fits its baseline meanwhile.
+    for omitted_name in ("accounts", "relative_volume"):
+        if is_stream:
+            contributions = [
+                replace(
+                    each,
+                    snapshot=2,
+                    snapshot_id="2",
+                    release=RELEASE,
+                    scores={
+                        key: value for key, value in each.scores.items() if key != omitted_name
+                    },
+                )
+                for each in consortium.list_contributions()
+            ]
+        assert consortium.run_round(contributions)[4].trust == (1 if is_stream else 0.01)

@@ -83,8 +83,9 @@ def test_documentation_gives_the_weights_of_real_signatures(mode, bank_count, sn
 def test_documentation_gives_the_kind_of_lost_pairs():
     consortium, manifests = Consortium(), []
     lost_pairs = {"pair_retention": -0.3}
-    for changes in ({}, {}, {0: lost_pairs, 1: lost_pairs | RANDOM_DROP}):
-        consortium.ingest_snapshot(changes, {"pair_retention": -0.1})
+    replaced_pairs = lost_pairs | {"pair_persistence": -0.3}
+    for changes in ({}, {}, {0: replaced_pairs, 1: lost_pairs | RANDOM_DROP}):
+        consortium.ingest_snapshot(changes, {"pair_retention": -0.1, "pair_persistence": -0.1})
         contributors = consortium.run_round()
         manifests += [encode_manifest(consortium.version, consortium.policy, [], [], contributors)]
     assert [each.diagnosis.kind for each in contributors[:2]] == ["phantom", "drop"]

@@ -17,8 +17,8 @@ def append_parts(transfers, sizes):
     return graphs
 
 
-def test_stream_describes_its_window_hourly_until_that_has_counted():
-    graphs = append_parts(TRANSFERS.with_columns(timestamp=1.7e9 + pl.int_range(5000)), [5] * 16)
+def test_stream_describes_its_window_after_2_percent_of_new_rows_until_that_has_counted():
+    graphs = append_parts(TRANSFERS.with_columns(timestamp=1.7e9 + pl.int_range(5000)), [9] * 16)
     origin, report, counted, described = create_volume_origin(graphs[0]), None, None, []
     for graph in graphs:
         report = create_snapshot_report(graph, None, report, origin, counted)

@@ -16,7 +16,7 @@ NUMBER_FIELDS = ("threshold", "drift", "max_deviation", "closing_slots", "half_t
 
 
 def format_marks(**marks):
-    return ", ".join(name for name, is_set in marks.items() if is_set)
+    return ", ".join(name.replace("_", " ") for name, is_set in marks.items() if is_set)
 
 
 def format_statistics():
@@ -41,7 +41,10 @@ def format_hypotheses():
             for comparison in ("consortium", "history")
         ]
         marks = format_marks(
-            seasonal=each.is_seasonal, difference=each.is_difference, skewed=each.is_skewed
+            seasonal=each.is_seasonal,
+            difference=each.is_difference,
+            skewed=each.is_skewed,
+            no_streams=not each.covers_streams,
         )
         table += f"| {' | '.join([each.kind, loadings, *floors, marks])} |\n"
     return table

@@ -40,7 +40,6 @@ class AccountTest:
     kind: FaultKind
     compare: Callable[[Signature, float], tuple[float, float]]
     """From the scores and the expected value to the change, and the change that is a fault."""
-    uses_consortium: bool = True
     min_spread: float = 0.0
     """The least variation among the banks, for a statistic that is rounded coarsely."""
 
@@ -91,7 +90,6 @@ ACCOUNT_TESTS = (
         "A feature that used to vary is empty, or the same for every account.",
         "features",
         _compare_count("constant_features"),
-        uses_consortium=False,
     ),
 )
 
@@ -107,6 +105,11 @@ class AccountDetector:
             for name, center, spread in zip(ACCOUNT_NAMES, centers, spreads, strict=True)
             if not math.isnan(center)
         }
+        # A feature can be empty at a healthy bank.
+        self._references.pop("constant_features", None)
+        # Banks with unlike classes also differ in how well these can be separated.
+        if spreads[ACCOUNT_NAMES.index("label_odds")] > 0:
+            self._references.pop("label_separation", None)
 
     def assess_bank(
         self, record: AccountRecord, scores: Signature, snapshot: int
@@ -137,8 +140,7 @@ class AccountDetector:
 
     def _compute_level(self, test: AccountTest, record: AccountRecord, scores: Signature) -> float:
         references = [(record.baseline[test.name], 0.0)] if test.name in record.baseline else []
-        is_compared = test.uses_consortium and test.name not in record.accepted_names
-        if is_compared and test.name in self._references:
+        if test.name in self._references and test.name not in record.accepted_names:
             center, spread = self._references[test.name]
             references.append((center, max(spread, test.min_spread)))
         level = 0.0

@@ -29,7 +29,7 @@ def convert_released_bank(
         latest=round_signature(latest),
         snapshot_id=snapshot_id,
         history=(round_signature(baseline),) if is_export and baseline else (),
-        export_count=2 if is_export else 0,
+        delivery="exports" if is_export else "append",
         arrival=int(arrays["arrival"]),
         previous_arrival=int(arrays["previous_arrival"]),
         previous_kind=ROW_FAULT_KINDS[int(arrays["flag_kind"])] if arrays["flag_count"] else None,

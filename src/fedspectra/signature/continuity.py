@@ -46,7 +46,7 @@ def compare_windows(graph: Graph, previous: Graph) -> Signature:
     persistence = math.log((counts[previous_counts > 0].sum() + 1) / (len(rows) + 1))
     if overlap:
         return {"lost_rows": -retention, "late_rows": -persistence}
-    return {"pair_retention": retention}
+    return {"pair_retention": retention, "pair_persistence": persistence}
 
 
 def _restrict_to_overlap(

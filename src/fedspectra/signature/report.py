@@ -8,10 +8,8 @@ from fedspectra.protocol.signature import ScoreReport
 from fedspectra.signature.appended import add_appended_rows
 from fedspectra.signature.compute import VolumeOrigin, compute_signature
 
-WINDOW_INTERVAL = 12
-"""Snapshots between two signatures of a stream's window: an hour, at one part every 5 minutes."""
-LARGE_APPEND_SHARE = 0.02
-"""An append with this share of the rows changes the window enough to describe it at once."""
+APPENDED_SHARE = 0.02
+"""A stream's window is described again once about this share of its rows is new."""
 
 
 def create_snapshot_report(
@@ -32,8 +30,8 @@ def create_snapshot_report(
     new_row_count = snapshot.transfer_count - snapshot.new_row_start
     includes_window = (
         counted_window is None
-        or snapshot.snapshot >= counted_window + WINDOW_INTERVAL
-        or new_row_count >= LARGE_APPEND_SHARE * snapshot.transfer_count
+        or (snapshot.snapshot - counted_window) * new_row_count
+        >= APPENDED_SHARE * snapshot.transfer_count
     )
     report = ScoreReport(
         graph_version=snapshot.version,

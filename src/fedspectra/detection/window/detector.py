@@ -30,11 +30,9 @@ from fedspectra.protocol.signature import Signature
 RELEASE_LEVEL = 0.7
 """A window below this level ends an alarm, and enters the bank's history."""
 STREAM_LEVEL = 1.5
-"""The level that raises an alarm once a bank appends rows. For a full window it is 1."""
+"""The level that raises an alarm, unless a bank is known to export full windows. Then it is 1."""
 MAIN_FAULT_SHARE = 0.75
 """Wrong rows name the fault if they explain this share of the size of the strongest test."""
-MIN_VOLUME_LOSS = 0.25
-"""A drop lowers `relative_volume` by at least this share of its effect on `pair_retention`."""
 
 
 class WindowDetector:
@@ -49,9 +47,12 @@ class WindowDetector:
         """Add each of `contributions` to the `window` of its bank, and return the findings."""
         pairs = list(zip(banks, contributions, strict=True))
         changed = [(bank, each) for bank, each in pairs if has_new_window(bank.window, each)]
-        self._archive_windows([bank for bank, _ in changed if bank.window.export_count])
+        self._archive_windows([bank for bank, _ in changed if not bank.window.is_appending])
         for bank, contribution in changed:
             bank.window = add_window(bank.window, contribution, version)
+        for bank, contribution in pairs:
+            if self._is_export(bank.window, contribution, version):
+                bank.window = replace(bank.window, delivery="exports")
         findings = self._create_findings([bank.window for bank in banks])
         for index, (bank, contribution) in enumerate(pairs):
             record, finding = bank.window, findings[index]
@@ -61,13 +62,10 @@ class WindowDetector:
             if is_superseded:
                 findings[index] = finding = finding._replace(level=0.0, trust=1.0, is_alarmed=False)
             kind = finding.kind if finding.is_alarmed else None
-            previous_kind = record.previous_kind if record.export_count else kind
+            previous_kind = kind if record.is_appending else record.previous_kind
             bank.window = replace(
                 record, kind=kind, previous_kind=previous_kind, is_superseded=is_superseded
             )
-            # The record keeps the kind "drop", so that the same test applies to the next window.
-            if kind and "pair_retention" in finding.evidence and self._has_replaced_rows(record):
-                findings[index] = finding._replace(kind="phantom")
         return findings
 
     def score_records(self, records: Sequence[WindowRecord]) -> WindowScores:
@@ -81,8 +79,17 @@ class WindowDetector:
 
     def accept_window(self, record: WindowRecord) -> WindowRecord:
         """Return `record` with its latest window as its only baseline."""
-        history = (self._remove_shift(record.latest),) if record.export_count else ()
+        history = () if record.is_appending else (self._remove_shift(record.latest),)
         return replace(record, history=history, kind=None, previous_kind=None, is_accepted=True)
+
+    def _is_export(self, record: WindowRecord, contribution: Contribution, version: int) -> bool:
+        """Return whether a first window has lasted a round without a sign of a stream."""
+        return (
+            record.delivery == "unknown"
+            and record.arrival < version
+            and record.first_snapshot == contribution.snapshot
+            and not self._reference.is_streaming
+        )
 
     def _archive_windows(self, banks: Sequence[BankState]) -> None:
         """Test the latest windows of `banks` for the last time, now that the others' are known."""
@@ -103,12 +110,6 @@ class WindowDetector:
         scores = self.score_records(records)
         return list(map(_create_finding, records, scores.levels.T, scores.sizes.T))
 
-    def _has_replaced_rows(self, record: WindowRecord) -> bool:
-        """Return whether the volume of `record` has fallen much less than its pair retention."""
-        changes = self._reference.compute_residuals(Windows([record]))["history"][:, 0]
-        volume_change = changes[NAMES.index("relative_volume")]
-        return bool(volume_change > MIN_VOLUME_LOSS * changes[NAMES.index("pair_retention")])
-
     def _remove_shift(self, scores: Signature) -> Signature:
         shifts = zip(NAMES, self._reference.shift.ravel().tolist(), strict=True)
         return {name: round(scores[name] - shift, 4) for name, shift in shifts if name in scores}
@@ -126,7 +127,7 @@ def _has_slot_alarm(bank: BankState) -> bool:
 def _get_alarm_level(record: WindowRecord) -> float:
     if record.previous_kind or record.is_superseded:
         return RELEASE_LEVEL
-    return 1.0 if record.export_count else STREAM_LEVEL
+    return 1.0 if record.delivery == "exports" else STREAM_LEVEL
 
 
 def _create_finding(record: WindowRecord, levels: Float64Array, sizes: Float64Array) -> Finding:

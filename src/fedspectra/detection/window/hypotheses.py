@@ -28,6 +28,8 @@ class Hypothesis:
     """Whether it compares two windows, and so cannot tell a fault from the fix of another."""
     is_skewed: bool = False
     """Whether healthy banks have a long upper tail of sizes, which a few banks cannot show."""
+    covers_streams: bool = True
+    """False if time slots test for it. They can tell a bank's routine copies and gaps from it."""
 
     @property
     def name(self) -> str:
@@ -61,11 +63,13 @@ HYPOTHESES = (
         "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
         {"identical_rows": 1},
         is_seasonal=True,
+        covers_streams=False,
     ),
     Hypothesis(
         "duplicate",
         "Rows repeat the accounts and the amount of a row shortly before them.",
         {"near_copies": 1, "identical_rows": 0},
+        covers_streams=False,
     ),
     Hypothesis(
         "duplicate",
@@ -73,12 +77,14 @@ HYPOTHESES = (
         {"equal_amounts": 1, "near_copies": 1, "far_copies": 1},
         _BOTH,
         is_seasonal=True,
+        covers_streams=False,
     ),
     Hypothesis(
         "duplicate",
         "Too many rows occur exactly twice.",
         {"double_pairs": 0.7},
         is_seasonal=True,
+        covers_streams=False,
     ),
     Hypothesis(
         "phantom",
@@ -109,6 +115,13 @@ HYPOTHESES = (
         "phantom",
         "New pairs have appeared in a time range that the previous window covered.",
         {"late_rows": 1},
+        is_difference=True,
+    ),
+    Hypothesis(
+        "phantom",
+        "Too few rows have a pair of the previous window.",
+        {"pair_persistence": -1},
+        is_seasonal=True,
         is_difference=True,
     ),
     Hypothesis(
@@ -146,8 +159,20 @@ HYPOTHESES = (
     Hypothesis("drop", "A range or a shard of account ids has no rows.", {"silent_ids": 1}),
     Hypothesis("drop", "The busiest accounts have the same number of rows.", {"degree_cap": 0.6}),
     Hypothesis("drop", "The busiest accounts differ by less than chance.", {"flat_hubs": 4}),
-    Hypothesis("drop", "A time range that should be busy has no rows.", {"time_gaps": 1}, _BOTH),
-    Hypothesis("drop", "Numbers are missing from the sequence of ids.", {"id_gaps": 1}, _BOTH),
+    Hypothesis(
+        "drop",
+        "A time range that should be busy has no rows.",
+        {"time_gaps": 1},
+        _BOTH,
+        covers_streams=False,
+    ),
+    Hypothesis(
+        "drop",
+        "Numbers are missing from the sequence of ids.",
+        {"id_gaps": 1},
+        _BOTH,
+        covers_streams=False,
+    ),
 )
 TESTS = tuple(
     WindowTest(each, comparison) for each in HYPOTHESES for comparison in each.comparisons

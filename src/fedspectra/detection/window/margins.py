@@ -42,6 +42,7 @@ MARGINS = Margins(
         "foreign_rows consortium": 0.017,
         "foreign_rows history": 0.023,
         "late_rows consortium": 0.0095,
+        "pair_persistence consortium": 0.021,
         "lost_rows consortium": 0.014,
         "pair_retention consortium": 0.021,
         "relative_volume history": 0.024,

@@ -1,5 +1,7 @@
 """What the detector remembers of one bank's windows."""
 
+from typing import Literal
+
 from msgspec.structs import replace
 
 from fedspectra.protocol.base import Message
@@ -10,6 +12,10 @@ from fedspectra.protocol.signature import FaultKind, Signature
 HISTORY_LENGTH = 5
 VOLUME = "relative_volume"
 
+Delivery = Literal["unknown", "exports", "stream", "append"]
+"""How a bank delivers its rows: as full windows, or as appends with or without time slots.
+A first window can begin any of them."""
+
 
 class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     """One bank's latest window, its healthy earlier ones, and its alarm."""
@@ -18,9 +24,7 @@ class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     snapshot_id: str = ""
     history: tuple[Signature, ...] = ()
     """The last healthy full windows, less the consortium's shift at the time."""
-    export_count: int = 0
-    """Consecutive full-window exports up to `latest`, at most 2. It is 0 for a bank that appends
-    rows, whose window is not compared with its history."""
+    delivery: Delivery = "unknown"
     arrival: int = 0
     previous_arrival: int = 0
     """The versions that first counted `latest` and the window before it."""
@@ -37,6 +41,11 @@ class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     is_outdated: bool = False
     """Release 0.1, which misreads some files, has reported `latest`."""
 
+    @property
+    def is_appending(self) -> bool:
+        """Whether the bank appends rows, so that its window is not compared with its history."""
+        return self.delivery in ("stream", "append")
+
 
 def has_new_window(record: WindowRecord, contribution: Contribution) -> bool:
     """Return whether `contribution` describes a window that `record` does not have yet."""
@@ -48,8 +57,14 @@ def add_window(record: WindowRecord, contribution: Contribution, version: int) -
     scores, history = contribution.scores, record.history
     if record.is_outdated and contribution.release:
         history = ()  # The upgraded bank has read its files again, possibly with other values.
+    delivery = record.delivery
     has_appends = contribution.evidence.keys() & {STREAM_SOURCE, APPEND_SOURCE}
-    is_export = VOLUME in scores or not has_appends
+    # Release 0.1 never reports `VOLUME`. A stream has no evidence until its baseline is fitted.
+    if VOLUME not in scores and (contribution.release or has_appends):
+        delivery, history = "append" if APPEND_SOURCE in contribution.evidence else "stream", ()
+    elif record.latest:
+        # One full window after appends may be a corrected export, which more appends follow.
+        delivery = "unknown" if record.is_appending else "exports"
     origins = {each.get("volume_origin") for each in (scores, record.latest) if VOLUME in each}
     if len(origins) > 1:
         # The bank has lost its state, so the volume is taken to be unchanged.
@@ -61,8 +76,8 @@ def add_window(record: WindowRecord, contribution: Contribution, version: int) -
         record,
         latest=scores,
         snapshot_id=contribution.snapshot_id,
-        history=history if is_export else (),
-        export_count=min(record.export_count + 1, 2) if is_export else 0,
+        history=history,
+        delivery=delivery,
         is_outdated=contribution.release is None,
         arrival=version,
         previous_arrival=record.arrival,

@@ -54,9 +54,10 @@ class Reference:
         self._center[NAMES.index("repeated_ids")] = 0
         self.shift = replace_absent(compute_center(windows.values - windows.baselines))
         """The median change from the baseline: what the whole consortium has in common."""
-        self._median_arrival = median(
-            [each.arrival for each in members if each.export_count] or [1]
-        )
+        arrivals = [each.arrival for each in members if not each.is_appending]
+        self._median_arrival = median(arrivals or [1])
+        self.is_streaming = 2 * len(arrivals) < len(members)
+        """Whether most banks append rows."""
         self._variations = {
             comparison: Variation(residuals)
             for comparison, residuals in self.compute_residuals(windows).items()
@@ -72,7 +73,7 @@ class Reference:
 
         The reference then cannot show an event that is common to all.
         """
-        return record.export_count > 0 and record.previous_arrival >= self._median_arrival
+        return not record.is_appending and record.previous_arrival >= self._median_arrival
 
     def compute_residuals(self, windows: Windows) -> dict[Comparison, Float64Array]:
         """Return the statistics of `windows` minus their expected values.

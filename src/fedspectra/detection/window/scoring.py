@@ -20,7 +20,7 @@ _IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
 _IS_SEASONAL = np.array([[test.hypothesis.is_seasonal] for test in TESTS])
 _IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
 _IS_SKEWED = np.array([[test.hypothesis.is_skewed] for test in TESTS])
-_IS_TIME_GAP = np.array([[test.hypothesis.name == "time_gaps"] for test in TESTS])
+_COVERS_STREAMS = np.array([[test.hypothesis.covers_streams] for test in TESTS])
 _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
 
 
@@ -47,8 +47,8 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
 
     # Until the other banks have reported, a lower volume can be a holiday.
     sizes[_IS_VOLUME & is_early] = 0
-    # A week of history cannot tell a hole from a closed weekend, and a stream has time slots.
-    sizes[_IS_TIME_GAP & [record.export_count < 2 for record in windows.records]] = 0
+    may_stream = [record.delivery in ("unknown", "stream") for record in windows.records]
+    sizes[~_COVERS_STREAMS & may_stream] = 0
     # How many pairs recur varies with the calendar, which only the other banks can show.
     sizes[(_IS_SEASONAL & _IS_DIFFERENCE & (reference.bank_counts < MIN_BANK_COUNT)).ravel()] = 0
     # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.

@@ -8,6 +8,7 @@ import numpy as np
 from tests.faults.checker.detector.specification import MULTIPLES, TESTS
 
 NAMES = sorted({"accounts"}.union(*(test.loadings for test in TESTS)))
+APPENDING = ("stream", "append")
 ACCOUNTS, VOLUME = NAMES.index("accounts"), NAMES.index("relative_volume")
 
 
@@ -58,7 +59,8 @@ class Reference:
         self._middle[NAMES.index("repeated_ids")] = 0
         changes = members.values - members.baselines
         self.shift = np.nan_to_num([compute_center(column) for column in changes.T])
-        arrivals = [window.arrival for window in windows if window.export_count]
+        arrivals = [window.arrival for window in windows if window.delivery not in APPENDING]
+        self.is_streaming = len(arrivals) < len(windows) / 2
         self._median_arrival = statistics.median(arrivals or [1])
         self._covariances = {
             comparison: _compute_covariance(self._compute_residuals(members, comparison))
@@ -76,7 +78,8 @@ class Reference:
         banks = Matrices(windows)
         changes = np.nan_to_num(self._compute_residuals(banks, "history"))
         is_first = [
-            w.export_count > 0 and w.previous_arrival >= self._median_arrival for w in windows
+            w.delivery not in APPENDING and w.previous_arrival >= self._median_arrival
+            for w in windows
         ]
         sizes, thresholds = np.empty((2, len(TESTS), len(windows)))
         for index, (test, (tail, n)) in enumerate(zip(TESTS, self._calibrations, strict=True)):
@@ -101,10 +104,10 @@ class Reference:
             thresholds[index] = factor * np.sqrt(test.floor**2 + squares)
             if "relative_volume" in test.loadings:
                 size = size * ~is_early
-            if "pair_retention" in test.loadings:
+            if "seasonal" in test.marks and "difference" in test.marks:
                 size = size * (n >= 5)
-            if "time_gaps" in test.loadings:
-                size = size * [window.export_count == 2 for window in windows]
+            if "no streams" in test.marks:
+                size = size * [window.delivery in ("exports", "append") for window in windows]
             if "difference" in test.marks:
                 size = size * [window.previous_kind in (None, test.kind) for window in windows]
             sizes[index] = size
@@ -116,10 +119,6 @@ class Reference:
             if "relative_volume" in test.loadings or "difference" in test.marks:
                 size[size < 2 * fixed] = 0
         return (sizes / thresholds).T, sizes.T
-
-    def has_replaced_rows(self, window) -> bool:
-        changes = self._compute_residuals(Matrices([window]), "history")[0]
-        return changes[VOLUME] > changes[NAMES.index("pair_retention")] / 4
 
     def _compute_residuals(self, banks: Matrices, comparison: str) -> np.ndarray:
         expected = banks.baselines + self.shift

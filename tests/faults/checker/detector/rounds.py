@@ -5,7 +5,12 @@ from dataclasses import dataclass, field, replace
 
 from tests.faults.checker.detector.clocks import Clock
 from tests.faults.checker.detector.evidence import EvidenceRecord, Round, clip_value
-from tests.faults.checker.detector.reference import Reference, compute_center, compute_spread
+from tests.faults.checker.detector.reference import (
+    APPENDING,
+    Reference,
+    compute_center,
+    compute_spread,
+)
 from tests.faults.checker.detector.specification import STATISTICS
 from tests.faults.checker.detector.windows import ACCOUNT_KINDS, Accounts, Window
 
@@ -115,21 +120,20 @@ def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, fac
         for bank, entry in zip(banks, entries, strict=True)
         if "accounts" in entry["scores"] and entry["snapshot_id"] != bank.window.snapshot_id
     ]
-    archived = [window for window, _ in changed if window.export_count]
+    archived = [window for window, _ in changed if window.delivery not in APPENDING]
     for window, results in zip(archived, test_windows(archived), strict=True):
         window.archive_latest(*results, reference.shift)
     for window, entry in changed:
         window.record_entry(entry, version)
+    if not reference.is_streaming:
+        for bank, entry in zip(banks, entries, strict=True):
+            bank.window.confirm_export(entry["snapshot"], version)
     all_results = test_windows([bank.window for bank in banks])
     for bank, entry, results in zip(banks, entries, all_results, strict=True):
         snapshots = [each.first_snapshot for each in bank.accumulators.values() if each.is_alarmed]
         finding = bank.window.create_finding(*results)
         snapshots = snapshots if entry.get("feed") else []
-        finding = bank.window.conclude_round(finding, snapshots, version)
-        is_retention = finding.is_alarmed and finding.name == "pair_retention"
-        if is_retention and reference.has_replaced_rows(bank.window):
-            finding = finding._replace(kind="phantom")
-        yield finding
+        yield bank.window.conclude_round(finding, snapshots, version)
 
 
 def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, factor: float):

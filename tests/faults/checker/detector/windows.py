@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from tests.faults.checker.detector.evidence import Finding
-from tests.faults.checker.detector.reference import NAMES
+from tests.faults.checker.detector.reference import APPENDING, NAMES
 from tests.faults.checker.detector.specification import TESTS
 
 ACCOUNT_KINDS = {
@@ -20,7 +20,7 @@ class Window:
     latest: dict = field(default_factory=dict)
     snapshot_id: str = ""
     history: list[dict] = field(default_factory=list)
-    export_count: int = 0
+    delivery: str = "unknown"
     arrival: int = 0
     previous_arrival: int = 0
     kind: str | None = None
@@ -37,7 +37,7 @@ class Window:
         }
 
     def accept_latest(self, shift) -> None:
-        self.history = [self.remove_shift(shift)] * (self.export_count > 0)
+        self.history = [self.remove_shift(shift)] * (self.delivery not in APPENDING)
         self.kind = self.previous_kind = None
         self.is_accepted = True
 
@@ -52,10 +52,12 @@ class Window:
         if entry.get("release") and self.release is None:
             self.history = []
         self.release = entry.get("release")
-        if "relative_volume" in scores or not {"stream", "append"} & {*entry.get("evidence", ())}:
-            self.export_count = min(self.export_count + 1, 2)
+        sources = {"stream", "append"} & {*entry.get("evidence", ())}
+        if "relative_volume" not in scores and (self.release or sources):
+            self.delivery = "append" if "append" in sources else "stream"
+            self.history = []
         else:
-            self.export_count, self.history = 0, []
+            self.delivery = "exports" if old and self.delivery not in APPENDING else "unknown"
         has_volumes = "relative_volume" in scores.keys() & old.keys()
         if has_volumes and scores.get("volume_origin") != old.get("volume_origin"):
             for each in self.history:
@@ -66,6 +68,14 @@ class Window:
         if self.previous_kind is None:
             self.first_snapshot = entry["snapshot"]
 
+    def confirm_export(self, snapshot: int, version: int) -> None:
+        if (
+            self.delivery == "unknown"
+            and self.arrival < version
+            and snapshot == self.first_snapshot
+        ):
+            self.delivery = "exports"
+
     def create_finding(self, levels, sizes) -> Finding:
         best = max(range(len(TESTS)), key=levels.__getitem__)
         top = max(levels[best], 0)
@@ -75,7 +85,7 @@ class Window:
             if test.kind != "drop" and levels[index] >= 1 and sizes[index] >= 0.75 * sizes[best]
         ]
         best = max(candidates, key=levels.__getitem__, default=best)
-        limit = 1 if self.export_count else 1.5
+        limit = 1 if self.delivery == "exports" else 1.5
         if self.previous_kind or self.is_superseded:
             limit = 0.7
         test, size = TESTS[best], min(max(sizes[best], 0), 100)
@@ -94,7 +104,7 @@ class Window:
         if self.is_superseded:
             finding = finding._replace(level=0, trust=1, is_alarmed=False)
         self.kind = finding.kind if finding.is_alarmed else None
-        if not self.export_count:
+        if self.delivery in APPENDING:
             self.previous_kind = self.kind
         return finding
 
@@ -118,7 +128,8 @@ class Accounts:
             level = 0.5
             if name in scores:
                 pairs = [(self.baseline.get(name, math.nan), 0)]
-                if name != "constant_features" and name not in self.accepted:
+                is_uneven = name == "label_separation" and references["label_odds"][1] > 0
+                if name != "constant_features" and name not in self.accepted and not is_uneven:
                     center, spread = references[name]
                     pairs.append((center, max(spread, 0.6 * (name == "label_odds"))))
                 levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
