@@ -2,12 +2,16 @@
 
 import sys
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from fedspectra.coordinator.config import GENESIS_FILE, read_genesis
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
+from fedspectra.coordinator.storage.pack_format import FRAME_BYTES, encode_frame, encode_pack
+from fedspectra.coordinator.storage.packing import group_blobs
+from fedspectra.protocol.wire import VersionHeader
 
 
 def create_replica_command(kit_directory: Path) -> list[str | Path]:
@@ -22,6 +26,23 @@ def write_blobs(kit_directory: Path, blobs: Mapping[str, bytes]) -> None:
     blob_directory.mkdir(parents=True, exist_ok=True)
     for digest, blob in blobs.items():
         (blob_directory / digest).write_bytes(blob)
+
+
+def write_pack(
+    kit_directory: Path, headers: dict[str, VersionHeader], blobs: Mapping[str, bytes]
+) -> int:
+    """Add a pack of `headers`, with those of their blobs that `blobs` has. Return its size."""
+    frames: list[dict[str, bytes]] = []
+    for digests in group_blobs(headers):
+        frames.append({})
+        for digest in filter(blobs.__contains__, digests):
+            if sum(map(len, frames[-1].values())) >= FRAME_BYTES:
+                frames.append({})
+            frames[-1][digest] = blobs[digest]
+    with ThreadPoolExecutor() as executor:
+        content = encode_pack(headers, list(executor.map(encode_frame, filter(None, frames))))
+    (directory := kit_directory / "data" / "packs").mkdir(parents=True, exist_ok=True)
+    return (directory / next(reversed(headers))).write_bytes(content)
 
 
 def set_restored_header(kit_directory: Path, header_digest: str) -> None:

@@ -158,7 +158,7 @@ async def run_benchmark(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="50 banks and 500 versions")
-    sizes = (50, 500, 3) if parser.parse_args().quick else (1000, 105_120, 20)
+    sizes = (50, 500, 3) if parser.parse_args().quick else (1000, 105_120, 8)
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(uvloop.run(run_benchmark(Path(directory), *sizes))))
 

@@ -1,7 +1,8 @@
 """A replica's data directory with a long history.
 
 Every version has its own header. The manifests repeat with a period of 97 versions, because a
-year of distinct ones is over 100 GB; a page still reads and verifies each one that it samples.
+year of distinct ones is over 40 GB. Only the first pack holds them, and a page still decompresses
+and verifies each one that it samples.
 """
 
 from pathlib import Path
@@ -9,14 +10,16 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from benchmarks.replicas import set_restored_header, write_blobs
+from benchmarks.replicas import set_restored_header, write_blobs, write_pack
 from fedspectra.coordinator.config import read_genesis
+from fedspectra.coordinator.incidents.log import IncidentIndex
 from fedspectra.coordinator.pipeline.publication import (
     VersionContent,
     create_publication,
     encode_contributors,
 )
 from fedspectra.coordinator.rounds.records import Seal
+from fedspectra.coordinator.storage.packing import MAX_PACK_VERSION_COUNT
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution
@@ -49,6 +52,7 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
     account_counts = {name: each.account_count for name, each in genesis.enrollments.items()}
     seal = Seal(account_counts=account_counts, accepted_baselines=(), revoked_clients=())
     rng, state, headers = np.random.default_rng(0), create_initial_state(), []
+    blobs: dict[str, bytes] = {}
     for version in range(min(_MANIFEST_COUNT, version_count)):
         contributions = [
             Contribution(
@@ -82,10 +86,10 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
             contributors=encode_contributors(weights.contributors),
         )
         publication = create_publication(content, None)
-        write_blobs(kit_directory, publication.blobs)
+        blobs |= publication.blobs
         headers.append(publication.header)
 
-    parent_digest = None
+    parent_digest, chain = None, {}
     for version in range(version_count + 1):
         header = msgspec.structs.replace(
             headers[version % len(headers)],
@@ -95,6 +99,12 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
         )
         blob = msgspec.json.encode(header)
         parent_digest = compute_digest(blob)
-        write_blobs(kit_directory, {parent_digest: blob})
+        chain[parent_digest], blobs[parent_digest] = header, blob
+        if len(chain) == MAX_PACK_VERSION_COUNT:
+            write_pack(kit_directory, chain, blobs)
+            chain, blobs = {}, {}
+    write_blobs(kit_directory, blobs)
+    index = IncidentIndex(version=version_count, header_digest=parent_digest)
+    (kit_directory / "data" / "incidents").write_bytes(index.encode())
     set_restored_header(kit_directory, parent_digest)
     return len(publication.blobs[publication.header.manifest_digest])

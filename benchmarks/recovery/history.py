@@ -7,13 +7,12 @@ is filler that stands for the manifest too. Older versions are about 3 KB, to sa
 import os
 import shutil
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.replicas import set_restored_header, write_blobs
+from benchmarks.replicas import set_restored_header, write_blobs, write_pack
 from fedspectra.coordinator.config import read_genesis
 from fedspectra.coordinator.pipeline.publication import (
     Publication,
@@ -21,11 +20,9 @@ from fedspectra.coordinator.pipeline.publication import (
     create_publication,
 )
 from fedspectra.coordinator.rounds.records import Head, Seal
-from fedspectra.coordinator.storage.pack_format import FRAME_BYTES, encode_frame, encode_pack
 from fedspectra.coordinator.storage.packing import (
     MAX_PACK_VERSION_COUNT,
     UNPACKED_VERSION_COUNT,
-    group_blobs,
 )
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import encode_tensors
@@ -66,12 +63,12 @@ def generate_versions(policy: Policy, count: int, full_size_count: int) -> Itera
 def write_history(kits: list[Path], version_count: int, full_size_count: int) -> int:
     """Make the replicas start as a restore of that history. Return the bytes of its packs."""
     versions = generate_versions(read_genesis(kits[0]).policy, version_count, full_size_count)
-    (pack_directory := kits[0] / "data" / "packs").mkdir(parents=True)
     packed_bytes = 0
     for _ in range((version_count - UNPACKED_VERSION_COUNT) // MAX_PACK_VERSION_COUNT):
         publications = list(islice(versions, MAX_PACK_VERSION_COUNT))
-        path = pack_directory / publications[-1].header_digest
-        packed_bytes += path.write_bytes(_encode_publications(publications))
+        headers = {each.header_digest: each.header for each in publications}
+        blobs = {digest: blob for each in publications for digest, blob in each.blobs.items()}
+        packed_bytes += write_pack(kits[0], headers, blobs)
     for publication in versions:
         write_blobs(kits[0], publication.blobs)
     for kit in kits:
@@ -79,16 +76,3 @@ def write_history(kits: list[Path], version_count: int, full_size_count: int) ->
     for kit in kits[1:]:
         shutil.copytree(kits[0] / "data", kit / "data", copy_function=os.link)
     return packed_bytes
-
-
-def _encode_publications(publications: list[Publication]) -> bytes:
-    headers = {each.header_digest: each.header for each in publications}
-    blobs = {digest: blob for each in publications for digest, blob in each.blobs.items()}
-    frames = [
-        {digest: blobs[digest] for digest in digests[start : start + length]}
-        for digests in group_blobs(headers)
-        for length in [FRAME_BYTES // len(blobs[digests[-1]]) + 1]
-        for start in range(0, len(digests), length)
-    ]
-    with ThreadPoolExecutor() as executor:
-        return encode_pack(headers, list(executor.map(encode_frame, frames)))

@@ -30,11 +30,18 @@ _SAVE_INTERVAL = 100
 _RETRY_DELAY = 1.0
 
 
-class _Index(msgspec.Struct, kw_only=True):
+class IncidentIndex(msgspec.Struct, kw_only=True):
+    """The incidents up to `version`, whose header has `header_digest`."""
+
     format_version: Literal[1] = 1
     version: int = -1
     header_digest: Digest | None = None
     reports: dict[str, IncidentReport] = {}
+
+    def encode(self) -> bytes:
+        """Return the digest of the index as MessagePack, followed by that encoding."""
+        content = msgspec.msgpack.encode(self)
+        return compute_digest(content).encode() + content
 
 
 class _ManifestOutline(msgspec.Struct):
@@ -52,7 +59,7 @@ class IncidentLog:
         self.open_incidents: dict[str, ClientId] = {}
         """The bank of each incident that has not ended, by incident id."""
         self.path, self._chain, self._store = path, chain, store
-        self._index = _Index()
+        self._index = IncidentIndex()
 
     @property
     def version(self) -> int:
@@ -107,11 +114,8 @@ class IncidentLog:
         index.version, index.header_digest = version, self._chain.find_header_digest(version)
         self.advanced.notify()
         if version % _SAVE_INTERVAL == 0:
-            content = msgspec.msgpack.encode(index)
             with contextlib.suppress(OSError):
-                await asyncio.to_thread(
-                    self.path.write_bytes, compute_digest(content).encode() + content
-                )
+                await asyncio.to_thread(self.path.write_bytes, index.encode())
 
     def _track_open_incidents(self, reports: Iterable[IncidentReport]) -> None:
         for report in reports:
@@ -120,9 +124,9 @@ class IncidentLog:
             else:
                 self.open_incidents.pop(report.incident_id, None)
 
-    async def _load_index(self) -> _Index:
+    async def _load_index(self) -> IncidentIndex:
         """Return the cached index. A peer's saves reading every manifest of a long history."""
-        index = _Index()
+        index = IncidentIndex()
         with contextlib.suppress(OSError):
             index = self._decode_index(await asyncio.to_thread(self.path.read_bytes))
         if self._is_far_behind(index):
@@ -133,16 +137,16 @@ class IncidentLog:
                 return self._decode_index(content)
         return index
 
-    def _decode_index(self, content: bytes) -> _Index:
+    def _decode_index(self, content: bytes) -> IncidentIndex:
         """Return the index if it is intact and on the chain, which a restore may change."""
         with contextlib.suppress(msgspec.DecodeError):
             if content[:64] == compute_digest(content[64:]).encode():
-                index = msgspec.msgpack.decode(content[64:], type=_Index)
+                index = msgspec.msgpack.decode(content[64:], type=IncidentIndex)
                 if self._chain.find_header_digest(index.version) == index.header_digest:
                     return index
-        return _Index()
+        return IncidentIndex()
 
-    def _is_far_behind(self, index: _Index) -> bool:
+    def _is_far_behind(self, index: IncidentIndex) -> bool:
         versions = self._chain.versions
         return len(versions) - bisect_right(versions, index.version) > 2 * _SAVE_INTERVAL
 
