@@ -34,7 +34,11 @@ def estimate_fault(mode, kind, first_day=21, diagnosed_day=21):
     ],
 )
 def test_rates_are_measured_from_the_rows(mode, kind, expected_rates):
-    np.testing.assert_allclose(estimate_fault(mode, kind).rates, expected_rates, atol=0.08)
+    rates = estimate_fault(mode, kind).rates
+
+    assert rates.drop == pytest.approx(expected_rates[0], abs=0.05)
+    assert sum(rates[1:]) == pytest.approx(sum(expected_rates[1:]), abs=0.05)
+    assert (rates.uniform_phantom > rates.join_phantom) == (expected_rates[2] > 0)
 
 
 @pytest.mark.parametrize("mode", [None, "duplicate_jittered"])

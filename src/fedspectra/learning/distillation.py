@@ -25,11 +25,10 @@ from fedspectra.protocol.tensors import Tensors
 
 _DRAW_COUNT = 8
 _ACCOUNTS_PER_DRAW = 8192
-_STEPS_PER_DRAW = 30
+_STEPS_PER_DRAW = 20
 _BATCH_SIZE = 256
-_LEARNING_RATE = 0.004
+_LEARNING_RATE = 0.003
 _MIN_CLEAN_WINDOW_SHARE = 0.5
-_POWER = 0.5
 
 
 class ResidualFault(Message, frozen=True):
@@ -61,13 +60,13 @@ def distill_parameters(
     ):
         with torch.no_grad():
             targets, scores = (teacher(each, label_counts).softmax(1) for each in (clean, faulty))
-        # The weights depend only on the student's inputs, so the loss needs no correction.
-        weights = scores[:, 1:].sum(1).double().numpy() ** _POWER + 1e-9
+        # Suspects are drawn more often. That depends only on the inputs, so it biases no score.
+        weights = scores[:, 1:].sum(1).double().sqrt().numpy() + 1e-9
         for _ in range(_STEPS_PER_DRAW):
             indices = generator.choice(len(weights), _BATCH_SIZE, p=weights / weights.sum())
             logits = student(faulty.select_accounts(indices), label_counts)
             optimizer.minimize_loss(torch.nn.functional.cross_entropy(logits, targets[indices]))
-            step_count += 1
+            step_count += 1  # In the result, a step's weight is about the square of its number.
             for name, values in student.named_parameters():
                 average[name] += (values.detach().numpy() - average[name]) * (3 / (step_count + 2))
     return average
