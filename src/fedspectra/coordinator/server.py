@@ -31,6 +31,8 @@ of 700, the cycle collector traverses every waiting request several times per ro
 _COLLECTION_INTERVAL = 60.0
 """The traceback of a failed request is a reference cycle of a few objects that can hold megabytes
 of payload, so the threshold alone does not bound the memory."""
+_MAX_HEAP_BLOCK_BYTES = 1200 << 10
+"""Reusing TLS buffers and bodies saves page faults. Larger blocks would fragment the heap."""
 _DESCRIPTOR_LIMIT = 1 << 16
 
 
@@ -50,7 +52,7 @@ def serve_replica(config: ReplicaConfig) -> None:
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve as one replica, with its etcd member, until cancelled."""
     share_malloc_arena()
-    disable_heap_trimming()
+    disable_heap_trimming(_MAX_HEAP_BLOCK_BYTES)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -79,7 +81,7 @@ async def serve_https(replica: Replica) -> None:
 
 def _collect_garbage_periodically() -> None:
     gc.collect()
-    release_free_memory()  # TLS buffers and bodies fragment the heap.
+    release_free_memory()
     asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL, _collect_garbage_periodically)
 
 

@@ -42,7 +42,7 @@ def retain_freed_memory() -> Iterator[None]:
 
     Otherwise each chunk of a long pass faults its temporary arrays in again.
     """
-    disable_heap_trimming()
+    disable_heap_trimming(_MAX_MMAP_THRESHOLD)
     try:
         yield
     finally:
@@ -51,9 +51,9 @@ def retain_freed_memory() -> Iterator[None]:
         release_free_memory()
 
 
-def disable_heap_trimming() -> None:
-    """Make glibc keep freed blocks of up to 32 MiB for reuse, until `release_free_memory`."""
-    _call_glibc("mallopt", _M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD)
+def disable_heap_trimming(max_block_bytes: int) -> None:
+    """Make glibc keep freed blocks of up to `max_block_bytes`, until `release_free_memory`."""
+    _call_glibc("mallopt", _M_MMAP_THRESHOLD, max_block_bytes)
     _call_glibc("mallopt", _M_TRIM_THRESHOLD, 2**31 - 1)
 
 
