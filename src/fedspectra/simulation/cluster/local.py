@@ -77,6 +77,7 @@ class LocalCluster:
                 round_count=round_count,
                 repair=settings.repair,
                 slowdown=settings.straggler_slowdown if bank_id in stragglers else 1.0,
+                extra_round_slowdown=settings.straggler_slowdown if stragglers else 1.0,
             )
             for bank_id, snapshots in banks.items()
         }

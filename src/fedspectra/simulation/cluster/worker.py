@@ -37,6 +37,9 @@ class BankPlan:
     repair: bool
     slowdown: float
     """Factor on the time that the bank takes for a round."""
+    extra_round_slowdown: float = 1.0
+    """The least factor after `round_count` rounds. Those rounds only serve to count a straggler's
+    remaining snapshots, and at full speed they would make its updates stale."""
 
 
 class SimulatedClient(Client):
@@ -77,7 +80,10 @@ class SimulatedClient(Client):
         started_at = time.monotonic()
         update = await super().produce_update(model_version)
         if model_version.version > 0:  # The first round includes the process's start-up.
-            await asyncio.sleep((self._plan.slowdown - 1) * (time.monotonic() - started_at))
+            slowdown = self._plan.slowdown
+            if model_version.version >= self._plan.round_count:
+                slowdown = max(slowdown, self._plan.extra_round_slowdown)
+            await asyncio.sleep((slowdown - 1) * (time.monotonic() - started_at))
         return update
 
     def write_results(self, model_version: ModelVersion, layout: RunLayout) -> None:
