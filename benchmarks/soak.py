@@ -27,7 +27,9 @@ from tests.faults.load import Workload
 
 WORKLOAD = Workload(training_time=0.03, delay_probability=0.005, is_stream=True)
 LEAK_CHECK_WORKLOAD = Workload(training_time=0.01, delay_probability=0.001, is_stream=True)
-FAULTS_WITHOUT_RESTART = [*FAULT_GROUPS["pause"], *FAULT_GROUPS["network"]]
+FAULTS_WITHOUT_RESTART = [
+    name for name in (*FAULT_GROUPS["pause"], *FAULT_GROUPS["network"]) if "restart" not in name
+]
 ROUNDS_PER_SAMPLE = 100
 MAX_GROWTH = 1.15
 """Bound on a resource's median in the last quarter of the rounds over that in the second."""

@@ -2,13 +2,16 @@ import asyncio
 import contextlib
 
 import pytest
+from aiohttp import TCPConnector
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.pki.tls import create_client_context, create_server_context
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
-from fedspectra.transport import ConnectionPool
-from tests.coordinator.cluster import INITIAL_PARAMETERS
+from fedspectra.transport import ConnectionPool, Transport
+from fedspectra.transport.inactivity import InactivityTimer
+from tests.coordinator.cluster import INITIAL_PARAMETERS, run_cluster
+from tests.polling import wait_until
 
 INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
 REPLY = b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\nX-Name: a: b\r\n\r\nhello"
@@ -65,3 +68,24 @@ async def test_malformed_reply_is_a_connection_error(tmp_path):
     async with serve_pieces(tmp_path, [b"not http\r\n\r\n"]) as pool:
         with pytest.raises(ConnectionError, match="malformed HTTP reply"):
             await pool.send_request("GET", "/", inactivity_timeout=30)
+
+
+async def test_bank_keeps_one_connection_after_a_burst_and_a_failover(tmp_path, monkeypatch):
+    sockets, create_connection = [], TCPConnector._create_connection
+
+    async def record_connection(connector, request, *arguments):
+        protocol = await create_connection(connector, request, *arguments)
+        if request.url.path == "/healthz":
+            sockets.append(protocol.transport)
+        return protocol
+
+    monkeypatch.setattr(TCPConnector, "_create_connection", record_connection)
+    monkeypatch.setattr(InactivityTimer, "_check_activity", lambda *_: None)
+    async with (
+        run_cluster(tmp_path, {"a": 1}, 3) as cluster,
+        Transport(cluster.get_kit_directory("a")) as transport,
+    ):
+        for transport._pool_index in (1, 2, 0):
+            await asyncio.gather(*(transport.request("GET", "/healthz") for _ in range(4)))
+        assert len(sockets) == 12
+        await wait_until(lambda: sum(not each.is_closing() for each in sockets) == 1)

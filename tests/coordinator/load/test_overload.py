@@ -7,14 +7,20 @@ import logging
 import time
 
 import numpy as np
+import pytest
 
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.load.links import PeerLink
+from fedspectra.coordinator.load.slowness import SlownessTracker
 from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
 from fedspectra.coordinator.storage import disk
+from fedspectra.transport.inactivity import InactivityTimer
 from tests.coordinator.cluster import create_update, run_cluster
 from tests.coordinator.links import run_linked_cluster
 from tests.polling import wait_until
+
+WINDOW_BYTES = 210_000
 
 
 @contextlib.asynccontextmanager
@@ -37,20 +43,41 @@ async def run_first_round(cluster, banks):
             task.cancel()
 
 
-async def test_burst_on_slow_links_is_spread_out_and_commits(tmp_path, caplog):
+@pytest.fixture
+def no_failure_detection(monkeypatch):
+    """Keep a busy test machine from looking like a lost or slow replica."""
+    for name in (
+        "health._MISSED_HEARTBEAT_LIMIT",
+        "load.links._SILENCE_PERIOD",
+        "storage.peers._HEDGE_DELAY",
+        "pipeline.driver._TAKEOVER_DELAY",
+    ):
+        monkeypatch.setattr(f"fedspectra.coordinator.{name}", 3600)
+    monkeypatch.setattr(SlownessTracker, "_find_cause", lambda *_: None)
+    monkeypatch.setattr(InactivityTimer, "_check_activity", lambda *_: None)
+
+
+@pytest.mark.usefixtures("no_failure_detection")
+async def test_burst_on_slow_links_queues_one_window_per_replica_and_no_body_twice(
+    tmp_path, caplog, monkeypatch
+):
     caplog.set_level(logging.INFO, "fedspectra.transport")
-    banks = {f"bank-{index}": 1 for index in range(50)}
+    for name in ("window.INITIAL_LIMIT", "window.MAX_REMOTE_LIMIT", "monitor.MAX_REMOTE_LIMIT"):
+        monkeypatch.setattr(f"fedspectra.coordinator.load.{name}", WINDOW_BYTES)
+    monkeypatch.setattr(PeerLink, "is_local", lambda _: False)
+    banks = {f"bank-{index}": 1 for index in range(40)}
     async with run_linked_cluster(tmp_path, banks, {"x": np.zeros(25_000, np.float32)}) as cluster:
         for link in cluster.links:
-            link.rate = 1e6
+            link.rate = 2e6
         async with run_first_round(cluster, banks):
             assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
-    upload_times = [record.created for record in caplog.records if "uploading" in record.message]
-    assert len(banks) <= len(upload_times) <= 1.5 * len(banks)
-    # The links need 5 s for the updates, which were all ready at once.
-    assert upload_times[len(banks) - 1] - upload_times[0] > 1
+    assert caplog.text.count("uploading") == len(banks)
+    # The aggregator receives its banks' updates and both peers' segments, of 4 MB in all. The
+    # fourth window is for the handshakes and raft.
+    assert max(link.longest_queue_delay * link.rate for link in cluster.links) < 4 * WINDOW_BYTES
 
 
+@pytest.mark.usefixtures("no_failure_detection")
 async def test_no_body_is_sent_while_the_window_is_full(tmp_path, caplog):
     caplog.set_level(logging.INFO, "fedspectra.transport")
     banks = dict.fromkeys("abcdef", 1)

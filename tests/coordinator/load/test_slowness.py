@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from fedspectra.cli.status import format_status
 from fedspectra.coordinator.load.links import LoadReport
@@ -61,6 +62,24 @@ def test_replica_that_relapses_is_avoided_for_longer():
     observe_period(tracker, 20, 21, disk=5.0)
     assert observe_period(tracker, 21, 100) == "disk"
     assert observe_period(tracker, 100, 150) is None
+
+
+def test_delay_after_five_healthy_rounds_is_no_relapse():
+    tracker = SlownessTracker()
+    for start in (0, 20, 40):
+        assert observe_period(tracker, start, start + 1, network=5.0) == "network"
+        assert observe_period(tracker, start + 1, start + 20) is None
+        for _ in range(5):
+            tracker.start_round(start + 20)
+
+
+def test_replica_resumes_between_rounds_while_its_peers_are_busy():
+    tracker = SlownessTracker()
+    observe_period(tracker, 0, 1, disk=5.0)
+    reports = [replace(create_report(), is_transferring=True)] * 2
+    assert observe_period(tracker, 1, 20, reports) == "disk"
+    tracker.start_round(20)
+    assert tracker.cause is None
 
 
 async def test_delayed_replica_stays_unhealthy_and_hands_over_its_work(tmp_path):
