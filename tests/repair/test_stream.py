@@ -155,6 +155,18 @@ def test_refit_judges_only_the_rows_whose_sample_disagrees(
     assert set(kept) == set(range(snapshot.row_count)) - set(expected.rows)
 
 
+@pytest.mark.parametrize(
+    ("kind", "is_repaired"), [("duplicate", True), ("drop", False), ("swapped", False)]
+)
+def test_hidden_rows_restore_trust_only_for_a_fault_that_adds_rows(kind, is_repaired):
+    rows, _ = corrupt_rows(export_days(40, 43), "replayed_batch")
+
+    repair = repair_since_onset(append_rows(create_graph(export_days(0, 40)), rows), kind)
+
+    assert repair.graph.overlay is not None
+    assert (repair.unrepaired_share < 1) == is_repaired
+
+
 def test_closed_incident_leaves_later_rows_alone():
     snapshot = create_graph(export_days(0, 40))
     for start in (40, 45):

@@ -69,8 +69,12 @@ def repair_stream(
         selections.append(current.select_rows(range(stop, rows.stop)))
     graph = apply_changes(snapshot, changes := merge_changes(selections), None)
     affected_counts = list(map(count_affected_rows, incidents, map(len, ranges)))
-    hidden_count = snapshot.row_count - graph.transfer_count
-    unrepaired_share = round(1.0 - min(hidden_count / max(sum(affected_counts), 1), 1), 1)
+    # Hiding undoes only a fault that adds rows.
+    added_count = np.dot(
+        affected_counts, [each.kind in ("duplicate", "phantom") for each in incidents]
+    )
+    repaired_count = min(snapshot.row_count - graph.transfer_count, float(added_count))
+    unrepaired_share = round(1.0 - repaired_count / max(sum(affected_counts), 1), 1)
     residual_fault = estimate_residual_fault(
         graph,
         incidents[int(np.argmax(affected_counts))],
