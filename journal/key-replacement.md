@@ -70,7 +70,10 @@ machine at a load average of 25 to 85. The new kit was started as soon as the co
 | The operator's | 0.51, 0.44, 0.49, 0.53, 0.55 |
 
 The 12 faults of `tests/faults/injection/keys.py` ran in random order twice with 3 replicas and once with 5,
-and 7 of them mixed with 14 other faults, without a violation.
+and 7 of them mixed with 14 other faults. Three runs had no violation. The fourth stopped: a forced
+replacement beside a stopped replica ended the quorum before the reply, and the command timed out although
+it had succeeded. The operator's client now also accepts a replica that serves its record as confirmation.
+That seed then passed, and so did 4 of the faults alternating with additions, moves and removals of replicas.
 
 ## Edited kits
 

@@ -114,6 +114,21 @@ async def test_sole_replica_continues_with_its_new_key_and_the_kept_signing_key(
         assert await operator.get_signed_header(0) == old
 
 
+async def test_replacement_succeeds_if_the_quorum_ends_with_its_publication(tmp_path, monkeypatch):
+    async with run_consortium(tmp_path) as (cluster, operator):
+        replica = cluster.replicas[0]
+        publish_configuration = replica.metadata.publish_configuration
+
+        async def publish_and_lose_quorum(*arguments):
+            await publish_configuration(*arguments)
+            replica.is_caught_up = False
+            raise UnavailableError("the reply of etcd was lost")
+
+        monkeypatch.setattr(replica.metadata, "publish_configuration", publish_and_lose_quorum)
+        await keys.replace_signing_key(operator)
+        assert ConfigurationStore(operator.kit_directory).current.keys.verification_key
+
+
 async def test_client_ends_an_open_connection_to_a_revoked_key(tmp_path):
     async with run_consortium(tmp_path) as (cluster, _):
         revoked_digests, [address] = set(), cluster.addresses

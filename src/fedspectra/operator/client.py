@@ -1,5 +1,6 @@
 """The operator's client of the coordinator."""
 
+import asyncio
 import base64
 import secrets
 from collections.abc import Sequence
@@ -31,6 +32,8 @@ from fedspectra.protocol.wire import SIGNATURE_HEADER, SignedHeader, VersionHead
 from fedspectra.transport import Transport
 
 Reply = TypeVar("Reply")
+
+_POLL_INTERVAL = 0.1
 
 
 class OperatorClient:
@@ -210,7 +213,17 @@ class OperatorClient:
             subject=subject,
             detail=detail,
         )
-        await self._request_json("PUT", "/v1/latest-configuration", int, change)
+        request = asyncio.create_task(
+            self._request_json("PUT", "/v1/latest-configuration", int, change)
+        )
+        try:
+            # A change can end the quorum before the reply. That a replica serves it is proof too.
+            while not request.done() and self.configuration.signed != change.signed:
+                await asyncio.wait([request], timeout=_POLL_INTERVAL)
+            if request.done():
+                request.result()
+        finally:
+            request.cancel()
         return configuration
 
     async def probe_peer_address(self, address: ReplicaAddress) -> str | None:
