@@ -58,9 +58,7 @@ def instrument_client(path: Path) -> None:
 
     def finish_round(client, model_version):
         if start_times:
-            record_duration(
-                "round" if model_version.version > 1 else "first_round", start_times[-1]
-            )
+            record_duration("round" if len(start_times) > 1 else "first_round", start_times[-1])
         observe_version(client, model_version)
 
     Client.produce_update, Client.observe_version = start_round, finish_round

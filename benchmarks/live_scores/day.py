@@ -19,18 +19,19 @@ _ROUND_INTERVAL = 10.0
 _PAUSE_SECONDS = 1.5
 """From the publication of one part's scores to the next part."""
 _HEALTHY_PART_COUNT = 2
-_PREDICT_PART_INDEX = 20
+_PREDICT_PART_INDEX = 15
 
 
 def measure_day(feed: PartFeed, part_count: int) -> dict:
     """Deliver `part_count` more parts, and return the figures of all parts so far."""
-    first_index = feed.count_delivered_parts()
+    first_index, launched_at = feed.count_delivered_parts(), time.monotonic()
     with (
         run_cluster(feed.dataset, CLIENT_SETTINGS, _ROUND_INTERVAL) as config_path,
         run_bank(feed, config_path) as bank,
         ThreadPoolExecutor(1) as pool,
     ):
-        bank.wait_until(lambda: "first_round" in bank.read_durations()["stage"])
+        is_new_round = pl.col("stage").str.ends_with("round") & (pl.col("at") > launched_at)
+        bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)))
         started_at, start_position, prediction = time.monotonic(), _read_position(bank), None
         for index in range(first_index, first_index + part_count):
             time.sleep(_PAUSE_SECONDS)

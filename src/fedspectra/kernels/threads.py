@@ -6,6 +6,8 @@ Python threads at once, and costs nothing on small inputs.
 """
 
 import itertools
+import os
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -21,7 +23,10 @@ T = TypeVar("T")
 _thread_count: int = numba.config.NUMBA_NUM_THREADS  # type: ignore[attr-defined]
 # Each thread keeps a malloc arena, so a larger pool would only hold more memory.
 _pool = ThreadPoolExecutor(_thread_count, thread_name_prefix="kernel")
-_background_pool = ThreadPoolExecutor(_thread_count, thread_name_prefix="background")
+# Only on Linux is the niceness a property of the thread.
+_background_pool = ThreadPoolExecutor(
+    _thread_count, "background", os.nice, (10 if sys.platform == "linux" else 0,)
+)
 _thread_state = threading.local()
 
 
@@ -93,7 +98,7 @@ def _limit_blas_threads() -> None:
 
 @contextmanager
 def use_background_pool() -> Iterator[None]:
-    """Give this thread's parallel calls their own workers, so that other threads keep theirs."""
+    """Give this thread's parallel calls their own workers, which yield the cores to others."""
     _thread_state.pool = _background_pool
     try:
         yield

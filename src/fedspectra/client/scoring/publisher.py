@@ -1,6 +1,7 @@
 """Decides which accounts the running client scores next, and publishes their scores."""
 
 import logging
+import operator
 import time
 from collections.abc import Sequence
 from functools import cached_property
@@ -11,13 +12,14 @@ import polars as pl
 
 from fedspectra.arrays import UInt32Array
 from fedspectra.client.correction import get_correction_time
-from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
+from fedspectra.client.derived_data import DerivedData
+from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.changes import ChangeTracker
 from fedspectra.client.scoring.directory import SHARD_COUNT, ScoreDirectory
 from fedspectra.client.scoring.neighbors import NeighborQueue
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.client.scoring.sweep import list_sweep_batches
-from fedspectra.kernels.threads import use_background_pool
+from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import sort_distinct
 from fedspectra.learning.labels import AccountRows
 from fedspectra.protocol.update import ModelVersion
@@ -48,7 +50,10 @@ class ScorePublisher:
         self._changes = ChangeTracker(state_directory, stored_graph)
         self._state_directory, self._correction_time = state_directory, 0
         self._neighbors = NeighborQueue()
-        self._current: ScoredGraph | None = None
+        # The previous process may have scored a snapshot that it had not made current yet.
+        latest = graphs.store.get_latest()
+        self._min_snapshot = latest.snapshot if latest else 0
+        self._inputs: tuple[Graph, DerivedData] | None = None
         self._scorer: AccountScorer | None = None
         self._remaining_shard_count = 0
         self._sweep_due_at = self._neighbors_due_at = time.monotonic()
@@ -59,7 +64,8 @@ class ScorePublisher:
 
     def is_due(self, model_version: ModelVersion) -> bool:
         """Return whether `publish_scores` has work to do now."""
-        if (current := self._graphs.current) is None or current.graph.is_outdated:
+        graph, _ = self._graphs.get_newest() or (None, None)
+        if graph is None or graph.is_outdated or graph.snapshot < self._min_snapshot:
             return False
         return self._is_outdated(model_version) or self._are_neighbors_due() or self._is_sweep_due()
 
@@ -68,18 +74,21 @@ class ScorePublisher:
         if self._is_outdated(model_version):
             self._publish_changes(model_version)
         assert self._scorer is not None
-        with use_background_pool():
-            if self._are_neighbors_due():
-                self._publish_neighbors(self._scorer)
-            if self._is_sweep_due():
-                self._advance_sweep(self._scorer)
+        if self._are_neighbors_due() and not self._has_new_graph():
+            self._publish_neighbors(self._scorer)
+        if self._is_sweep_due():
+            self._advance_sweep(self._scorer)
 
     def _is_outdated(self, model_version: ModelVersion) -> bool:
-        if self._graphs.current is not self._current:
+        if self._scorer is None or self._has_new_graph():
             return True
         if get_correction_time(self._state_directory) != self._correction_time:
             return True
-        return self._scorer is not None and self._scorer.model_version is not model_version
+        return self._scorer.model_version is not model_version
+
+    def _has_new_graph(self) -> bool:
+        newest = self._graphs.get_newest()
+        return not (newest and self._inputs and all(map(operator.is_, newest, self._inputs)))
 
     def _are_neighbors_due(self) -> bool:
         return not self._neighbors.is_empty and time.monotonic() >= self._neighbors_due_at
@@ -88,12 +97,12 @@ class ScorePublisher:
         return self._remaining_shard_count > 0 and time.monotonic() >= self._sweep_due_at
 
     def _publish_changes(self, model_version: ModelVersion) -> None:
-        current = self._graphs.current
-        assert current is not None
-        graph = current.graph
+        self._scorer, self._inputs = None, self._graphs.get_newest()  # Frees the partner table.
+        assert self._inputs is not None
+        graph, derived = self._inputs
         self._correction_time = get_correction_time(self._state_directory)
         scorer = AccountScorer(
-            graph, model_version, current.derived.examples, self._state_directory
+            graph, model_version, derived.examples, self._state_directory, has_partner_table=True
         )
         nodes = sort_distinct(self._changes.find_changed_nodes(graph))
         self._publish_nodes(scorer, nodes)
@@ -102,7 +111,7 @@ class ScorePublisher:
             self._neighbors.add_changes(graph.node_keys[nodes])
         if self._remaining_shard_count == 0:
             self._sweep_due_at = max(self._sweep_due_at, time.monotonic())
-        self._current, self._scorer, self._remaining_shard_count = current, scorer, SHARD_COUNT
+        self._scorer, self._remaining_shard_count = scorer, SHARD_COUNT
 
     def _publish_nodes(self, scorer: AccountScorer, nodes: UInt32Array) -> None:
         rows = scorer.graph.account_rows[nodes].astype(np.int64)
@@ -146,7 +155,7 @@ class ScorePublisher:
         for rows, count in batches:
             frames.append(scorer.score_rows(rows))
             total_count += count
-            if may_yield and self._graphs.current is not self._current:
+            if may_yield and self._has_new_graph():
                 break
         return pl.concat(frames), total_count
 

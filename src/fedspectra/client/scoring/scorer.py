@@ -10,6 +10,7 @@ import polars as pl
 from fedspectra.client.correction import correct_parameters
 from fedspectra.client.examples import exclude_incidents
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.learning import adapt_parameters
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.inference import Predictor
@@ -26,7 +27,8 @@ class AccountScorer:
     """`model_version`, adapted to `graph` and its `examples`.
 
     `state_directory` takes the temporary files, and has a flagged bank's correction of the model.
-    Scores depend on nothing else.
+    Scores depend on nothing else. `has_partner_table` spends 64 bytes per node to score batches of
+    many accounts a quarter faster.
     """
 
     def __init__(
@@ -35,13 +37,25 @@ class AccountScorer:
         model_version: ModelVersion,
         examples: Examples | None,
         state_directory: Path | None = None,
+        *,
+        has_partner_table: bool = False,
     ) -> None:
         self.graph, self.model_version = graph, model_version
         model, training = model_version.policy.model, model_version.policy.training
         self.examples = examples = exclude_incidents(examples, model_version)
         shared = correct_parameters(model_version, state_directory)
-        self.parameters = parameters = adapt_parameters(graph, shared, model, training, examples)
-        self.predictor = Predictor(graph, parameters, model, examples, state_directory)
+
+        def adapt_model() -> None:
+            self.parameters = adapt_parameters(graph, shared, model, training, examples)
+
+        def create_predictor() -> None:
+            self.predictor = Predictor(graph, shared, model, examples, state_directory)
+            if has_partner_table:
+                builder = self.predictor.builder
+                self.predictor.builder = builder.with_partner_table(builder.create_partner_table())
+
+        run_concurrently(adapt_model, create_predictor)  # Adaptation leaves most cores idle.
+        self.predictor.set_parameters(self.parameters)
 
     def score_rows(self, rows: AccountRows | None = None) -> pl.DataFrame:
         """Return `account_id`, `score`, `model_version` and `scored_at` of `rows`, by default all.

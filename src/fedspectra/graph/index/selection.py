@@ -115,8 +115,10 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
                 prefetch(offsets, nodes[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
                 position, is_present = min(node, count), node < count
             else:
-                # In a scan of ascending nodes the position moves by at most one.
-                position += position < count and indexed_nodes[position] < node
+                # In a scan of ascending nodes the position seldom moves far.
+                lane_count = min(count - position, simd.LANE_COUNT)
+                is_lower = simd.load(indexed_nodes, position, lane_count) < node
+                position += simd.count_true_lanes(is_lower & (simd.get_lane_indices() < lane_count))
                 if (position < count and indexed_nodes[position] < node) or (
                     position > 0 and indexed_nodes[position - 1] >= node
                 ):
