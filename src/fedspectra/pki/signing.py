@@ -4,6 +4,7 @@ All replicas share one key and Ed25519 is deterministic, so they produce identic
 The key reaches a replica in its kit, or encrypted to the replica's TLS key with HPKE (RFC 9180).
 """
 
+import functools
 from pathlib import Path
 from typing import Self, cast
 
@@ -30,6 +31,9 @@ def create_signing_keys() -> tuple[bytes, bytes]:
     """Return a new signing key and its verification key, as PEM."""
     key = Ed25519PrivateKey.generate()
     return encode_private_key(key), encode_public_key(key.public_key())
+
+
+_load_public_key = functools.lru_cache(maxsize=4)(serialization.load_pem_public_key)
 
 
 class HeaderSigner:
@@ -68,7 +72,7 @@ class HeaderVerifier:
         self.verification_key = (
             verification_key or (kit_directory / layout.VERIFICATION_KEY).read_bytes()
         )
-        key = serialization.load_pem_public_key(self.verification_key)
+        key = _load_public_key(self.verification_key)
         if not isinstance(key, Ed25519PublicKey):
             raise ValueError(f"{layout.VERIFICATION_KEY} is not an Ed25519 key")
         self._key = key

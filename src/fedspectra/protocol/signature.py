@@ -1,5 +1,6 @@
 """What a bank reports about its graph, and what the detector concludes from it."""
 
+import itertools
 import math
 from typing import Annotated, Literal, get_args
 
@@ -82,13 +83,24 @@ _ACCEPTED_NAMES = _KNOWN_NAMES.union(
 """With the statistics that only release 0.1 reports, without their prefixes and suffixes."""
 
 
+_VALID_SCORE_NAMES = frozenset(
+    map(
+        "".join,
+        itertools.product(
+            ("", NEW_PREFIX), _ACCEPTED_NAMES, ("", CONTRAST_SUFFIX), ("", ERROR_SUFFIX)
+        ),
+    )
+)
+
+
 def validate_signature(scores: Signature) -> None:
     """Raise ProtocolError unless `scores` has `degree_laplacian` and only known, finite values."""
     if "degree_laplacian" not in scores:
         raise ProtocolError('scores: the required statistic "degree_laplacian" is missing')
+    if _VALID_SCORE_NAMES.issuperset(scores) and sum(map(abs, scores.values())) <= MAX_SCORE:
+        return
     for name, value in scores.items():
-        base_name = name.removeprefix(NEW_PREFIX).removesuffix(ERROR_SUFFIX)
-        if base_name.removesuffix(CONTRAST_SUFFIX) not in _ACCEPTED_NAMES:
+        if name not in _VALID_SCORE_NAMES:
             raise ProtocolError(
                 f"scores: unknown statistic {name[:64]!r}. "
                 "Upgrade the coordinators before the banks."

@@ -62,8 +62,8 @@ async def test_burst_on_slow_links_queues_one_window_per_replica_and_no_body_twi
     tmp_path, caplog, monkeypatch
 ):
     caplog.set_level(logging.INFO, "fedspectra.transport")
-    for name in ("window.INITIAL_LIMIT", "window.MAX_REMOTE_LIMIT", "monitor.MAX_REMOTE_LIMIT"):
-        monkeypatch.setattr(f"fedspectra.coordinator.load.{name}", WINDOW_BYTES)
+    for name in ("INITIAL_LIMIT", "MAX_LIMIT"):
+        monkeypatch.setattr(f"fedspectra.coordinator.load.window.{name}", WINDOW_BYTES)
     monkeypatch.setattr(PeerLink, "is_local", lambda _: False)
     banks = {f"bank-{index}": 1 for index in range(40)}
     async with run_linked_cluster(tmp_path, banks, {"x": np.zeros(25_000, np.float32)}) as cluster:

@@ -11,12 +11,7 @@ from collections.abc import Callable, Iterator
 from fedspectra.coordinator.load.links import Direction, LoadReport, PeerLink
 from fedspectra.coordinator.load.saturation import MIN_LIMITED_TIME, LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
-from fedspectra.coordinator.load.window import (
-    MAX_LOCAL_LIMIT,
-    MAX_REMOTE_LIMIT,
-    LinkState,
-    TransferWindow,
-)
+from fedspectra.coordinator.load.window import LinkState, TransferWindow
 from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
 from fedspectra.transport import ConnectionPool
@@ -159,7 +154,7 @@ class LoadMonitor:
             "inbound": self.uploads,
             "outbound": self.downloads,
         }
-        self.downloads.max_limit = MAX_REMOTE_LIMIT if self.needs_admission() else MAX_LOCAL_LIMIT
+        self.downloads.is_adaptive = self.needs_admission()
         is_congested, is_limited = False, self.get_saturated_time() > MIN_LIMITED_TIME
         for link in filter(None, map(self.links.get, copy_targets)):
             self.copies.observe_link(link.estimate_state("outbound"), is_limited)

@@ -12,14 +12,13 @@ from collections import deque
 from enum import IntEnum
 
 INITIAL_LIMIT = 512 << 10
-MAX_REMOTE_LIMIT = 4 << 20
+MAX_LIMIT = 4 << 20
 """A link that slows down at the peak must still drain this much."""
-MAX_LOCAL_LIMIT = 64 << 20
-"""Within one site, the limit only bounds the work in one iteration of the event loop."""
 MIN_TRANSFER_COUNT = 2
 """So many transfers may be in progress, whatever the limit."""
 
 _MIN_LIMIT = 64 << 10
+_FIXED_LIMIT = 64 << 20
 _TRANSFER_TIMEOUT = 10.0
 _IDLE_PERIOD = 1.0
 _FAST_GAIN = 1.0
@@ -44,7 +43,8 @@ class TransferWindow:
 
     def __init__(self) -> None:
         self.limit = float(INITIAL_LIMIT)
-        self.max_limit = MAX_REMOTE_LIMIT
+        self.is_adaptive = True
+        """If false, a large fixed limit only bounds the work in one iteration of the event loop."""
         self.active_bytes = 0
         self.waiters: deque[tuple[str, int, float, asyncio.Future[None]]] = deque()
         self._active: dict[str, tuple[int, asyncio.Handle]] = {}
@@ -84,16 +84,15 @@ class TransferWindow:
 
     def _set_limit(self, limit: float) -> None:
         transfer_bytes = self.waiters[0][1] if self.waiters else 0
-        self.limit = min(
-            max(limit, MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT), self.max_limit
-        )
+        self.limit = min(max(limit, MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT), MAX_LIMIT)
         self._admit_waiters()
 
     def _admit_waiters(self) -> None:
+        limit = self.limit if self.is_adaptive else _FIXED_LIMIT
         while self.waiters:
             name, byte_count, timeout, admitted = self.waiters[0]
             if not admitted.cancelled():
-                is_full = self.active_bytes + byte_count > self.limit
+                is_full = self.active_bytes + byte_count > limit
                 if is_full and len(self._active) >= MIN_TRANSFER_COUNT:
                     return
                 self._remove_transfer(name)
