@@ -57,6 +57,7 @@ class SimulatedClient(Client):
             )
         )
         self._plan = plan
+        self._previous_duration = 0.0
 
     def select_source(self, model_version: ModelVersion) -> BankSource | None:
         """Return the next snapshot that is due. A full window waits until the last one counted."""
@@ -83,7 +84,10 @@ class SimulatedClient(Client):
             slowdown = self._plan.slowdown
             if model_version.version >= self._plan.round_count:
                 slowdown = max(slowdown, self._plan.extra_round_slowdown)
-            await asyncio.sleep((slowdown - 1) * (time.monotonic() - started_at))
+            # A one-time cost, such as compiling a kernel, is in only one of two rounds.
+            duration = time.monotonic() - started_at
+            await asyncio.sleep((slowdown - 1) * min(duration, self._previous_duration))
+            self._previous_duration = duration
         return update
 
     def write_results(self, model_version: ModelVersion, layout: RunLayout) -> None:
