@@ -17,8 +17,8 @@ steps through PyTorch's autograd, which replaced the fused encoder. Constructing
 round does anew, is about a tenth of a bank's round, and saving the model for offline scoring a little less.
 
 The other two phases were not profiled separately. They have more to do than at the baseline: a bank's
-start loads more kernels and writes its example store, and the end adapts the model, fits the intercept,
-refits a flagged bank's repair and evaluates accuracy.
+start loads more kernels and writes its example store, and the end adapts the model to each bank's
+labels and fits its intercept.
 
 Nothing was changed. The added cost is about 60 ms of CPU per bank and round, of a round's 5 minutes.
 With empty kernel caches, the first run took 62 s and 89 s.

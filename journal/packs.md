@@ -1,0 +1,43 @@
+# A year of versions on a replica's disk
+
+## Problem
+
+At 400 banks a version took about 2 MB in five files, or 210 GB a year. With a year of versions a restart
+took 27 s, and an empty replica about 2 hours. The aims were 40 GB (380 KB a version), 5 s and 10 minutes.
+
+## What compresses
+
+KB per version, from 24 consecutive versions of 60 real clients on a generated stream. The manifest and the
+detector state are scaled to 400 banks. Each cell has one blob compressed alone, then all 24 together.
+
+| Blob | Raw | Zstandard 3 | Zstandard 9 | Zstandard 19 | xz |
+|---|---|---|---|---|---|
+| Manifest | 691 | 90, 75 | 85, 66 | 76, 54 | 77, 55 |
+| Detector state | 798 | 81, 33 | 66, 25 | 60, 22 | 62, 23 |
+| Model | 103 | 96, 94 | 96, 95 | 96, 95 | 95, 92 |
+| Optimizer state | 103 | 95, 94 | 95, 94 | 95, 94 | 94, 93 |
+| CPU, ms per version together | | 4 | 21 | 860 | 430 |
+
+| Option | GB a year | Decision |
+|---|---|---|
+| Each file compressed alone | 36, before rounding to blocks | No margin, and half a million files still have to be opened and copied |
+| Like blobs of consecutive versions in frames of 8 MB, level 9 | 29 | Chosen |
+| The same at level 19 | 28 | 40 times the CPU |
+| Recomputing detector states from a checkpoint | 2.6 less | Not built: it needs every earlier release's detector, and equal rounding on every CPU |
+| The optimizer state as a residual of two models' difference | Up to 10 less | Not built: a codec of our own, for an aim that is already met |
+
+## Design
+
+- **ZIP as the container** gives a directory, a CRC per frame and standard tools for no code.
+- **A pack is named by its last header's digest,** which commits to all its content, so a peer's copy can be
+  verified completely. A pack of versions that a restore dropped keeps a name of its own, and is kept.
+- **Packing is local.** It needs no agreement, because it changes no blob. The ranges are the same everywhere,
+  so a replica can copy a pack if a peer has it, and single blobs otherwise.
+- **A restart reads each pack's index,** which has the versions, rounds and header digests, and no header.
+- **The existing scrub covers packs,** because it reads blobs by digest. A failed frame marks its pack, and the
+  packer then rebuilds it from whatever this replica and its peers can read.
+- **An empty replica takes a peer's incident index.** Rebuilding it reads every manifest, during which the
+  dashboard's pages wait. That is the likely reason why the dashboard's benchmark with a year of versions timed out.
+
+A first property test required a pack to be refused exactly when a blob was unreadable. It failed once, and
+now requires only that an accepted pack returns every blob: two frames can hold the same blob.
