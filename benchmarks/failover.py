@@ -4,6 +4,8 @@
 stopped, so that no peer gets a TCP reset, and are killed only after the measurement. The added
 delay is the longest of the next rounds minus the median round before the loss; the longest,
 because a commit that was already in flight would hide the delay.
+
+It also times the first commit after a total outage from which four of five replicas return.
 """
 
 import argparse
@@ -25,7 +27,7 @@ import uvloop
 from tests.faults.checker.record import Record
 from tests.faults.cluster import ClusterSettings, create_account_counts, create_policy, run_cluster
 from tests.faults.history import Training
-from tests.faults.injection.targets import find_aggregator
+from tests.faults.injection.targets import OUTAGE_DURATION, find_aggregator, kill_all
 from tests.faults.load import Workload
 from tests.faults.workload import create_parameters
 
@@ -88,6 +90,25 @@ async def measure_losses(directory: Path, replica_count: int, count: int, random
     return {"samples": samples, "retrainings": retraining_count, "violations": len(violations)}
 
 
+async def measure_restarts(directory: Path, count: int, random: Random) -> list[float]:
+    """Return the seconds from starting four of five killed replicas to their first commit."""
+    start_times = []
+    async with run_cluster(directory, ClusterSettings(replica_count=5)) as cluster:
+        await cluster.start_load(Workload())
+        for _ in range(count):
+            await cluster.wait_for_commits(ROUNDS_BEFORE_LOSS)
+            await kill_all(cluster.replicas)
+            await asyncio.sleep(OUTAGE_DURATION)
+            start_times.append(time.monotonic())
+            for replica in random.sample(cluster.replicas, 4):
+                await replica.start()
+            await cluster.wait_for_commits(ROUNDS_AFTER_LOSS)
+            await cluster.recover_replicas()
+        assert not await cluster.check_promises()
+    commit_times = cluster.record.list_commit_times()
+    return [round(commit_times[bisect.bisect(commit_times, at)] - at, 1) for at in start_times]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="5 losses")
@@ -103,9 +124,14 @@ def main() -> None:
             results.append(
                 uvloop.run(measure_losses(Path(directory), options.replicas, count, random))
             )
+    with tempfile.TemporaryDirectory() as directory:
+        restart_times = uvloop.run(
+            measure_restarts(Path(directory), 1 if options.quick else 5, random)
+        )
     samples = [sample for result in results for sample in result["samples"]]
     delays = [sample["delay"] for sample in samples]
     summary = {
+        "four_of_five_restart_seconds": restart_times,
         "losses": len(samples),
         "aggregator_losses": sum(sample["is_aggregator"] for sample in samples),
         "median_round_seconds": round(statistics.median(s["round_time"] for s in samples), 3),
