@@ -37,6 +37,6 @@ def count_feed_totals(feed: Feed, graph: Graph, bank_ids: list[str]) -> list[Con
         if (timeline := build_timeline(prefix, timeline)) is None:
             return []
         is_new_day = not step or results[-1].complete_days != timeline.end_slot // SLOTS_PER_DAY
-        history = {"with_days": is_new_day, "with_half_hours": is_new_day}
+        history = {"with_days": is_new_day, "with_half_hours": not step}
         results.append(count_totals(prefix, timeline, feed.bank_id, members, **history))
     return results

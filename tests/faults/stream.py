@@ -77,7 +77,7 @@ def _create_totals(client: str, base: ModelVersion, end: int) -> totals.ControlT
         encoded = totals.encode_counts(np.stack([counts, counts], axis=1).round())
         return totals.Series(end=end // width, counts=encoded.tobytes())
 
-    needs_history = not base.entry or base.entry.needs_history
+    needs_history = not base.entry or base.entry.needs_history or base.entry.needs_days
     return totals.ControlTotals(
         member_keys=keys.tobytes(),
         complete_days=end // SLOTS_PER_DAY,

@@ -18,12 +18,13 @@ def create_totals(
     if timeline is None or not model_version.members:
         return None
     needs_history = entry is None or entry.needs_history
+    needs_days = entry is None or entry.needs_history or entry.needs_days
     is_new_snapshot = entry is None or entry.snapshot_id != pinned.report.snapshot_id
     return count_totals(
         pinned.graph,
         timeline,
         client_id,
         model_version.members,
-        with_days=needs_history or (is_new_snapshot and timeline.late_share is None),
+        with_days=needs_days or (is_new_snapshot and timeline.late_share is None),
         with_half_hours=needs_history,
     )

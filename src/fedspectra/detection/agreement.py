@@ -1,23 +1,25 @@
 """What agreement with its counterparties means for a bank's other statistics."""
 
-from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE, MAX_AGREEMENT_ERROR
+from fedspectra.detection.reconciliation.statistics import (
+    DAILY_SOURCE,
+    MAX_AGREEMENT_ERROR,
+    SUSPECT_DEVIATION,
+)
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE, Interval
 
 MAX_DEVIATION = 2.0
-MAX_TOTAL = 4.0
 AGREEMENT_SECONDS = 6 * SLOT_SECONDS
 """Reconciliation is a few slots behind the stream, and abstains during a batch posting."""
-_DROP_NAMES = ("missing_rows", "missing_debits", "missing_credits")
+_DROP_NAMES = ("missing_rows", "missing_debits", "missing_credits", "missing_counterparties")
 
 
 def record_agreement(bank: BankState, interval: Interval) -> None:
     """Update `bank.agrees_until` from an `interval` of reconciliation that has just been added."""
-    totals = [bank.accumulators[name].total for name in _DROP_NAMES if name in bank.accumulators]
-    score = interval.scores.get("missing_rows")
-    if max(totals, default=0.0) >= MAX_TOTAL:
+    scores, score = interval.scores, interval.scores.get("missing_rows")
+    if any(scores[name].deviation >= SUSPECT_DEVIATION for name in scores.keys() & _DROP_NAMES):
         bank.agrees_until = None
     elif score and score.standard_error <= MAX_AGREEMENT_ERROR and score.deviation < MAX_DEVIATION:
         bank.agrees_until = (interval.end_time or 0) + AGREEMENT_SECONDS

@@ -39,6 +39,8 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     release: str | None = None
     needs_history: bool = False
     """Asks the bank to add its half hours and days to its next control totals."""
+    needs_days: bool = False
+    """Asks for the days alone."""
     counterparty_counts: tuple[int, int] | None = None
     """Of a flagged bank: how many counterparties disagree with it, and how many it has."""
 

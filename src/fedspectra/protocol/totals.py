@@ -53,7 +53,9 @@ class ControlTotals(Message, frozen=True, kw_only=True, omit_defaults=True):
     """What `days.end` is, or would be."""
     slots: Series | None = None
     late_share: Annotated[float, Meta(ge=0, le=1)] | None = None
-    """The share of the last slot's rows that is still to come. None without appended parts."""
+    """The share of the last slot's rows that will arrive late. None without appended parts."""
+    elapsed_share: Annotated[float, Meta(ge=0.1, le=1)] = 1.0
+    """The share of the last slot that lies before the bank's latest row."""
     half_hours: Series | None = None
     days: Series | None = None
 

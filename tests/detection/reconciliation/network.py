@@ -81,7 +81,7 @@ class Rounds:
                 entry = self.entries.get(client_id)
                 if is_present(bank, step):
                     created = self.network.create_totals(
-                        bank, step, not entry or entry.needs_history
+                        bank, step, not entry or entry.needs_history or entry.needs_days
                     )
                     sent[client_id] = BankTotals(step + 1, created)
             self.run_round(sent)

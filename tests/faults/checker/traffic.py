@@ -78,6 +78,7 @@ class Totals(Schema):
     member_keys: bytes
     complete_days: int
     late_share: float | None = None
+    elapsed_share: float = 1.0
     slots: Series | None = None
     half_hours: Series | None = None
     days: Series | None = None

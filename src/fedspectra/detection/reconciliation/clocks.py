@@ -4,7 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Int64Array
-from fedspectra.detection.reconciliation.state import PairState
+from fedspectra.detection.reconciliation.reports import Counts, select_channel
+from fedspectra.detection.reconciliation.state import NEVER, PairState
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.totals import HALF_HOUR_SECONDS, decode_counts
 
@@ -16,7 +17,38 @@ CHANGING_DEVIATION = 5.0
 MIN_SHARED_SLOTS = 4
 
 
-def find_clock_offset(
+def record_lag(state: PairState, bank: int, own_end: int) -> None:
+    """Note that the slots of `bank` end at `own_end` on its own clock, which may have jumped."""
+    end, fitted_lag = own_end - state.clock_offsets[bank], state.fitted_lags[bank]
+    if end != state.reported_slots[bank] and fitted_lag != NEVER:
+        has_jumped = abs(state.current_slot - end - fitted_lag) >= OFFSET_STEP - 1
+        state.jump_slots[bank] = has_jumped * min(state.jump_slots[bank] or own_end, own_end)
+    state.reported_slots[bank] = end
+
+
+def fit_clock(state: PairState, bank: int, counts: Counts) -> bool:
+    """Fit the clock of `bank` to its slot `counts` if it is in doubt. Return whether it fits."""
+    is_unknown = state.fitted_lags[bank] == NEVER or state.dispersions[bank].min() > 1
+    if not is_unknown and not state.jump_slots[bank]:
+        return False
+    is_valid = counts.periods >= state.jump_slots[bank]  # Earlier slots are empty or doubled.
+    encoded = select_channel(state, bank, counts)[is_valid]
+    if len(encoded) < MIN_SHARED_SLOTS:
+        return False
+    if (offset := _find_offset(state, bank, counts.periods[is_valid], encoded)) is None:
+        return False
+    if offset != state.clock_offsets[bank] and is_unknown:
+        state.clear_slots(bank)
+        if state.has_baseline[bank]:
+            state.clear_baseline(bank)
+    state.first_slots[bank] = max(state.first_slots[bank], state.jump_slots[bank] - offset)
+    state.clock_offsets[bank], state.jump_slots[bank] = offset, 0
+    state.reported_slots[bank] = counts.periods[-1] + 1 - offset
+    state.fitted_lags[bank] = state.current_slot - state.reported_slots[bank]
+    return True
+
+
+def _find_offset(
     state: PairState, bank: int, periods: Int64Array, encoded: NDArray[np.float16]
 ) -> int | None:
     """Return the slots by which the clock of `bank` is ahead of the consortium's.

@@ -1,74 +1,137 @@
-"""Compares whole days: for full windows, date-only stamps, and rails that settle slowly."""
+"""Compares whole days: for full windows, date-only stamps, and faults that began in the history."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
 
 import numpy as np
 
 from fedspectra.arrays import Float32Array, Int64Array
-from fedspectra.detection.reconciliation.effects import estimate_effects
-from fedspectra.detection.reconciliation.state import DAY_SPANS, NEVER, PairState
-from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.detection.reconciliation.daily_faults import (
+    CLOSING_LEVEL,
+    MIN_CHANGE_DAYS,
+    MIN_EARLIER_DAYS,
+    MIN_ROW_COUNT,
+    DailyFault,
+    DailySums,
+    find_fault,
+    fit_limits,
+)
+from fedspectra.detection.reconciliation.reports import Report
+from fedspectra.detection.reconciliation.state import DAY_RING_LENGTH, PairState
+from fedspectra.protocol.totals import decode_counts
 
-PAIR_ERROR = 0.02
-DISPERSION = 0.05
-BOUNDARY_DISPERSION = 0.5
-"""Variance per row of one day, from transfers that are in flight at the ends of a span."""
-UNKNOWN_OFFSET_DAYS = 0.25
-SWING_FACTOR = 3.0
-"""A long weekend holds back three days of batches."""
-
-
-class DailyEffects(NamedTuple):
-    """One bank's effects over each of `DAY_SPANS`. The arrays are [span, direction]."""
-
-    days: Int64Array
-    """The days that enough counterparties have too, latest first."""
-    effects: Float32Array
-    margins: Float32Array
-    """How far chance, the bank's time zone and its settlement delays can move an effect."""
-    variation: float
-    """How far the two directions move apart from day to day, which shows settlement delays."""
-    swings: Float32Array
-    """[direction]: the rows that the bank both lacks on some day and exceeds on another."""
+NORMAL_LEARNING_RATE = 0.1
 
 
-def measure_days(
-    state: PairState, bank: int, days: Int64Array, own: Float32Array
-) -> DailyEffects | None:
-    """Compare `own` [day, direction, counterparty] of `bank` with the stored days of the others.
+def add_days(state: PairState, reports: Sequence[Report]) -> None:
+    """Replace the stored days of each of `reports` that has days, and compare the unscored ones."""
+    ring = state.days
+    if not (by_bank := {report.bank: report.days for report in reports if report.days}):
+        return
+    for bank, counts in by_bank.items():
+        state.reported_days[bank] = counts.periods[-1] + 1
+    if not len(ends := state.reported_days[state.reported_days > 0]):
+        return
+    previous_periods = ring.periods
+    ring.move_to(int(np.quantile(ends, 0.5, method="higher")) + 1)
+    state.daily_sums[:, ring.periods != previous_periods] = 0
+    for bank, counts in by_bank.items():
+        ring.clear_bank(bank)
+        ring.store_counts(bank, counts.periods, counts.all_channels)
+        state.has_unscored_days[bank] = True
 
-    Return None if they have no day in common.
-    """
-    is_usable = np.isin(days, [*state.days.list_covered_periods()]) & (own >= 0).any(axis=(1, 2))
-    if not is_usable.any():
+    banks = np.flatnonzero(state.has_unscored_days).tolist()
+    for _ in range(2):  # The second pass leaves out the faulty banks that the first has found.
+        was_excluded = state.has_daily_fault | state.is_flagged
+        for bank in banks:
+            own = ring.get_own(ring.periods, bank)
+            state.daily_sums[:, :, bank] = _compare_days(state, bank, ring.periods, own)
+        fit_limits(state)
+        for bank in banks:
+            _record_fault(state, bank)
+        if np.array_equal(was_excluded, state.has_daily_fault | state.is_flagged):
+            break
+    for bank in by_bank:
+        _learn_normal_effects(state, bank)
+
+
+def assess_days(state: PairState, report: Report) -> DailyFault | None:
+    """Return the result of the new days in `report`, or of its bank's unscored ones, if any."""
+    bank, is_stream = report.bank, report.late_share is not None
+    if report.days and not is_stream:
+        days, own = report.days.periods, decode_counts(report.days.all_channels)
+        daily = _select_days(state, days, _compare_days(state, bank, days, own))
+        return find_fault(state, bank, daily) if daily else None
+    # On a stream, the counterparties complete a new day in the same round.
+    if report.days or not state.has_unscored_days[bank]:
         return None
-    days, own = days[is_usable][::-1], own[is_usable][::-1]
+    if not (daily := _select_stored_days(state, bank)):
+        return None
+    fault = find_fault(state, bank, daily)
+    # A fault that has had an incident of its own must not open a second one.
+    is_known = fault.first_day <= max(state.flagged_days[bank], state.accepted_days[bank] + 1)
+    return None if is_stream and is_known and fault.level >= CLOSING_LEVEL else fault
+
+
+def mark_scored_days(state: PairState, reports: Sequence[Report]) -> None:
+    """Record that `assess_days` has seen the latest day of each of `reports`, if it could."""
+    covered = state.days.list_covered_periods()
+    for report in reports:
+        if state.reported_days[report.bank] - 1 in covered:
+            state.has_unscored_days[report.bank] = False
+
+
+def _compare_days(state: PairState, bank: int, days: Int64Array, own: Float32Array) -> Float32Array:
+    """Compare `own` [day, direction, counterparty] of `bank` with the others' stored `days`.
+
+    Return the terms of `PairState.daily_sums` by [term, day, direction].
+    """
     mirror = state.days.get_mirror(days, bank)
-    mirror[:, :, state.is_flagged | state.has_daily_fault] = np.nan
+    mirror[~state.days.has_periods(days)] = np.nan
     sizes = np.fmax((own + mirror) / 2, 0)
     differences = 2 * (np.fmin(own, 2 * sizes) - sizes)  # 0 if either side is NaN.
-    asymmetries = np.diff(differences.sum(axis=2) / (sizes.sum(axis=2) + 1)) / 2
-    variation = np.abs(asymmetries - np.sort(asymmetries, axis=0)[len(days) // 2]).mean()
-
-    totals = differences.sum(axis=2)
-    swings = np.minimum(totals.max(axis=0), -totals.min(axis=0)).clip(min=0)
-
-    spans = np.minimum(DAY_SPANS, len(days))
-    differences, sizes = (
-        np.stack([values[:span].sum(axis=0) for span in spans]) for values in (differences, sizes)
-    )
-    dispersions = (DISPERSION + BOUNDARY_DISPERSION / spans[:, None, None]).astype(np.float32)
-    effects, variances = estimate_effects(differences, sizes, dispersions, PAIR_ERROR)
-    offset_days = abs(state.clock_offsets[bank]) / SLOTS_PER_DAY
-    if state.fitted_lags[bank] == NEVER:
-        offset_days = UNKNOWN_OFFSET_DAYS
-    errors = np.sqrt(dispersions[:, 0] / (sizes.sum(axis=2) + 1e-3)) + np.sqrt(variances)
-    margins = 2 * errors + offset_days / spans[:, None]
-    in_flight = SWING_FACTOR * np.maximum(swings, state.daily_swings[bank])
-    margins += in_flight / (sizes.sum(axis=2) + 1e-3)
-    return DailyEffects(days, effects, margins, float(variation), swings)
+    pair_sizes = sizes.sum(axis=(0, 1)) * ~(state.is_flagged | state.has_daily_fault)
+    mean_size = pair_sizes.sum() / np.maximum(np.sign(pair_sizes).sum(), 1)
+    weights = np.minimum(mean_size / (pair_sizes + 1), 1) * (pair_sizes > 0)
+    # The one counterparty that disagrees most can be the faulty side itself.
+    weights[(weights * np.abs(differences.sum(axis=0)).sum(axis=0)).argmax()] = 0
+    totals, total_sizes = differences @ weights, sizes @ weights
+    residuals = differences - (totals / (total_sizes + 1))[..., None] * sizes
+    if np.count_nonzero(total_sizes.any(axis=1)) > MIN_EARLIER_DAYS:
+        residuals -= sizes * (residuals.sum(axis=0) / (sizes.sum(axis=0) + 1))
+    damping = weights / (sizes + 20)
+    dispersions = np.vecdot(residuals**2, damping) / (np.vecdot(sizes, damping) + 1e-3)
+    return np.stack([totals, total_sizes, dispersions])
 
 
-def get_shared_effect(effects: Float32Array) -> Float32Array:
-    """Return the part that all of `effects` on the last axis have: 0 if their signs differ."""
-    return np.asarray(np.maximum(effects.min(axis=-1), 0) + np.minimum(effects.max(axis=-1), 0))
+def _select_days(state: PairState, days: Int64Array, sums: Float32Array) -> DailySums | None:
+    """Return `sums` [term, day, direction] of the `days` that enough banks have reported."""
+    is_usable = state.is_day_covered[days % DAY_RING_LENGTH] & sums[1].any(axis=1)
+    order = np.flatnonzero(is_usable)[np.argsort(-days[is_usable])]
+    daily = DailySums(days[order], sums[0, order], sums[1, order])
+    return daily if daily.sizes.sum() >= MIN_ROW_COUNT else None
+
+
+def _select_stored_days(state: PairState, bank: int) -> DailySums | None:
+    return _select_days(state, state.days.periods, state.daily_sums[:, :, bank])
+
+
+def _record_fault(state: PairState, bank: int) -> None:
+    """Store what the days of `bank` show, for the comparison of other banks and of its slots."""
+    state.daily_faults[bank] = 0
+    if daily := _select_stored_days(state, bank):
+        common = state.common_daily_effects[daily.days[0] % DAY_RING_LENGTH]
+        state.latest_daily_effects[bank] = daily.compute_effects(1) - common
+        if 0 < state.reported_days[bank] - state.accepted_days[bank] <= 2:
+            # Only now is there a whole day of the change that an operator accepted.
+            state.accepted_effects[bank] = state.latest_daily_effects[bank]
+        if (fault := find_fault(state, bank, daily)).level >= 1:
+            state.daily_faults[bank] = fault.effects
+
+
+def _learn_normal_effects(state: PairState, bank: int) -> None:
+    daily = _select_stored_days(state, bank)
+    is_healthy = not (state.is_flagged[bank] or state.daily_faults[bank].any())
+    if daily and len(daily.days) >= MIN_CHANGE_DAYS and is_healthy:
+        effects = daily.compute_effects(len(daily.days))
+        retained = np.nan_to_num(state.normal_effects[bank] - effects)
+        state.normal_effects[bank] = effects + (1 - NORMAL_LEARNING_RATE) * retained

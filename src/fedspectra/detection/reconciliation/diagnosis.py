@@ -7,6 +7,7 @@ from fedspectra.protocol.incident import Incident
 _SUBJECTS = {
     "missing_rows": "transfers",
     "missing_daily_rows": "transfers",
+    "missing_counterparties": "transfers",
     "missing_credits": "credits",
     "missing_debits": "debits",
 }

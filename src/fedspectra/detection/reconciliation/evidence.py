@@ -1,157 +1,101 @@
-"""From a round's reports to the intervals that are published. Nothing here changes the state."""
+"""From scores to the intervals that are published. Nothing here changes the state."""
 
 import math
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Mapping
 
 import numpy as np
 
-from fedspectra.arrays import BoolArray, Float32Array, Int64Array
-from fedspectra.detection.reconciliation import daily_rounds, slots
-from fedspectra.detection.reconciliation.effects import convert_to_rate
-from fedspectra.detection.reconciliation.reports import Report, select_channel
-from fedspectra.detection.reconciliation.routing import score_routing
-from fedspectra.detection.reconciliation.slot_scores import RowScores, score_counts
-from fedspectra.detection.reconciliation.state import SLOT_RING_LENGTH, PairState
+from fedspectra.detection.reconciliation.daily_faults import CLOSING_LEVEL
+from fedspectra.detection.reconciliation.days import assess_days
+from fedspectra.detection.reconciliation.reports import Report
+from fedspectra.detection.reconciliation.state import PairState
 from fedspectra.detection.reconciliation.statistics import (
-    DAILY_DRIFT,
+    DRIFT,
     MAX_AGREEMENT_ERROR,
     MAX_DEVIATION,
+    SUSPECT_DEVIATION,
 )
+from fedspectra.detection.reconciliation.windows import SlotScores
 from fedspectra.protocol.evidence import SLOT_SECONDS, Interval, Score
-from fedspectra.protocol.totals import DAY_SECONDS, decode_counts
+from fedspectra.protocol.totals import DAY_SECONDS
 
-MIN_DEVIATION = -3.0
-SUSPECT_DEVIATION = 3.0
-SUSPECT_SLOTS = 10
+MAX_ERROR = 4.0
+"""A slot with a larger standard error has no score."""
+MAX_WEIGHT = 3
 DEVIATIONS_PER_LEVEL = 12.0
-"""With this slope, a daily alarm opens at a level of 1 and closes at 0.8."""
+"""With this slope, a daily alarm opens at a level of 1 and closes at `CLOSING_LEVEL`."""
 
 
-class DueRows(NamedTuple):
-    """The slots that are scored in a round. The counts are [row, direction, counterparty]."""
+def create_slot_interval(
+    state: PairState, scores: Mapping[str, SlotScores], report: Report
+) -> Interval | None:
+    """Return the `scores` of the bank of `report`, if they include a slot that is unscored.
 
-    banks: Int64Array
-    slots: Int64Array
-    counts: Float32Array
-    previous_counts: Float32Array
-
-
-def select_due_rows(state: PairState, reports: Sequence[Report]) -> DueRows | None:
-    """Return the unscored slots of `reports` that enough counterparties have reported."""
-    covered, parts = state.slots.list_covered_periods(), []
-    for bank, _, counts, late_share, *_ in reports:
-        if counts is None or late_share is None:
-            continue
-        first_slot = int(counts.periods[0] - state.clock_offsets[bank])
-        selected = select_channel(state, bank, counts)
-        for index in range(max(1, state.scored_slots[bank] - first_slot), len(selected)):
-            if {first_slot + index - 1, first_slot + index} <= covered:
-                parts.append((bank, first_slot + index, selected[index], selected[index - 1]))
-    if not parts:
-        return None
-    banks, due_slots, own, previous = map(np.array, zip(*parts, strict=True))
-    return DueRows(banks, due_slots, decode_counts(own), decode_counts(previous))
-
-
-def score_slots(
-    state: PairState, factors: Float32Array, reports: Sequence[Report]
-) -> dict[int, list[Interval]]:
-    """Return, by bank, an interval for each of `select_due_rows`."""
-    if (due := select_due_rows(state, reports)) is None:
-        return {}
-    rows, previous = (
-        slots.select_references(
-            state,
-            slots.compare_counts(state, factors, due.banks, due.slots - age, counts),
-            state.has_excess | state.has_deficit,
-        )
-        for age, counts in enumerate((due.counts, due.previous_counts))
-    )
-    by_bank = {report.bank: report for report in reports}
-    late_shares = np.array([by_bank[bank].late_share for bank in due.banks], np.float32)
-    estimate = slots.estimate_rows(state, rows)
-    scores = score_counts(state, rows, estimate, late_shares)
-    scores["misrouted_rows"] = score_routing(state, rows, estimate, previous)
-    is_suspected = _find_suspects(state, due.banks, scores["missing_rows"].standard_errors)
-    values = {
-        name: np.column_stack(_withhold_precision(name, each, is_suspected)).tolist()
-        for name, each in scores.items()
-    }
-    start_times = (due.slots + state.clock_offsets[due.banks]) * SLOT_SECONDS
-    intervals: dict[int, list[Interval]] = {}
-    for row, (bank, time) in enumerate(zip(due.banks.tolist(), start_times.tolist(), strict=True)):
-        interval = Interval(
-            token=str(time),
-            snapshot=by_bank[bank].snapshot,
-            start_time=time,
-            end_time=time + SLOT_SECONDS,
-            scores={
-                name: _create_score(*each[row])
-                for name, each in values.items()
-                if math.isfinite(sum(each[row]))
-            },
-        )
-        intervals.setdefault(bank, []).append(interval)
-    return intervals
-
-
-def score_days(state: PairState, reports: Sequence[Report]) -> dict[int, list[Interval]]:
-    """Return, by bank, the interval of the days that are new or were not yet comparable."""
-    intervals = {}
-    for report, fault in daily_rounds.assess_reports(state, reports):
-        effect = float(fault.effects.sum() / max(np.count_nonzero(fault.effects), 1))
-        levels = {
-            "missing_daily_rows": (fault.level * (effect < 0), effect),
-            "extra_daily_rows": (fault.level * (effect > 0), effect),
-        }
-        scores = {
-            name: _create_score(
-                DAILY_DRIFT + DEVIATIONS_PER_LEVEL * (level - 1),
-                0.0,
-                size * (level > daily_rounds.CLOSING_LEVEL),
-            )
-            for name, (level, size) in levels.items()
-        }
-        # Without an end time, a corrected export of the same days counts too.
-        interval = Interval(
-            token=f"{report.snapshot}:{fault.days[0]}",
-            snapshot=report.snapshot,
-            start_time=int(fault.days[-1]) * DAY_SECONDS,
-            scores=scores,
-        )
-        intervals[report.bank] = [interval]
-    return intervals
-
-
-def _withhold_precision(name: str, scores: RowScores, is_suspected: BoolArray) -> RowScores:
-    """Return `scores` without the errors and effects of healthy rows, which show the row count.
-
-    Agreement needs to know only whether `missing_rows` is too imprecise for it.
+    They are computed from the bank's earlier reports, and count only if `report` has their slots.
     """
-    deviations, errors, effects = scores
-    is_shown = is_suspected | (deviations >= SUSPECT_DEVIATION)
-    is_imprecise = (errors > MAX_AGREEMENT_ERROR) & (name == "missing_rows")
-    return RowScores(
-        deviations,
-        np.where(is_shown, errors, is_imprecise),
-        effects * (is_shown & (deviations > 0)),
+    bank = report.bank
+    if report.slots is None or report.late_share is None:
+        return None
+    end = int(state.comparable_slots[bank])
+    own_end = end + int(state.clock_offsets[bank])
+    weight = slot_count = min(end - int(state.scored_slots[bank]), MAX_WEIGHT)
+    if weight <= 0 or own_end > report.slots.periods[-1] + 1:
+        return None
+    published, strongest = {}, DRIFT
+    for name, each in scores.items():
+        deviation, length, effect, latest_deviation, error = (float(array[bank]) for array in each)
+        if deviation > DRIFT:
+            published[name] = _create_score(deviation, min(error, MAX_ERROR), effect)
+            if deviation > strongest:
+                strongest, slot_count = deviation, int(length)
+        elif error > MAX_ERROR:
+            continue
+        elif state.is_flagged[bank]:
+            # Windows overlap, so only single slots add up to evidence that a fault has ended.
+            published[name] = _create_score(min(latest_deviation, DRIFT), error, 0.0)
+        else:
+            # The errors and the noise of a healthy bank would show its row count.
+            is_imprecise = name == "missing_rows" and error > MAX_AGREEMENT_ERROR
+            is_suspected = deviation > SUSPECT_DEVIATION
+            published[name] = Score(SUSPECT_DEVIATION * is_suspected, float(is_imprecise))
+    return Interval(
+        token=str(own_end * SLOT_SECONDS),
+        snapshot=report.snapshot,
+        start_time=(own_end - slot_count) * SLOT_SECONDS,
+        end_time=own_end * SLOT_SECONDS,
+        weight=float(weight),
+        scores=published,
     )
 
 
-def _find_suspects(state: PairState, banks: Int64Array, errors: Float32Array) -> BoolArray:
-    """Return which of `banks` are flagged, or have a lasting effect that is large for `errors`."""
-    periods = np.arange(state.current_slot - SUSPECT_SLOTS, state.current_slot) % SLOT_RING_LENGTH
-    effects = (state.slot_effects * state.slots.is_reported[:, None])[periods][:, :, banks]
-    sums = (effects / errors).clip(-4, 4).sum(axis=0) / (2 * SUSPECT_SLOTS) ** 0.5
-    return np.asarray(state.is_flagged[banks] | (np.hypot(*sums) > SUSPECT_DEVIATION + 1))
+def create_daily_interval(state: PairState, report: Report) -> Interval | None:
+    """Return the scores of the days of `report`'s bank that are new or were not yet comparable."""
+    if (fault := assess_days(state, report)) is None:
+        return None
+    effect = float(fault.effects.sum() / max(np.count_nonzero(fault.effects), 1))
+    levels = {
+        "missing_daily_rows": fault.level * (effect < 0),
+        "extra_daily_rows": fault.level * (effect > 0),
+    }
+    # Without an end time, a corrected export of the same days counts too.
+    return Interval(
+        token=f"{report.snapshot}:{fault.last_day}",
+        snapshot=report.snapshot,
+        start_time=fault.first_day * DAY_SECONDS,
+        scores={
+            name: _create_score(DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, effect)
+            if level > CLOSING_LEVEL
+            else Score(0.0)
+            for name, level in levels.items()
+        },
+    )
 
 
 def _create_score(deviation: float, standard_error: float, effect: float) -> Score:
-    """Return a rounded score."""
-    rate = convert_to_rate(effect)
+    """Return a rounded score. An error in powers of 2 shows a row count in powers of 4."""
+    rate = min(2 * abs(effect) / max(2 - effect, 1e-6), 1.0)
     return Score(
-        round(min(max(deviation, MIN_DEVIATION), MAX_DEVIATION), 1),
-        standard_error,
+        round(min(max(deviation, -MAX_DEVIATION), MAX_DEVIATION), 1),
+        standard_error and 2.0 ** round(math.log2(standard_error)),
         rate and round(2 ** (round(4 * math.log2(rate)) / 4), 3),
     )

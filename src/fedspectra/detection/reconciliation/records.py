@@ -53,8 +53,7 @@ def encode_state(state: PairState) -> bytes:
     """Return `state` as an .npz file."""
     arrays: dict[str, Any] = {each.name: getattr(state, each.name) for each in ARRAY_FIELDS}
     for name in RING_NAMES:
-        if ring := getattr(state, name):
-            arrays |= {f"{name}.{key}": value for key, value in vars(ring).items()}
+        arrays |= {f"{name}.{key}": value for key, value in vars(getattr(state, name)).items()}
     np.savez(buffer := io.BytesIO(), client_ids=np.array(state.client_ids, np.str_), **arrays)
     return buffer.getvalue()
 
@@ -64,5 +63,5 @@ def decode_state(content: bytes) -> PairState:
     for name in RING_NAMES:
         keys = [key for key in arrays if key.startswith(f"{name}.")]
         fields = {key.partition(".")[2]: arrays.pop(key) for key in keys}
-        arrays[name] = Ring(**fields) if fields else None
+        arrays[name] = Ring(**fields)
     return PairState(tuple(arrays.pop("client_ids").tolist()), **arrays)

@@ -24,6 +24,8 @@ class Counts(NamedTuple):
     periods: Int64Array
     all_channels: NDArray[np.float16]
     instant: NDArray[np.float16] | None
+    elapsed_share: float
+    """The share of the last period that is counted."""
 
 
 class Report(NamedTuple):
@@ -48,15 +50,32 @@ def decode_report(state: PairState, bank: int, sent: BankTotals) -> Report:
         counts[:, :, [bank, *np.flatnonzero(columns < 0)]] = np.nan
         return counts
 
-    def decode_series(series: Series | None) -> Counts | None:
+    def decode_series(series: Series | None, elapsed_share: float = 1.0) -> Counts | None:
         if series is None:
             return None
         counts = decode_layer(series.counts)
         instant = decode_layer(series.instant_counts) if series.instant_counts else None
-        return Counts(np.arange(series.end - len(counts), series.end), counts, instant)
+        return Counts(
+            np.arange(series.end - len(counts), series.end), counts, instant, elapsed_share
+        )
 
-    slots, half_hours, days = map(decode_series, (totals.slots, totals.half_hours, totals.days))
+    slots = decode_series(totals.slots, totals.elapsed_share)
+    half_hours, days = decode_series(totals.half_hours), decode_series(totals.days)
     return Report(bank, snapshot, slots, totals.late_share, half_hours, days)
+
+
+def needs_days(state: PairState, report: Report | None, totals: ControlTotals) -> bool:
+    """Return whether the bank that sent `totals` is to add its days next time.
+
+    `report` is their decoded form, or None if the bank is not yet a member in `state`.
+    """
+    if totals.days or report is None:
+        return not totals.days
+    last_day = np.array([totals.complete_days - 1])
+    is_stored = state.days.is_reported[last_day % len(state.days.periods), report.bank]
+    # A bank that was ahead of the others has sent days that were not yet in range.
+    is_missing = bool((state.days.has_periods(last_day) & ~is_stored).any())
+    return is_missing or totals.complete_days != int(state.reported_days[report.bank])
 
 
 def select_channel(state: PairState, bank: int, counts: Counts) -> NDArray[np.float16]:

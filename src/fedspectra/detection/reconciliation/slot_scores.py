@@ -1,181 +1,115 @@
-"""The statistics of missing and extra rows in a bank's slot."""
-
-from typing import NamedTuple
+"""The statistics of each bank's latest slots, and what each of them tolerates."""
 
 import numpy as np
 
 from fedspectra.arrays import BoolArray, Float32Array
-from fedspectra.detection.reconciliation import days, slots
-from fedspectra.detection.reconciliation.effects import Estimate
-from fedspectra.detection.reconciliation.slots import Rows
-from fedspectra.detection.reconciliation.state import PairState
+from fedspectra.detection.reconciliation.recent_slots import (
+    RecentSlots,
+    collect_slots,
+    remove_irregular_slots,
+)
+from fedspectra.detection.reconciliation.state import PairState, view_by_bank
+from fedspectra.detection.reconciliation.windows import (
+    SlotScores,
+    measure_volume_changes,
+    score_windows,
+)
 from fedspectra.protocol.totals import CREDIT, DEBIT
 
-MIN_TOLERANCE = 0.003
-BASELINE_ERRORS = 1.5
-SHARED_TOLERANCE = 0.015
-"""Per unit of dispersion."""
-ONE_SIDED_TOLERANCE = 0.5
-"""Per unit of normal mismatch. A change in a bank's mix of rails moves one direction this much."""
-DEFERRAL_TOLERANCE = 0.12
-"""Per unit of normal mismatch. Debits exceed credits while a rail is closed for the night."""
-REVERSAL_SHARE = 0.01
-FOREIGN_TOLERANCE = 1.5
-MAX_DISPERSION = 1.5
-"""Above this, the two banks' booking times are unrelated, and only whole days are compared."""
-SETTLING_SLOTS = 6
-MAX_BULK_DEVIATION = 1.5
-PAUSE_SHARE = 0.5
-MAX_BURST_SHARE = 0.015
-COARSE_DEVIATIONS = 1.5
-DIRECTION_PENALTY = 2.0
-SHARED_OFFSET = 0.4
-"""The mean that the penalty takes from two independent standard normal deviations."""
+MIN_ERROR = 0.0015
+ERROR_PER_DISPERSION = 0.025
+SCATTER_ERROR_PER_DISPERSION = 0.15
+ERROR_PER_INHERITED_DEFICIT = 0.2
+"""The share of an unexported product changes during the day."""
+ERROR_PER_DISPERSION_VARIANCE = 0.6
+EXTRA_ERROR_FACTOR = 1.5
+POSTING_TOLERANCE = 0.3
+"""Per share of the banks that post a batch. Others do too, with batches too small to be found."""
+EXTRA_POSTING_TOLERANCE = 0.8
+DIRECT_DEBIT_TOLERANCE = 0.3
+ONE_SIDED_TOLERANCE = 0.6
+"""Per unit of mismatch. A change in a bank's mix of rails moves one direction this much."""
+ONE_SIDED_POSTING_TOLERANCE = 1.0
+HOLIDAY_FACTOR = 4.0
+"""A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
+FILE_EFFECT = 0.55
+MAX_SCATTER_DEVIATION = 1.8
+BOUNDARY_SCATTER = 0.08
+USUAL_AGES = slice(6, 24)
+CHANCE_SILENT_ROWS = 6.0
 
 
-class RowScores(NamedTuple):
-    """One statistic of each row. The deviation is NaN where the statistic abstains."""
-
-    deviations: Float32Array
-    standard_errors: Float32Array
-    effects: Float32Array
+def score_slots(state: PairState) -> dict[str, SlotScores]:
+    """Return each statistic of the slots before `state.comparable_slots`."""
+    scores = score_counts(remove_irregular_slots(collect_slots(state)))
+    return scores | {"missing_counterparties": _score_silences(state)}
 
 
-def score_counts(
-    state: PairState, rows: Rows, estimate: Estimate, late_shares: Float32Array
-) -> dict[str, RowScores]:
-    """Return the statistics of missing and extra rows. `late_shares` has one value per row."""
-    (effects, variances), sizes = estimate, rows.sizes.sum(axis=2) + 1e-3
-    # The two middle terms widen the tails of small counts.
+def score_counts(slots: RecentSlots) -> dict[str, SlotScores]:
+    """Return the statistics of missing, extra and misrouted rows."""
+    postings, deficits = slots.posting_shares, -slots.inherited_effects.clip(max=0)
     errors = np.sqrt(
-        variances + (0.5 / sizes) ** 2 + np.abs(effects) / (3 * sizes) + MIN_TOLERANCE**2
+        (MIN_ERROR + ERROR_PER_DISPERSION * slots.dispersions) ** 2
+        + (ERROR_PER_INHERITED_DEFICIT * deficits) ** 2
+        + (ERROR_PER_DISPERSION_VARIANCE * slots.dispersion_variances) ** 2
+        + slots.dispersions / (slots.learned_sizes + 1)
     )
-    mirror_shares = (sizes - rows.differences.sum(axis=2) / 2) / (rows.normal_sizes.sum(axis=2) + 1)
-    missing_tolerances, mix_tolerances, extra_tolerances = _compute_tolerances(state, rows)
-    missing_tolerances += late_shares[:, None] + _estimate_foreign_excess(
-        state, rows, mirror_shares
+    # If the baseline has a fault in it, the fix must not look like the opposite fault.
+    missing = -slots.effects - slots.inherited_effects.clip(0) + slots.common_effects.clip(max=0)
+    missing -= POSTING_TOLERANCE * postings[..., ::-1]
+    missing[_find_files(slots, 1.5 * FILE_EFFECT)] = 0
+    extra = slots.effects - deficits - slots.common_effects.clip(0)
+    extra -= EXTRA_POSTING_TOLERANCE * postings + DIRECT_DEBIT_TOLERANCE * postings[..., [DEBIT]]
+    one_sided = missing - ONE_SIDED_POSTING_TOLERANCE * postings[..., ::-1]
+    one_sided -= ONE_SIDED_TOLERANCE * slots.mismatches.max(axis=1, keepdims=True).clip(max=1)
+    one_sided -= slots.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficits
+    one_sided[_find_files(slots, FILE_EFFECT)] = 0
+    scatter_error = SCATTER_ERROR_PER_DISPERSION * slots.dispersions.clip(
+        slots.daily_dispersions / 2
     )
-    # Some payers book a rejected payment's reversal as a credit from this bank.
-    inbound_surges = mirror_shares[:, CREDIT] / (mirror_shares[:, DEBIT] + 1e-9)
-    missing_tolerances[:, DEBIT] += REVERSAL_SHARE * (inbound_surges.clip(1.5, 20) - 1.5)
-    shared_errors = coarsen_errors(np.hypot(*errors.T) / 2)
+    scatter_errors = np.sqrt((MIN_ERROR + scatter_error) ** 2 + slots.dispersion_variances)
 
-    def standardize(values: Float32Array, tolerances: Float32Array) -> Float32Array:
-        return standardize_effects(values, tolerances, errors, 1.4 * shared_errors[:, None])
+    # Files that cross a slot boundary scatter two slots, so a small scatter has to last longer.
+    scatters = slots.scatters.clip(max=MAX_SCATTER_DEVIATION * np.sqrt(slots.scatter_variances))
+    scatters = np.maximum(scatters, slots.scatters - BOUNDARY_SCATTER)
 
-    missing, extra = (
-        standardize(-effects, missing_tolerances),
-        standardize(effects, extra_tolerances),
-    )
-
-    # A bank that has stopped booking sends nothing either, and books its credits afterwards.
-    is_paused = mirror_shares[:, DEBIT] < PAUSE_SHARE * mirror_shares[:, CREDIT]
-    is_paused &= effects[:, CREDIT] < -slots.BURST_EFFECT
-    abstains = slots.compute_dispersions(state)[rows.banks] >= MAX_DISPERSION
-    abstains |= is_paused[:, None] | (np.count_nonzero(rows.sizes, axis=2) < 2)
-    abstains[:, CREDIT] |= ~rows.volumes.any(axis=1)
-    extra[abstains] = missing[abstains | (effects >= 3 * errors)] = np.nan
-    missing[_has_recent_debit_burst(state, rows), DEBIT] = np.nan
-
-    one_sided = standardize(-effects, missing_tolerances + mix_tolerances)
-    one_sided[np.isnan(missing)] = np.nan
-    # A large loss lowers the bank's own count. If that is steady, payers have sent bulk files.
-    is_steady = rows.volumes > (1 + effects / 3) * slots.compute_usual_volumes(state, rows.banks)
-    is_bulk = is_steady & (effects < -slots.BURST_EFFECT / 2) & ~state.is_flagged[rows.banks, None]
-    one_sided[is_bulk] = np.minimum(one_sided[is_bulk], MAX_BULK_DEVIATION)
-    both_extra = _combine_directions(extra)
-    # Direct debits are posted in both directions at once.
-    may_be_batch = slots.compute_burst_shares(state, rows).min(axis=1) > MAX_BURST_SHARE
-    may_be_batch |= effects.max(axis=1) > slots.BURST_EFFECT
-    both_extra[may_be_batch & (both_extra > 0)] = np.nan
-    return {
-        "missing_debits": RowScores(one_sided[:, DEBIT], 2 * shared_errors, effects[:, DEBIT]),
-        "missing_credits": RowScores(one_sided[:, CREDIT], 2 * shared_errors, effects[:, CREDIT]),
-        "missing_rows": RowScores(
-            _combine_directions(missing), shared_errors, effects.mean(axis=1)
+    changes = measure_volume_changes(slots.volumes)
+    counts = slots.variances, errors, changes
+    scores = {
+        "missing_rows": score_windows(-1, missing, *counts),
+        "extra_rows": score_windows(
+            1, extra, slots.variances, EXTRA_ERROR_FACTOR * errors, changes
         ),
-        "extra_rows": RowScores(both_extra, shared_errors, effects.mean(axis=1)),
+        # A row that moves between two pairs adds to the variance of both.
+        "misrouted_rows": score_windows(0.5, scatters, slots.scatter_variances, scatter_errors),
     }
+    for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
+        scores[name] = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))
+    return scores
 
 
-def coarsen_errors(errors: Float32Array) -> Float32Array:
-    """Round `errors` to powers of 2, which correspond to row counts in powers of 4."""
-    return np.asarray(np.exp2(np.log2(errors.clip(max=4)).round()), np.float32)
+def _find_files(slots: RecentSlots, min_deficit: float) -> BoolArray:
+    """Return where a deficit above `min_deficit` is a file that counterparties have booked.
 
-
-def standardize_effects(
-    effects: Float32Array,
-    tolerances: Float32Array,
-    errors: Float32Array,
-    coarse_errors: Float32Array,
-) -> Float32Array:
-    """Return about `(effects - tolerances) / errors`.
-
-    The mean of that quotient would give the row count away. So up to `COARSE_DEVIATIONS` of it are
-    computed with `coarse_errors`.
+    A large loss would lower the bank's own count below the lower tercile of its earlier slots.
     """
-    coarse_part = np.minimum(tolerances, COARSE_DEVIATIONS * coarse_errors)
-    return np.asarray((effects - tolerances + coarse_part) / errors - coarse_part / coarse_errors)
+    ordered: Float32Array = np.sort(slots.volumes[USUAL_AGES], axis=0)
+    usual = np.take_along_axis(ordered, (ordered >= 0).sum(axis=0, keepdims=True) // 3, 0)
+    has_fallen = slots.volumes + 1 < (1 + slots.effects / 3) * usual
+    return np.asarray(~has_fallen & (slots.effects < -min_deficit) & ~slots.is_flagged)
 
 
-def _compute_tolerances(
-    state: PairState, rows: Rows
-) -> tuple[Float32Array, Float32Array, Float32Array]:
-    """Return by [row, direction] the effects that are no evidence.
-
-    They are: that of missing rows, its increase for one direction alone, and that of extra rows.
-    """
-    dispersions = slots.compute_dispersions(state)[rows.banks]
-    own_sums = state.own_sums[rows.banks].sum(axis=2) + 1
-    mirror_sums = state.own_sums.sum(axis=0)[::-1].T[rows.banks] + 1
-    margins = MIN_TOLERANCE + SHARED_TOLERANCE * dispersions
-    margins += BASELINE_ERRORS * np.sqrt(dispersions / own_sums)
-    missing, extra = np.moveaxis(state.tolerances[rows.banks], -1, 0) + margins
-    # The counterparties' own effects are too small to exclude them, but they add up.
-    weights = slots.weigh_pairs(rows.sizes) * rows.sizes
-    peer_effects = np.vecdot(state.slot_effects[rows.indices, ::-1], weights)
-    peer_effects /= weights.sum(axis=2) + 1e-6
-    mismatches = np.maximum(dispersions, np.abs(np.log(own_sums / mirror_sums))).max(axis=1)
-    mix = ONE_SIDED_TOLERANCE * (
-        mismatches[:, None] + slots.compute_burst_shares(state, rows)[:, ::-1]
-    )
-    extra[:, DEBIT] += DEFERRAL_TOLERANCE * mismatches
-    return missing + peer_effects.clip(min=0), mix, extra - peer_effects.clip(max=0)
-
-
-def _estimate_foreign_excess(
-    state: PairState, rows: Rows, mirror_shares: Float32Array
-) -> Float32Array:
-    """Return the deficit that a fall in the bank's own business adds to its normal one.
-
-    Transfers of a sponsored institution carry the bank's code, but do not fall with its volume.
-    `mirror_shares` [row, direction] is the counterparties' count over its baseline sum.
-    """
-    shares = state.volumes / (state.own_sums.sum(axis=2).T + 1)
-    is_known = state.slots.is_reported & state.has_baseline
-    ordered = np.sort(np.where(is_known[:, None], shares, np.inf), axis=2)
-    usual = ordered[rows.indices, :, is_known.sum(axis=1)[rows.indices] // 2]
-    deficits = np.fmax(-days.get_shared_effect(state.daily_effects[rows.banks]).min(axis=1), 0)
-    deficits *= state.has_baseline[rows.banks] & ~state.is_flagged[rows.banks]
-    falls = (usual / (mirror_shares + 1e-9)).clip(1, 20)
-    return np.asarray(deficits[:, None] * FOREIGN_TOLERANCE * (falls - 1))
-
-
-def _has_recent_debit_burst(state: PairState, rows: Rows) -> BoolArray:
-    """Return whether each row follows a batch of debits whose credits may still be arriving."""
-    is_burst = state.slots.is_reported & (state.slot_effects[:, DEBIT] > 2 * slots.BURST_EFFECT)
-    ages = rows.slots - state.slots.periods[:, None]
-    return np.asarray((is_burst[:, rows.banks] & (ages > 0) & (ages <= SETTLING_SLOTS)).any(axis=0))
-
-
-def _combine_directions(deviations: Float32Array) -> Float32Array:
-    """Return the deviation of the mean of [row, direction], less a penalty if they differ.
-
-    A change in one direction alone is usually business, and adds nothing here.
-    """
-    debit, credit = deviations.clip(-8, 8).T * np.float32(0.5**0.5)
-    penalties = DIRECTION_PENALTY * (np.abs(debit - credit) - 1).clip(min=0)
-    return np.asarray(
-        np.maximum(debit + credit - penalties, 2 * np.minimum(debit, credit) - SHARED_OFFSET)
-        + SHARED_OFFSET
+def _score_silences(state: PairState) -> SlotScores:
+    """Score the counterparties with which a bank has no rows any more, although they have."""
+    debits, credits = view_by_bank(state.silent_rows)
+    # The expected rows are minus the logarithm of the chance that there are none.
+    rows = np.minimum(debits + credits, 4 * np.minimum(debits, credits))
+    evidence, sizes = (rows - CHANCE_SILENT_ROWS).clip(0), state.pair_sums[CREDIT]
+    deviations = np.sqrt(1.5 * evidence.sum(axis=1))
+    return SlotScores(
+        deviations=deviations,
+        slot_counts=np.full(len(rows), 3),
+        effects=-np.vecdot(sizes, np.sign(evidence)) / (sizes.sum(axis=1) + 1),
+        latest_deviations=deviations,
+        latest_errors=np.where(state.has_baseline, np.float32(1e-3), np.inf),
     )

@@ -1,139 +1,170 @@
-"""Compares the latest slots of some banks with their counterparties'."""
+"""Stores a round's slots, compares those that have changed, and learns from them."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
 
 import numpy as np
 
-from fedspectra.arrays import BoolArray, Float32Array, Int64Array
-from fedspectra.detection.reconciliation.effects import Estimate, estimate_effects
-from fedspectra.detection.reconciliation.state import SLOT_RING_LENGTH, PairState
+from fedspectra.arrays import BoolArray, Int64Array
+from fedspectra.detection.reconciliation import baseline
+from fedspectra.detection.reconciliation.clocks import OFFSET_STEP, fit_clock, record_lag
+from fedspectra.detection.reconciliation.comparison import (
+    Comparison,
+    compare_pairs,
+    compute_weighted_median,
+    scale_pairs,
+)
+from fedspectra.detection.reconciliation.pair_trends import find_dissenters, update_pair_trends
+from fedspectra.detection.reconciliation.reports import Counts, Report, select_channel
+from fedspectra.detection.reconciliation.state import (
+    LEAD_SLOTS,
+    SLOT_RING_LENGTH,
+    WINDOW_RING_LENGTH,
+    PairState,
+    Ring,
+)
+from fedspectra.protocol.totals import HALF_HOUR_COUNT, decode_counts
 
-PRIOR_DISPERSION = 1.0
-PRIOR_SIZE = 5.0
-MIN_DISPERSION = 0.01
-PAIR_ERROR = 0.005
-PAIR_ERROR_PER_DISPERSION = 0.15
-LARGE_PAIR_SIZE = 10.0
-BURST_EFFECT = 0.6
-"""A larger effect is usually a batch posting."""
-DISSENT_TREND = 2.0
-CHUNK_VALUE_COUNT = 1 << 15
-"""The temporary arrays of this many values stay in the CPU's cache."""
-
-
-class Rows(NamedTuple):
-    """Some slots of some banks, against what the counterparties counted in them."""
-
-    banks: Int64Array
-    slots: Int64Array
-    volumes: Float32Array
-    """[row, direction]: the bank's own count with all counterparties."""
-    differences: Float32Array
-    """[row, direction, counterparty]: own minus mirror, scaled so that 0 is normal."""
-    sizes: Float32Array
-    """The mean of own and mirror, or 0 where the pair abstains."""
-    normal_sizes: Float32Array
-    """`PairState.own_sums`, scaled like `sizes`, and 0 where the pair abstains."""
-
-    @property
-    def indices(self) -> Int64Array:
-        """The index of each slot in the state's arrays."""
-        return self.slots % SLOT_RING_LENGTH
-
-    def exclude_pairs(self, is_excluded: BoolArray) -> "Rows":
-        is_included = (~is_excluded).astype(np.float32)
-        return self._replace(
-            differences=self.differences * is_included,
-            sizes=self.sizes * is_included,
-            normal_sizes=self.normal_sizes * is_included,
-        )
+MIN_INSTANT_SHARE = 0.1
+REFIT_SLOT_COUNT = 6
+DISPERSION_DECAY = 0.98
+COMMON_GAIN = 0.1
+SUSPECT_WEIGHT = 0.2
+POSTING_EFFECT = 0.3
+EXTRAPOLATION_ERROR = 0.2
+"""The standard error of an effect, per share of the slot that has not elapsed."""
 
 
-def compare_counts(
-    state: PairState,
-    factors: Float32Array,
-    banks: Int64Array,
-    slots: Int64Array,
-    counts: Float32Array,
-) -> Rows:
-    """Compare `counts` [row, direction, counterparty] with the stored slots of the others.
-
-    `banks` and `slots` have one value per row, and `factors` is from `compute_factors`.
-    """
-    row_factors = factors[banks]
-    own, mirror = counts * row_factors, state.slots.get_mirror(slots, banks) / row_factors
-    sizes = np.fmax((own + mirror) / 2, 0)
-    normal_sizes = np.fmax(state.own_sums[banks] * row_factors + 0 * (own + mirror), 0)
-    differences = 2 * (np.fmin(own, 2 * sizes) - sizes)  # 0 if either side is NaN.
-    return Rows(banks, slots, np.fmax(counts, 0).sum(axis=2), differences, sizes, normal_sizes)
-
-
-def select_references(state: PairState, rows: Rows, is_deviating: BoolArray) -> Rows:
-    """Return `rows` without the counterparties that are flagged or `is_deviating` in that slot.
-
-    Either side of one pair can be the faulty one. So each bank's counterparty with the strongest
-    lasting disagreement is left out too, and cannot open an incident by itself.
-    """
-    is_excluded = (is_deviating | state.is_flagged)[rows.indices, ::-1]
-    trends = np.abs(state.pair_trends[rows.banks])
-    has_dissenter = trends.max(axis=1) > DISSENT_TREND
-    is_excluded[has_dissenter, :, trends.argmax(axis=1)[has_dissenter]] = True
-    return rows.exclude_pairs(is_excluded)
-
-
-def estimate_rows(state: PairState, rows: Rows) -> Estimate:
-    """Return the effect of each [row, direction]."""
-    inputs = (
-        rows.differences,
-        rows.sizes,
-        compute_pair_dispersions(state, rows.banks),
-        compute_pair_errors(state, rows.banks),
+def add_slots(state: PairState, reports: Sequence[Report]) -> None:
+    """Advance the slots of `state` by those in `reports`."""
+    ring, by_bank = state.slots, {report.bank: report.slots for report in reports if report.slots}
+    if not by_bank:
+        return
+    ends = [each.periods[-1] + 1 - state.clock_offsets[bank] for bank, each in by_bank.items()]
+    _move_rings(state, int(np.quantile(ends, 0.5, method="higher")) + LEAD_SLOTS)
+    previous_shares = state.elapsed_shares * ring.is_reported
+    for report in reports:
+        if report.slots:
+            state.late_shares[report.bank] = report.late_share or 0
+            _record_channel(state, report.bank, report.slots)
+            record_lag(state, report.bank, int(report.slots.periods[-1]) + 1)
+            _store_slots(state, report.bank, report.slots)
+    for bank, counts in by_bank.items():
+        if fit_clock(state, bank, counts):
+            _store_slots(state, bank, counts)
+    if not state.has_baseline.any():
+        _learn_history(state, reports)
+    shares = state.elapsed_shares * ring.is_reported
+    is_new, is_changed = (
+        (shares == 1) & (previous_shares < 1),
+        (shares > previous_shares).any(axis=1),
     )
-    step = CHUNK_VALUE_COUNT // rows.sizes[0].size + 1
-    chunks = [
-        estimate_effects(*(values[start : start + step] for values in inputs))
-        for start in range(0, len(rows.banks), step)
-    ]
-    return Estimate(*map(np.concatenate, zip(*chunks, strict=True)))
+    is_changed |= np.roll(is_changed, -1) & shares.any(axis=1)  # It has received its late rows.
+    dissenters = find_dissenters(state)
+    for slot in np.sort(ring.periods[is_changed]).tolist():
+        _compare_slot(state, slot, is_new[slot % SLOT_RING_LENGTH], dissenters)
+    baseline.finish_warm_ups(state)
 
 
-def compute_pair_errors(state: PairState, banks: Int64Array) -> Float32Array:
-    """Return the standard deviation of a very large pair's effect, by [row, direction, 1]."""
-    return PAIR_ERROR + PAIR_ERROR_PER_DISPERSION * compute_dispersions(state)[banks, :, None]
+def _move_rings(state: PairState, end: int) -> None:
+    """Make `end - 1` the last slot. The slots that leave enter the baseline."""
+    ring, previous_end = state.slots, int(state.slots.periods.max()) + 1
+    is_healthy = state.has_baseline & ~state.is_flagged & ~state.is_suspected
+    for index in np.flatnonzero(ring.periods < end - SLOT_RING_LENGTH).tolist():
+        if (is_learned := ring.is_reported[index] & is_healthy).any():
+            weights = state.reference_weights[index] * is_learned[:, None]
+            baseline.learn_period(state, ring.counts[index], weights)
+    if end // REFIT_SLOT_COUNT != previous_end // REFIT_SLOT_COUNT:
+        baseline.fit_factors(state)
+    first, last = sorted((previous_end, end))
+    replaced = np.arange(first, min(last, first + WINDOW_RING_LENGTH)) % WINDOW_RING_LENGTH
+    state.variances[:, replaced], state.volumes[replaced] = np.inf, np.nan
+    ring.move_to(end)
 
 
-def compute_dispersions(state: PairState) -> Float32Array:
-    """Return the variance of a pair's difference over its size, by [bank, direction].
-
-    It is about 0.03 if both banks book within seconds, and 2 if their times are unrelated.
-    """
-    squares, sizes = np.moveaxis(state.dispersion_sums, -1, 0)
-    dispersions = (squares + PRIOR_DISPERSION * PRIOR_SIZE) / (sizes + PRIOR_SIZE)
-    return np.asarray(dispersions.clip(MIN_DISPERSION), np.float32)
-
-
-def compute_pair_dispersions(state: PairState, banks: Int64Array) -> Float32Array:
-    """Return the dispersions of `banks` by [row, direction, counterparty]."""
-    dispersions, is_known = compute_dispersions(state), state.dispersion_sums[:, :, 1] > 0
-    mean = dispersions.sum(where=is_known) / np.float32(max(is_known.sum(), 1))
-    own = dispersions[banks, :, None]
-    return np.asarray(np.maximum(own + (dispersions.T[::-1] - mean).copy(), own / 2))
+def _record_channel(state: PairState, bank: int, counts: Counts) -> None:
+    """Note whether `bank` names the instant channel. A change makes its baseline invalid."""
+    has_channel = counts.instant is not None
+    if counts.instant is not None and not state.has_channel[bank]:
+        instant_count = np.nansum(decode_counts(counts.instant))
+        row_count = np.nansum(decode_counts(counts.all_channels))
+        has_channel = bool(instant_count > MIN_INSTANT_SHARE * row_count)
+    if has_channel != state.has_channel[bank]:
+        state.has_channel[bank] = has_channel
+        if state.reported_slots[bank]:
+            state.clear_baseline(bank)
 
 
-def compute_burst_shares(state: PairState, rows: Rows) -> Float32Array:
-    """Return the share of the banks that are posting a batch, by [row, direction]."""
-    is_posting = state.has_excess & (state.slot_effects > BURST_EFFECT) & ~state.is_flagged
-    shares = is_posting.sum(axis=2) / state.slots.is_reported.sum(axis=1, keepdims=True).clip(1)
-    return np.asarray(shares[rows.indices], np.float32)
+def _store_slots(state: PairState, bank: int, counts: Counts) -> None:
+    """Store `counts` of `bank` if they reach further, so that a repeated report changes nothing."""
+    ring, periods = state.slots, counts.periods - state.clock_offsets[bank]
+    is_valid = (periods >= state.first_slots[bank]) & ring.has_periods(periods)
+    is_valid &= not state.jump_slots[bank]
+    shares = np.where(periods == periods[-1], np.float32(counts.elapsed_share), 1)[is_valid]
+    index = periods[is_valid] % SLOT_RING_LENGTH, bank
+    if (shares > state.elapsed_shares[index] * ring.is_reported[index]).any():
+        ring.store_counts(bank, periods[is_valid], select_channel(state, bank, counts)[is_valid])
+        state.elapsed_shares[index] = shares
 
 
-def compute_usual_volumes(state: PairState, banks: Int64Array) -> Float32Array:
-    """Return the lower tercile of the stored slots' counts of `banks`, by [row, direction]."""
-    is_reported = state.slots.is_reported
-    ordered = np.sort(np.where(is_reported[:, None], state.volumes, np.nan), axis=0)
-    return np.asarray(ordered[is_reported.sum(axis=0)[banks] // 3, :, banks])
+def _learn_history(state: PairState, reports: Sequence[Report]) -> None:
+    """Learn the first baselines, if most of the `reports` with slots have half hours."""
+    by_bank = {report.bank: report.half_hours for report in reports if report.half_hours}
+    if 2 * len(by_bank) <= sum(report.slots is not None for report in reports):
+        return
+    ring = Ring.create(HALF_HOUR_COUNT, len(state.client_ids))
+    ring.move_to(state.current_slot // OFFSET_STEP)
+    for bank, counts in by_bank.items():
+        periods = counts.periods - state.clock_offsets[bank] // OFFSET_STEP
+        ring.store_counts(bank, periods, select_channel(state, bank, counts))
+    baseline.learn_history(state, ring.counts)
 
 
-def weigh_pairs(sizes: Float32Array) -> Float32Array:
-    """Return weights per row of traffic under which all large pairs count alike."""
-    return LARGE_PAIR_SIZE / (LARGE_PAIR_SIZE + sizes)
+def _compare_slot(state: PairState, slot: int, is_new: BoolArray, dissenters: Int64Array) -> None:
+    """Record every bank's effects in `slot`, and learn from the banks for which it `is_new`."""
+    index, window_index = slot % SLOT_RING_LENGTH, slot % WINDOW_RING_LENGTH
+    is_reported, counts = state.slots.is_reported[index], decode_counts(state.slots.counts[index])
+    shares = np.where(is_reported, state.elapsed_shares[index], 1)
+    is_reference = (state.has_baseline | ~state.has_baseline.any()) & ~state.is_flagged
+    pairs = scale_pairs(state, counts, shares)
+    priors = is_reference * is_reported * np.where(state.is_suspected, SUSPECT_WEIGHT, 1)
+    result = compare_pairs(state, pairs, priors, dissenters)
+    ages = (state.reported_slots - 1 - slot).clip(0, SLOT_RING_LENGTH)
+    late_shares, open_shares = (state.late_shares / 2.0**ages)[:, None], 1 - shares[:, None]
+    common_scatters = compute_weighted_median(result.scatters, result.scatter_variances**-0.25)
+    common = compute_weighted_median(result.effects, (result.variances + 0.01) ** -0.5)
+    is_posting = result.effects > np.maximum(POSTING_EFFECT, 2.5 * np.sqrt(result.variances))
+    posting_counts = is_posting[is_reference].sum(axis=0)
+    state.common_effects[window_index] = common
+    state.posting_shares[window_index] = (posting_counts - 1).clip(0) / is_reported.sum()
+    state.effects[:, window_index] = (
+        result.effects - result.effects.clip(-late_shares, 0),
+        result.scatters - common_scatters.clip(0) + state.dispersions,
+    )
+    state.variances[:, window_index] = (
+        result.variances + common**2 + late_shares**2 + (EXTRAPOLATION_ERROR * open_shares) ** 2,
+        result.scatter_variances + common_scatters**2 + open_shares**2,
+    )
+    volumes = np.fmax(counts, 0).sum(axis=2) / shares[:, None]
+    state.volumes[window_index] = np.where(is_reported[:, None], volumes, np.nan)
+    state.activities[window_index], state.reference_weights[index] = (
+        result.activities,
+        result.weights,
+    )
+    if is_new.any():
+        update_pair_trends(state, pairs, result.weights, is_new, is_reported & (shares == 1))
+        state.dispersions += COMMON_GAIN * is_new.mean() * common_scatters.clip(-0.2, 0.2)
+        _learn_dispersions(state, result, is_new & ~state.is_flagged & ~state.is_suspected)
+
+
+def _learn_dispersions(state: PairState, result: Comparison, is_learned: BoolArray) -> None:
+    """Move the dispersions of the banks that are `is_learned` toward those of `result`."""
+    weights = np.where(state.has_baseline[:, None], result.weights, 1) * is_learned[:, None]
+    precisions = weights / result.scatter_variances
+    state.dispersion_precisions *= DISPERSION_DECAY**weights
+    state.dispersion_precisions += precisions
+    # The counterparties move by the same scatter, so a gain above a half would overshoot.
+    gains = np.minimum(precisions / (state.dispersion_precisions + 1), 0.5)
+    dispersions = state.dispersions + gains * result.scatters
+    # Only the sum of a payer's and a payee's matters, so the two directions could drift apart.
+    medians = np.median(dispersions[state.reported_slots > 0], axis=0)
+    state.dispersions[:] = (dispersions - medians + medians.mean()).clip(-0.05, 3)

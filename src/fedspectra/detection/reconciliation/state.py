@@ -11,7 +11,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from fedspectra.arrays import BoolArray, Float32Array, Int64Array
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.totals import DAY_COUNT, decode_counts
+from fedspectra.protocol.totals import CREDIT, DAY_COUNT, DEBIT, decode_counts
 
 SLOT_RING_LENGTH = 16
 LEAD_SLOTS = 3
@@ -20,7 +20,9 @@ DAY_RING_LENGTH = DAY_COUNT + 2
 MIN_COVERAGE = 0.5
 """A period is scored once this share of the banks has reported it."""
 NEVER = -(10**6)
-DAY_SPANS = (1, 3, DAY_COUNT)
+WINDOW_RING_LENGTH = 48 + LEAD_SLOTS
+COUNT, SCATTER = range(2)
+"""The measures of a slot: `Comparison.effects`, and the dispersion that the bank adds to a pair."""
 MEMBERS = -1
 """In a declared shape: the number of members."""
 
@@ -93,9 +95,6 @@ class PairState:
     client_ids: tuple[ClientId, ...]
     slots: Ring
     days: Ring
-    half_hours: Ring | None
-    """Kept only during a collection of history, like `instant_half_hours`."""
-    instant_half_hours: Ring | None
 
     # By bank.
     member_keys: NDArray[np.uint32] = _declare_array((MEMBERS,), np.uint32)
@@ -105,60 +104,82 @@ class PairState:
     """Slots by which the bank's clock is ahead of the consortium's."""
     fitted_lags: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
     """Slots by which the bank's report was behind `current_slot` when its clock last fitted."""
+    jump_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
+    """On the bank's own clock: the first slot after a jump of its lag, or 0 once it fits."""
     reported_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
     """The end of the bank's latest slots, or 0. `reported_days` is the same for its days."""
     reported_days: Int64Array = _declare_array((MEMBERS,), np.int64)
+    late_shares: Float32Array = _declare_array((MEMBERS,), np.float32)
+    elapsed_shares: Float32Array = _declare_array((SLOT_RING_LENGTH, MEMBERS), np.float32, 1)
+    """[slot, bank]: the share of the slot that its stored counts cover."""
+    first_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
+    """The bank's earlier slots are ignored."""
     scored_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
     """The end of the slots that have been scored or skipped."""
     has_unscored_days: BoolArray = _declare_array((MEMBERS,), np.bool_)
     is_flagged: BoolArray = _declare_array((MEMBERS,), np.bool_)
-    flagged_slots: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
-    """`current_slot` when the bank was last flagged, as `flagged_days` is `reported_days`."""
+    is_suspected: BoolArray = _declare_array((MEMBERS,), np.bool_)
+    """The bank's latest slots look faulty, so nothing is learned from it."""
     flagged_days: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
-    accepted_slots: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
-    """`current_slot` at an operator's last acceptance, as `accepted_days` is `reported_days`."""
+    """`reported_days` when the bank was last flagged, or `accepted_days` by an operator."""
     accepted_days: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
 
-    # By [slot, direction, bank]. A slot with an excess or a deficit is no reference for others.
-    volumes: Float32Array = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.float32)
-    slot_effects: Float32Array = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.float32)
-    has_excess: BoolArray = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.bool_)
-    has_deficit: BoolArray = _declare_array((SLOT_RING_LENGTH, 2, MEMBERS), np.bool_)
+    # The latest slots.
+    effects: Float32Array = _declare_array((2, WINDOW_RING_LENGTH, MEMBERS, 2), np.float32)
+    """[measure, slot, bank, direction], like `variances`."""
+    variances: Float32Array = _declare_array(
+        (2, WINDOW_RING_LENGTH, MEMBERS, 2), np.float32, np.inf
+    )
+    common_effects: Float32Array = _declare_array((WINDOW_RING_LENGTH, 2), np.float32)
+    """[slot, direction]: the median bank's effect."""
+    posting_shares: Float32Array = _declare_array((WINDOW_RING_LENGTH, 2), np.float32)
+    """[slot, direction]: the share of the banks that are posting a batch."""
+    volumes: Float32Array = _declare_array((WINDOW_RING_LENGTH, MEMBERS, 2), np.float32, np.nan)
+    """[slot, bank, direction]: the bank's own rows with all members."""
+    activities: Float32Array = _declare_array((WINDOW_RING_LENGTH, MEMBERS, 2), np.float32)
+    """`Comparison.activities` by slot."""
+    reference_weights: Float32Array = _declare_array((SLOT_RING_LENGTH, MEMBERS, 2), np.float32)
+    """`Comparison.weights` by slot."""
+    pair_trends: Float32Array = _declare_array((2, MEMBERS, MEMBERS), np.float32)
+    """[direction, payer, payee]: decayed sum of that side's deviations, with a variance of 1."""
+    silent_rows: Float32Array = _declare_array((2, MEMBERS, MEMBERS), np.float32)
+    """[direction, payer, payee]: the rows that this side should have had since its last one."""
 
-    # The collection of history that is in progress.
-    collection_age: Int64Array = _declare_array((), np.int64)
-    """In rounds."""
-    is_collected: BoolArray = _declare_array((MEMBERS,), np.bool_)
-    is_learning: BoolArray = _declare_array((MEMBERS,), np.bool_)
-    """The bank's baseline is due to be refreshed by this collection."""
-
-    # The baseline.
-    own_sums: Float32Array = _declare_array((MEMBERS, 2, MEMBERS), np.float32)
-    """[bank, direction, counterparty]: decayed count of the half hours that were typical."""
-    learned_slots: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
-    """`current_slot` when the bank's half hours last entered `own_sums`."""
+    # The baseline. Unless stated, the arrays are [bank, direction].
     has_baseline: BoolArray = _declare_array((MEMBERS,), np.bool_)
-    """False if `own_sums` is empty, or is only an estimate from days that had a fault."""
-    tolerances: Float32Array = _declare_array((MEMBERS, 2, 2), np.float32)
-    """[bank, direction, missing or extra]: the effect that its history makes no evidence."""
-    dispersion_sums: Float32Array = _declare_array((MEMBERS, 2, 2), np.float32)
-    """[bank, direction]: decayed sums of the squared differences and of the sizes."""
-    pair_trends: Float32Array = _declare_array((MEMBERS, MEMBERS), np.float32)
-    """[bank, counterparty]: decayed sum of the pair's deviations, with a variance of 1."""
+    pair_sums: Float32Array = _declare_array((2, MEMBERS, MEMBERS), np.float32)
+    """[direction, payer, payee]: decayed count of the periods that were typical at both banks."""
+    factors: Float32Array = _declare_array((MEMBERS, MEMBERS), np.float32, 1)
+    """[payer, payee]: `debits / factor = credits * factor` is normal."""
+    bank_factors: Float32Array = _declare_array((MEMBERS, 2), np.float32, 1)
+    """A small pair's factor is the product of its payer's and its payee's."""
+    learned_sizes: Float32Array = _declare_array((MEMBERS, 2), np.float32)
+    mismatches: Float32Array = _declare_array((MEMBERS, 2), np.float32)
+    """About the share of a slot's rows that only one side books in that slot."""
+    routine_deficits: Float32Array = _declare_array((MEMBERS, 2), np.float32)
+    """The deficit that the bank's history reached repeatedly."""
+    inherited_effects: Float32Array = _declare_array((MEMBERS,), np.float32)
+    """The effect over whole days that the bank's baseline treats as normal."""
+    dispersions: Float32Array = _declare_array((MEMBERS, 2), np.float32, 0.03)
+    """What the bank's booking times add to the dispersion of each of its pairs."""
+    dispersion_precisions: Float32Array = _declare_array((MEMBERS, 2), np.float32)
 
-    # Whole days.
-    daily_effects: Float32Array = _declare_array((MEMBERS, len(DAY_SPANS), 2), np.float32, np.nan)
-    """[bank, span, direction]"""
+    # Whole days. Unless stated, the arrays are [bank, direction].
+    daily_sums: Float32Array = _declare_array((3, DAY_RING_LENGTH, MEMBERS, 2), np.float32)
+    """[difference or size or dispersion, day, bank, direction]"""
+    is_day_covered: BoolArray = _declare_array((DAY_RING_LENGTH,), np.bool_)
+    common_daily_effects: Float32Array = _declare_array((DAY_RING_LENGTH, 2), np.float32)
+    """[day, direction]: the median bank's effect. `daily_errors` is the spread around it."""
+    daily_errors: Float32Array = _declare_array((DAY_RING_LENGTH, 2), np.float32)
+    daily_dispersion: Float32Array = _declare_array((), np.float32)
+    daily_limit: Float32Array = _declare_array((), np.float32)
+    """The largest lasting effect that is healthy in this consortium."""
+    latest_daily_effects: Float32Array = _declare_array((MEMBERS, 2), np.float32)
     accepted_effects: Float32Array = _declare_array((MEMBERS, 2), np.float32)
-    """[bank, direction]: the daily effect that an operator has accepted."""
-    daily_variations: Float32Array = _declare_array((MEMBERS,), np.float32, np.nan)
-    """`DailyEffects.variation`"""
-    daily_swings: Float32Array = _declare_array((MEMBERS, 2), np.float32)
-    """`DailyEffects.swings`"""
     normal_effects: Float32Array = _declare_array((MEMBERS, 2), np.float32, np.nan)
-    """[bank, direction]: a slow average of the longest span's effect while it is healthy."""
+    """A slow average of the effect of all days while the bank is healthy."""
     daily_faults: Float32Array = _declare_array((MEMBERS, 2), np.float32)
-    """[bank, direction]: the daily effect if it is not healthy, or else 0."""
+    """The daily effect if it is not healthy, or else 0."""
 
     disagreements: NDArray[np.int32] = _declare_array((MEMBERS, 3, 2, MEMBERS), np.int32)
     """[bank, sign or start hour or end hour, direction, counterparty]"""
@@ -173,23 +194,37 @@ class PairState:
     def has_daily_fault(self) -> BoolArray:
         return np.logical_or(self.daily_faults[:, 0], self.daily_faults[:, 1])
 
+    @property
+    def comparable_slots(self) -> Int64Array:
+        """By bank: the end of its slots that half of the banks have reported."""
+        return np.minimum(self.reported_slots, self.current_slot)
+
     def accept_bank(self, bank: int) -> None:
         """Make the present disagreement of `bank` its normal."""
-        self.clear_baseline(bank)
-        self.accepted_slots[bank] = self.learned_slots[bank] = self.current_slot
         self.accepted_days[bank] = self.reported_days[bank]
-        self.accepted_effects[bank] = np.nan_to_num(self.daily_effects[bank, 0])
-        self.daily_faults[bank] = self.dispersion_sums[bank] = 0
+        self.accepted_effects[bank] += self.daily_faults[bank]
+        self.normal_effects[bank], self.daily_faults[bank] = np.nan, 0
+        self.clear_baseline(bank)
 
     def clear_baseline(self, bank: int) -> None:
-        """Make the pairs of `bank` abstain until its next half hours, and ask for those."""
-        self.own_sums[bank] = self.own_sums[:, :, bank] = self.tolerances[bank] = 0
-        self.has_baseline[bank] = self.is_collected[bank] = False
-        self.learned_slots[bank] = NEVER
+        """Make `bank` learn its normal ratios again, from the slots that follow."""
+        for array in (self.pair_sums, self.silent_rows):
+            array[:, bank] = array[:, :, bank] = 0
+        self.has_baseline[bank], self.first_slots[bank] = False, self.current_slot
+        self.clear_slots(bank)
+
+    def clear_slots(self, bank: int) -> None:
+        self.slots.clear_bank(bank)
+        self.variances[:, :, bank], self.volumes[:, bank] = np.inf, np.nan
+
+
+def view_by_bank(values: Float32Array) -> tuple[Float32Array, Float32Array]:
+    """Return the two directions of `values` [direction, payer, payee] by [bank, counterparty]."""
+    return values[DEBIT], values[CREDIT].T
 
 
 ARRAY_FIELDS = tuple(each for each in fields(PairState) if each.metadata)
-RING_NAMES = ("slots", "days", "half_hours", "instant_half_hours")
+RING_NAMES = ("slots", "days")
 
 
 def create_state(member_keys: Mapping[ClientId, int]) -> PairState:
@@ -205,7 +240,7 @@ def create_state(member_keys: Mapping[ClientId, int]) -> PairState:
     }
     arrays["member_keys"][:] = [*member_keys.values()]
     slots, days = Ring.create(SLOT_RING_LENGTH, count), Ring.create(DAY_RING_LENGTH, count)
-    return PairState(tuple(member_keys), slots, days, None, None, **arrays)
+    return PairState(tuple(member_keys), slots, days, **arrays)
 
 
 def reindex_state(state: PairState, member_keys: Mapping[ClientId, int]) -> PairState:
@@ -224,10 +259,8 @@ def reindex_state(state: PairState, member_keys: Mapping[ClientId, int]) -> Pair
     for each in ARRAY_FIELDS:
         copy_array(getattr(state, each.name), getattr(result, each.name), each.metadata["shape"])
     for name in RING_NAMES:
-        if source := getattr(state, name):
-            target = Ring.create(length := len(source.periods), len(member_keys))
-            target.periods = source.periods
-            copy_array(source.is_reported, target.is_reported, (length, MEMBERS))
-            copy_array(source.counts, target.counts, (length, MEMBERS, 2, MEMBERS))
-            setattr(result, name, target)
+        source, target = getattr(state, name), getattr(result, name)
+        target.periods, length = source.periods, len(source.periods)
+        copy_array(source.is_reported, target.is_reported, (length, MEMBERS))
+        copy_array(source.counts, target.counts, (length, MEMBERS, 2, MEMBERS))
     return result

@@ -8,7 +8,9 @@ SLOT_SOURCE = "reconciliation"
 DAILY_SOURCE = "daily_reconciliation"
 RECONCILIATION_SOURCES = (SLOT_SOURCE, DAILY_SOURCE)
 MAX_DEVIATION = 9.0
-DAILY_DRIFT = 4.0
+DRIFT = 4.7
+"""Successive windows and spans of days overlap, so only a significant score adds evidence."""
+SUSPECT_DEVIATION = 3.0
 MAX_AGREEMENT_ERROR = 0.25
 """A `missing_rows` score with a larger standard error confirms no change of volume."""
 
@@ -22,11 +24,15 @@ _EXTRA_ADVICE = (
 )
 
 _declare_slot_statistic = partial(
-    Statistic, source=SLOT_SOURCE, threshold=10.0, drift=0.5, max_deviation=MAX_DEVIATION
+    Statistic,
+    source=SLOT_SOURCE,
+    threshold=0.5,
+    drift=DRIFT,
+    max_deviation=MAX_DEVIATION,
+    closing_slots=2.5,
 )
-# Successive spans of days overlap, so each score decides alone.
 _declare_daily_statistic = partial(
-    Statistic, source=DAILY_SOURCE, threshold=0.05, drift=DAILY_DRIFT, closing_slots=0.5
+    Statistic, source=DAILY_SOURCE, threshold=0.05, drift=DRIFT, closing_slots=0.5
 )
 
 RECONCILIATION_STATISTICS = (
@@ -49,6 +55,12 @@ RECONCILIATION_STATISTICS = (
         advice=_MISSING_ADVICE,
     ),
     _declare_slot_statistic(
+        name="missing_counterparties",
+        kind="drop",
+        meaning="The bank has no transfers any more with some banks that still report them.",
+        advice=_MISSING_ADVICE,
+    ),
+    _declare_slot_statistic(
         name="extra_rows",
         kind="phantom",
         meaning="The bank has more transfers than its counterparties report, in both directions.",
@@ -59,7 +71,6 @@ RECONCILIATION_STATISTICS = (
         kind="phantom",
         meaning="The number of transfers is right, but they name other banks than report them.",
         advice="Check the join that adds the counterparty to a transfer.",
-        has_common_mode=True,
     ),
     _declare_daily_statistic(
         name="missing_daily_rows",

@@ -42,14 +42,14 @@ def count_totals(
             graph, timeline, member_indices, period_seconds, (period_count, 2, len(members))
         )
 
-    has_slots = timeline.has_time_of_day
     return ControlTotals(
         member_keys=np.array([*totals.compute_member_keys(members).values()], "<u4").tobytes(),
-        complete_days=timeline.end_slot * SLOT_SECONDS // DAY_SECONDS,
-        slots=count_series(SLOT_SECONDS, totals.SLOT_COUNT) if has_slots else None,
+        complete_days=timeline.get_end(DAY_SECONDS),
+        slots=count_series(SLOT_SECONDS, totals.SLOT_COUNT) if timeline.has_slots else None,
         late_share=timeline.late_share,
+        elapsed_share=timeline.elapsed_share,
         half_hours=count_series(totals.HALF_HOUR_SECONDS, totals.HALF_HOUR_COUNT)
-        if has_slots and with_half_hours
+        if timeline.has_slots and with_half_hours
         else None,
         days=count_series(DAY_SECONDS, totals.DAY_COUNT) if with_days else None,
     )
@@ -63,7 +63,7 @@ def _count_series(
     shape: tuple[int, int, int],
 ) -> Series:
     """Count the latest complete periods. `shape` is [period, direction, member]."""
-    end = timeline.end_slot * SLOT_SECONDS // period_seconds
+    end = timeline.get_end(period_seconds)
     start_times = np.arange(end - shape[0], end) * float(period_seconds)
     is_daily = period_seconds == DAY_SECONDS
     has_channel = graph.has_column("channel") and not is_daily

@@ -2,13 +2,13 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.graph.transfers import TransferPart
+from fedspectra.graph.transfers import TimeKind, TransferPart
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.totals import DAY_SECONDS, HOUR_SECONDS
 
@@ -19,37 +19,43 @@ MAX_STREAM_PART_SECONDS = 4 * HOUR_SECONDS
 """A part that spans more is a bulk export, whose rows are not late."""
 MAX_LATE_SHARE = 0.08
 MAX_WAIT_SLOTS = 48
+MIN_ELAPSED_SHARE = 0.4
+MAX_ROUNDED_SHARE = 0.9
+"""If more timestamps are multiples of a slot, their resolution is too coarse for slots."""
 MAX_TIME = 3 * 10**9
 """A timestamp after 2065 is a placeholder."""
 
 
-class PartTimes(NamedTuple):
-    """A summary of one part's timestamps, in seconds."""
-
-    block_maxima: list[float]
-    """The latest time in each `BLOCK_ROW_COUNT` rows."""
-    quantiles: NDArray[np.float64]
-    """Evenly spaced, from the earliest time to the latest that is no outlier. May be empty."""
-
-
 @dataclass(frozen=True, kw_only=True)
 class Timeline:
-    """The times of one snapshot's parts."""
+    """The times of one snapshot's parts, in seconds."""
 
     parts: tuple[TransferPart, ...]
-    times_by_digest: dict[str, PartTimes]
-    unit_seconds: int
-    """Seconds per unit of `timestamp`. A step counts as a day."""
-    has_time_of_day: bool
+    block_maxima: dict[str, list[float]]
+    """By part digest: the latest time in each `BLOCK_ROW_COUNT` rows."""
+    quantiles: dict[str, NDArray[np.float64]]
+    """By digest of the oldest and the latest parts: `_sample_times`."""
+    time_kind: TimeKind
+    has_slots: bool
     start_time: float
     end_slot: int
-    """The slots before this one are complete, but for `late_share`."""
+    """The slots before this one are complete, but for the two shares of `ControlTotals`."""
     late_share: float | None
+    elapsed_share: float
+
+    @property
+    def unit_seconds(self) -> int:
+        return _get_unit_seconds(self.time_kind)
+
+    def get_end(self, period_seconds: int) -> int:
+        """Return the number of periods from the Unix epoch to the last one that is reported."""
+        is_partial = self.elapsed_share < 1 and period_seconds > SLOT_SECONDS
+        return (self.end_slot - is_partial) * SLOT_SECONDS // period_seconds
 
     def iter_blocks(self, min_time: float) -> Iterator[tuple[int, int]]:
         """Yield the start and stop row of each block that has a time of `min_time` or later."""
         for part in self.parts:
-            for index, maximum in enumerate(self.times_by_digest[part.digest].block_maxima):
+            for index, maximum in enumerate(self.block_maxima[part.digest]):
                 if maximum >= min_time:
                     start = part.start + index * BLOCK_ROW_COUNT
                     yield start, min(start + BLOCK_ROW_COUNT, part.stop)
@@ -62,45 +68,70 @@ def build_timeline(graph: Graph, previous: Timeline | None = None) -> Timeline |
     """
     if not graph.has_column("src_bank") or graph.time_kind is None:
         return None
-    unit_seconds = DAY_SECONDS if graph.time_kind == "step" else 1
-    has_time_of_day = graph.time_kind == "instant"
-    known = previous.times_by_digest if previous else {}
-    if previous and previous.has_time_of_day != has_time_of_day:
-        known = {}
-    times_by_digest = {
-        part.digest: known.get(part.digest)
-        or _summarize_part(graph, part, unit_seconds, has_time_of_day)
-        for part in graph.transfer_parts
-    }
-    samples = [times.quantiles for times in times_by_digest.values() if len(times.quantiles)]
-    if not samples:
+    if previous and previous.time_kind != graph.time_kind:
+        previous = None
+    maxima = _find_block_maxima(graph, previous.block_maxima if previous else {})
+    if not (parts := [part for part in graph.transfer_parts if maxima[part.digest]]):
         return None
-    end_slot, late_share = _find_complete_slots(samples[-RECENT_PART_COUNT:])
+    oldest = min(parts, key=lambda part: maxima[part.digest])
+    known = previous.quantiles if previous else {}
+    quantiles = {
+        part.digest: known[part.digest] if part.digest in known else _sample_times(graph, part)
+        for part in (parts[0], oldest, *parts[-RECENT_PART_COUNT:])
+    }
+    if not (samples := [sample for sample in quantiles.values() if len(sample)]):
+        return None
+    is_rounded = np.mean(np.concatenate(samples) % SLOT_SECONDS == 0) > MAX_ROUNDED_SHARE
+    end_slot, late_share, elapsed_share = _find_reported_slots(samples, graph.new_row_start > 0)
     return Timeline(
         parts=graph.transfer_parts,
-        times_by_digest=times_by_digest,
-        unit_seconds=unit_seconds,
-        has_time_of_day=has_time_of_day,
+        block_maxima=maxima,
+        quantiles=quantiles,
+        time_kind=graph.time_kind,
+        has_slots=graph.time_kind == "instant" and not is_rounded,
         start_time=min(sample[0] for sample in samples),
         end_slot=end_slot,
-        late_share=late_share if graph.new_row_start else None,
+        late_share=late_share,
+        elapsed_share=elapsed_share,
     )
 
 
-def _summarize_part(
-    graph: Graph, part: TransferPart, unit_seconds: int, has_time_of_day: bool
-) -> PartTimes:
-    maxima, samples = [], [np.empty(0)]
-    stride = (part.stop - part.start) // BLOCK_ROW_COUNT + 1
+def _get_unit_seconds(time_kind: TimeKind | None) -> int:
+    """Return the seconds per unit of `timestamp`. A step counts as a day."""
+    return DAY_SECONDS if time_kind == "step" else 1
+
+
+def _iter_timestamps(graph: Graph, part: TransferPart) -> Iterator[NDArray[np.float64]]:
+    """Yield the `timestamp` column of each block of `part`."""
     for start in range(part.start, part.stop, BLOCK_ROW_COUNT):
         stop = min(start + BLOCK_ROW_COUNT, part.stop)
         timestamps = graph.slice_transfers(start, stop, ("timestamp",)).timestamp
         assert timestamps is not None
-        maxima.append(float(np.fmax.reduce(timestamps)) * unit_seconds)
-        samples.append(timestamps[::stride] * unit_seconds)
-    times = np.concatenate(samples)
+        yield timestamps
+
+
+def _find_block_maxima(graph: Graph, known: dict[str, list[float]]) -> dict[str, list[float]]:
+    """Return `Timeline.block_maxima`, reading only the parts that are not `known`."""
+    maxima = {part.digest: known.get(part.digest, []) for part in graph.transfer_parts}
+    parts = [part for part in graph.transfer_parts if part.digest not in known]
+    unit_seconds = _get_unit_seconds(graph.time_kind)
+
+    def read_parts(first: int, last: int) -> None:
+        for part in parts[first:last]:
+            blocks = _iter_timestamps(graph, part)
+            maxima[part.digest] = [float(np.fmax.reduce(each)) * unit_seconds for each in blocks]
+
+    run_in_parallel(read_parts, len(parts), chunk_size=len(parts) // 64 + 1)
+    return maxima
+
+
+def _sample_times(graph: Graph, part: TransferPart) -> NDArray[np.float64]:
+    """Return evenly spaced quantiles of the times in `part`, without outliers. May be empty."""
+    stride = (part.stop - part.start) // BLOCK_ROW_COUNT + 1
+    times = np.concatenate([block[::stride].copy() for block in _iter_timestamps(graph, part)])
+    times *= _get_unit_seconds(graph.time_kind)
     times = np.sort(times[(times >= 0) & (times < MAX_TIME)])
-    if has_time_of_day:
+    if has_time_of_day := graph.time_kind == "instant":
         times = times[times % DAY_SECONDS != 0]  # A value date can lie in the future.
     if len(times):
         # A few rows that are dated far beyond the others must not make empty periods complete.
@@ -113,27 +144,30 @@ def _summarize_part(
             & (times <= upper + 8 * (upper - inner_upper) + slack)
         ]
         times = times[np.linspace(0, len(times) - 1, min(len(times), SAMPLE_SIZE)).astype(int)]
-    return PartTimes(maxima, times)
+    return times
 
 
-def _find_complete_slots(samples: Sequence[NDArray[np.float64]]) -> tuple[int, float | None]:
-    """Return `Timeline.end_slot` and `Timeline.late_share`, from the latest parts' quantiles.
+def _find_reported_slots(
+    samples: Sequence[NDArray[np.float64]], is_stream: bool
+) -> tuple[int, float | None, float]:
+    """Return the `end_slot`, `late_share` and `elapsed_share` of the latest parts' quantiles.
 
     A row is late by the time from its timestamp to the latest timestamp of the earlier parts.
     """
     watermarks = np.maximum.accumulate([sample[-1] for sample in samples])
-    last_slot = int(watermarks[-1] // SLOT_SECONDS)
+    last_slot, elapsed_share = divmod(float(watermarks[-1]) / SLOT_SECONDS, 1)
     delays_by_part = [
         watermark - sample[1:]
         for watermark, sample in zip(watermarks, samples[1:], strict=False)
         if len(sample) > 1 and sample[-1] - sample[len(sample) // 2] < MAX_STREAM_PART_SECONDS / 2
     ]
-    if not delays_by_part:
-        return last_slot, None
+    if not is_stream or not delays_by_part:
+        return int(last_slot), None, 1.0
     delays = np.concatenate(delays_by_part)
-    for end_slot in range(last_slot, max(last_slot - MAX_WAIT_SLOTS, -1), -1):
+    latest_end = int(last_slot) + (elapsed_share >= MIN_ELAPSED_SHARE)
+    for end_slot in range(latest_end, max(latest_end - MAX_WAIT_SLOTS, -1), -1):
         age = watermarks[-1] - end_slot * SLOT_SECONDS
-        late_share = float((delays > age).mean())
+        late_share = float((delays > max(age, 0)).mean())
         if late_share <= MAX_LATE_SHARE:
             break
-    return end_slot, round(late_share, 3)
+    return end_slot, round(late_share, 3), round(elapsed_share, 2) if age < 0 else 1.0

@@ -127,9 +127,9 @@ class EvidenceRecord:
                 del self.accumulators[name]
 
     def _record_agreement(self, scores: dict, end_time: int) -> None:
-        names = self.accumulators.keys() & {"missing_rows", "missing_debits", "missing_credits"}
+        names = [name for name in scores if name in STATISTICS and STATISTICS[name].kind == "drop"]
         z, error = [*scores.get("missing_rows", [math.inf]), 0][:2]
-        if any(self.accumulators[name].total >= 4 for name in names):
+        if any(scores[name][0] >= 3 for name in names):
             self.agrees_until = -math.inf
         elif z < 2 and error <= 0.25:
             self.agrees_until = end_time + 1800

@@ -1,0 +1,96 @@
+"""Finds the window of latest slots with the strongest evidence of a fault."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedspectra.arrays import Float32Array, Int64Array
+from fedspectra.detection.reconciliation.recent_slots import BURST_EFFECT
+
+MAX_SLOT_DEVIATION = 2.3
+WEAKER_DIRECTION_MARGIN = 2.3
+"""Business often moves one direction, so two count at most this much more than the weaker one."""
+MIN_RECOVERY_SLOT_COUNT = 4
+REFERENCE_SLOT_COUNT = 8
+VOLUME_DRIFT = 0.04
+"""By this much a healthy bank's logarithmic volume moves from one slot to the next."""
+SUPPORT_PER_LOG_LIKELIHOOD = 0.23
+MAX_SUPPORT = 1.0
+MAX_CONTRADICTION = 3.0
+"""By this much the bank's own volume can lower a deviation, and by `MAX_SUPPORT` raise it."""
+
+
+class SlotScores(NamedTuple):
+    """One statistic, by bank."""
+
+    deviations: Float32Array
+    """Of the window that has the largest."""
+    slot_counts: Int64Array
+    """The length of that window."""
+    effects: Float32Array
+    """Its mean effect."""
+    latest_deviations: Float32Array
+    """Of the latest complete slot alone, like `latest_errors`."""
+    latest_errors: Float32Array
+
+
+def measure_volume_changes(volumes: Float32Array) -> Float32Array:
+    """Return the log ratio of each window's `volumes` to the slots' before it, and its variance.
+
+    All three are [age, bank, direction], and a window has the slots up to its age.
+    """
+    stops = np.minimum(np.arange(len(volumes)) + REFERENCE_SLOT_COUNT, len(volumes) - 1)
+    rows, slot_counts = np.nancumsum(volumes, 0), np.cumsum(volumes >= 0, 0, np.float32)
+    earlier_rows, earlier_counts = rows[stops] - rows, slot_counts[stops] - slot_counts
+    ratios = (rows + 1) * (earlier_counts + 1e-3) / ((earlier_rows + 1) * (slot_counts + 1e-3))
+    variances = 1 / (rows + 1e-3) + 1 / (earlier_rows + 1e-3) + VOLUME_DRIFT**2 * (slot_counts + 3)
+    return np.stack([np.log(ratios), variances])
+
+
+def score_windows(
+    scale: float,
+    values: Float32Array,
+    variances: Float32Array,
+    lasting_errors: Float32Array,
+    volume_changes: Float32Array | None = None,
+) -> SlotScores:
+    """Test whether `values` [age, bank, direction] are positive in every direction.
+
+    A value times `scale` is an effect. `lasting_errors` [bank, direction] are the same in every
+    slot, so no window averages them out. `volume_changes` is from `measure_volume_changes`.
+    """
+    terms, precisions = values / variances, np.cumsum(1 / variances, axis=0) + 1e-9
+    sums = np.cumsum(terms, axis=0)
+    # The largest outlier counts like the second largest, so that one late part opens no incident.
+    outliers = (terms - MAX_SLOT_DEVIATION / np.sqrt(variances)).clip(0)
+    largest, second = np.maximum.accumulate(outliers), np.zeros_like(outliers)
+    second[1:] = np.maximum.accumulate(np.minimum(outliers[1:], largest[:-1]))
+    means = (sums - largest + second) / precisions
+
+    weights = 1 / (1 / precisions + lasting_errors**2)
+    deviations = np.minimum(
+        (means * weights).sum(axis=2) / np.sqrt(weights.sum(axis=2)),
+        (means * np.sqrt(weights)).min(axis=2) + WEAKER_DIRECTION_MARGIN,
+    )
+    if volume_changes is None:
+        deviations -= MAX_SUPPORT / 2
+    else:
+        (changes, change_variances), expected = volume_changes, scale * means.clip(0, 2)
+        log_likelihoods = (expected * (changes - expected / 2) / change_variances).sum(axis=2)
+        support = SUPPORT_PER_LOG_LIKELIHOOD * log_likelihoods
+        deviations += support.clip(-MAX_CONTRADICTION, MAX_SUPPORT)
+    sums, precisions = sums.sum(axis=2), precisions.sum(axis=2)
+    means, errors = sums / precisions, precisions**-0.5
+    bounds = means + errors
+    bounds[: MIN_RECOVERY_SLOT_COUNT - 1] = np.inf
+    has_ended = means / 2 > np.minimum.accumulate(bounds)
+    deviations[has_ended | (scale * means > BURST_EFFECT)] = 0
+    ages = (means / errors * (deviations > deviations.max(axis=0) - 1)).argmax(axis=0)
+    slot_precisions = (1 / variances[1]).sum(axis=1) + 1e-9
+    return SlotScores(
+        deviations=deviations.max(axis=0),
+        slot_counts=ages + 1,
+        effects=scale * means[ages, np.arange(len(ages))],
+        latest_deviations=terms[1].sum(axis=1) / np.sqrt(slot_precisions),
+        latest_errors=abs(scale) / np.sqrt(slot_precisions),
+    )
