@@ -7,11 +7,9 @@ transfers and size is the mean of the two: 0 for agreement, -2 if the bank has n
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Int64Array
 from fedspectra.detection.reconciliation.state import PairState
-from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.totals import CREDIT, DEBIT
 
 MIN_DISPERSION = 0.01
@@ -23,8 +21,9 @@ REFERENCE_DEVIATION = 3.0
 MIN_REFERENCE_ERROR = 0.005
 ITERATION_COUNT = 6
 MAX_PAIR_SURGE = 2.5
-MAX_FACTOR = 2.2
-"""A pair whose counts normally differ by more than the square of this does not reconcile."""
+MAX_UNMATCHED = 1.75
+"""A pair does not reconcile if its counts normally differ by more: a factor of about 5."""
+SILENT_ROW_COUNT = 3.5
 MAX_SCATTER_TERM = 5.0
 CHANCE_ROW_COUNT = 1.0
 CHANCE_DEVIATION = 1.3
@@ -62,11 +61,19 @@ def scale_pairs(state: PairState, counts: Float32Array, elapsed_shares: Float32A
 
     Each bank's counts are extrapolated from its share of the slot in `elapsed_shares`.
     """
-    pairs = Pairs(*np.empty((3, *state.factors.shape), np.float32))
-    flows = np.stack([counts[:, DEBIT], counts[:, CREDIT].T])
-    scales = np.reciprocal(elapsed_shares)
-    _scale_pairs(flows, scales, state.factors, state.dispersions.T.copy(), *pairs)
-    _discount_files(state, pairs)
+    scales, factors, inverses = np.reciprocal(elapsed_shares), state.factors, 1 / state.factors
+    debits = counts[:, DEBIT] * inverses * scales[:, None]
+    credits = counts[:, CREDIT].T.copy() * factors * scales
+    # Rows that only one side books in the slot vary like a Poisson count.
+    unmatched = np.abs(factors - inverses)
+    sizes = np.fmax((debits + credits) / 2, 0) * (unmatched < MAX_UNMATCHED)
+    differences = 2 * (np.fmin(debits, 2 * sizes) - sizes)  # 0 if either side is NaN.
+    timing = np.add.outer(*state.dispersions.T)
+    dispersions = np.maximum(unmatched + timing, 0.8 * unmatched + MIN_DISPERSION)
+    pair_variances = np.square(PAIR_ERROR + PAIR_ERROR_PER_DISPERSION * dispersions)
+    dispersions *= np.maximum.outer(scales, scales)
+    dispersions += np.abs(np.subtract.outer(scales, scales)) + pair_variances * sizes
+    _discount_files(state, pairs := Pairs(differences, sizes, dispersions))
     return pairs
 
 
@@ -79,22 +86,54 @@ def compare_pairs(
     `find_dissenters`.
     """
     effects, weights = _find_references(pairs, priors, dissenters)
-    sums, extremes = np.zeros((len(weights), 2, 6)), np.zeros((len(weights), 2, 2))
-    _sum_pairs(*pairs, weights, effects * SIGNS, dissenters, sums, extremes)
-    total, precision, outliers, scatter, exposure, spread = np.moveaxis(sums, 2, 0)
-    precision, exposure = precision + 1e-9, exposure + 1e-9
-    # Rows come in files and sessions, so a single counterparty must not make an effect significant.
-    excess = np.maximum(outliers, np.diff(extremes)[..., 0] ** 2)
-    sizes = sum_counterparties(pairs.sizes, weights)
-    results = (
-        SIGNS * total / precision,
-        (precision + excess) / precision**2 + (0.5 / (sizes + 1e-3)) ** 2,
-        scatter / exposure,
-        (spread + 1) / exposure**2,
-        sizes * (1 - effects / 2) / (sum_counterparties(state.pair_sums[CREDIT], weights) + 1),
-        weights,
+    differences, sizes, dispersions = pairs
+    variances, precisions = dispersions * sizes, np.reciprocal(dispersions)
+    chances, dampings = (
+        CHANCE_ROW_COUNT + CHANCE_DEVIATION * np.sqrt(variances),
+        1 / (variances + 1),
     )
-    return Comparison(*(np.asarray(each, np.float32) for each in results))
+    magnitudes = np.maximum(np.abs(differences) - chances, 0) * precisions
+    normal_scatters = variances * dampings
+    shared_terms = (
+        precisions * differences,
+        precisions * sizes,
+        dampings * sizes,
+        normal_scatters * (normal_scatters + 1),
+        sizes,
+        state.pair_sums[CREDIT],
+    )
+
+    def compare_direction(direction: int) -> list[Float32Array]:
+        """Return the fields of `Comparison`. The banks are on axis `direction` of the pairs."""
+        axis, banks = 1 - direction, np.flatnonzero(dissenters >= 0)
+        is_active = state.silent_rows[axis] < SILENT_ROW_COUNT
+        pair_weights = is_active * np.expand_dims(weights[:, axis], direction)
+        np.moveaxis(pair_weights, direction, 0)[banks, dissenters[banks]] = 0
+        means = np.expand_dims(SIGNS[direction] * effects[:, direction], axis)
+        residuals, weighted = np.abs(differences - means * sizes), pair_weights * magnitudes
+        terms = (
+            np.square(np.maximum(residuals - chances, 0) * precisions) * pair_weights,
+            np.minimum(np.square(residuals) * dampings, MAX_SCATTER_TERM) - normal_scatters,
+            weighted * magnitudes,
+        )
+        total, precision, exposure, spread, size, normal_size, outliers, scatter, squares = (
+            np.einsum(pair_weights, [0, 1], each, [0, 1], [direction]).astype(np.float64)
+            for each in (*shared_terms, *terms)
+        )
+        precision, exposure, largest = precision + 1e-9, exposure + 1e-9, weighted.max(axis=axis)
+        # Rows come in files and sessions, so one counterparty must not make an effect significant.
+        dominance = (largest - np.sqrt((squares - largest**2).clip(0))).clip(0)
+        variance = (precision + np.maximum(outliers, dominance**2)) / precision**2
+        return [
+            SIGNS[direction] * total / precision,
+            variance + (0.5 / (size + 1e-3)) ** 2,
+            scatter / exposure,
+            (spread + 1) / exposure**2,
+            size * (1 - effects[:, direction] / 2) / (normal_size + 1),
+            weights[:, direction],
+        ]
+
+    return Comparison(*np.stack([*map(compare_direction, (DEBIT, CREDIT))], -1, dtype=np.float32))
 
 
 def _find_references(
@@ -151,78 +190,3 @@ def _discount_files(state: PairState, pairs: Pairs) -> None:
     normal_sizes *= np.maximum.outer(*(MAX_PAIR_SURGE * activities.T))
     excess = np.maximum(sizes - normal_sizes - MAX_PAIR_SURGE, 0)
     pairs.dispersions[:] += excess * excess / (sizes + 1)
-
-
-@compile_kernel
-def _scale_pairs(
-    flows: Float32Array,
-    scales: Float32Array,
-    factors: Float32Array,
-    bank_dispersions: Float32Array,
-    differences: Float32Array,
-    sizes: Float32Array,
-    dispersions: Float32Array,
-) -> None:
-    """Fill the three arrays of `Pairs` from `flows` [direction, payer, payee].
-
-    `scales` multiplies each bank's counts, and `bank_dispersions` is [direction, bank].
-    """
-    for payer in range(len(factors)):
-        for payee in range(len(factors)):
-            factor = factors[payer, payee]
-            inverse = np.float32(1) / factor
-            debit = flows[DEBIT, payer, payee] * scales[payer] * inverse
-            credit = flows[CREDIT, payer, payee] * scales[payee] * factor
-            is_known = (debit + credit >= 0) & (max(factor, inverse) < MAX_FACTOR)
-            size = (debit + credit) / 2 if is_known else 0
-            # Rows that only one side books in the period vary like a Poisson count.
-            timing = bank_dispersions[DEBIT, payer] + bank_dispersions[CREDIT, payee]
-            unmatched = abs(factor - inverse)
-            dispersion = max(unmatched + timing, 0.8 * unmatched + MIN_DISPERSION)
-            error = PAIR_ERROR + PAIR_ERROR_PER_DISPERSION * dispersion
-            dispersion *= max(scales[payer], scales[payee])
-            dispersion += abs(scales[payer] - scales[payee])
-            differences[payer, payee] = debit - credit if is_known else 0
-            sizes[payer, payee] = size
-            dispersions[payer, payee] = dispersion + error * error * size
-
-
-@compile_kernel
-def _sum_pairs(
-    differences: Float32Array,
-    sizes: Float32Array,
-    dispersions: Float32Array,
-    weights: Float32Array,
-    means: Float32Array,
-    dissenters: Int64Array,
-    sums: NDArray[np.float64],
-    extremes: NDArray[np.float64],
-) -> None:
-    """Add each pair to `sums` [bank, direction, term] of its two banks.
-
-    `means` [bank, direction] is the expected difference per size. A bank ignores its dissenter.
-    `extremes` [bank, direction] receives the two largest magnitudes of the first term.
-    """
-    for payer in range(len(sizes)):
-        for payee in range(len(sizes)):
-            difference, size = differences[payer, payee], sizes[payer, payee]
-            if size == 0:
-                continue
-            variance = dispersions[payer, payee] * size
-            precision, damping = 1 / dispersions[payer, payee], 1 / (variance + 1)
-            chance = CHANCE_ROW_COUNT + CHANCE_DEVIATION * np.sqrt(variance)
-            for direction in range(2):
-                bank, other = (payer, payee) if direction == DEBIT else (payee, payer)
-                weight = weights[other, 1 - direction] * (other != dissenters[bank])
-                residual = abs(difference - means[bank, direction] * size)
-                scatter = min(residual**2 * damping, MAX_SCATTER_TERM) - variance * damping
-                magnitude = weight * precision * (abs(difference) - chance)
-                second, largest = extremes[bank, direction, 0], extremes[bank, direction, 1]
-                extremes[bank, direction, 0] = max(second, min(magnitude, largest))
-                extremes[bank, direction, 1] = max(magnitude, largest)
-                sums[bank, direction, 0] += weight * precision * difference
-                sums[bank, direction, 1] += weight * precision * size
-                sums[bank, direction, 2] += (weight * precision * max(residual - chance, 0)) ** 2
-                sums[bank, direction, 3] += weight * scatter
-                sums[bank, direction, 4] += weight * damping * size
-                sums[bank, direction, 5] += weight * damping**2 * variance * (2 * variance + 1)
