@@ -74,9 +74,6 @@ def _repair_healthy_bank(
 def _repair_snapshot(trial, model, snapshot, arguments, auprcs: dict) -> dict:
     trusted, diagnosis, previous = arguments
     repair = repair_window(snapshot, trusted, diagnosis, model.parameters, model.spec, previous)
-    overlay = after = auprcs["before"]
-    if repair.graph.overlay:
-        overlay = after = trial.compute_auprc(model.predict_fraud(repair.graph))
-    if repair.residual_fault:
-        after = trial.compute_auprc(model.predict_fraud(repair.graph, repair.residual_fault))
-    return auprcs | {"overlay": overlay, "after": after}
+    if repair.graph.overlay is None:
+        return auprcs | {"after": auprcs["before"]}
+    return auprcs | {"after": trial.compute_auprc(model.predict_fraud(repair.graph))}

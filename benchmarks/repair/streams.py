@@ -68,8 +68,12 @@ def list_cases(bank: BankTimeline, index: int, faults: Sequence[str] | None) -> 
     day_count, rate = _DURATIONS_AND_RATES[index]
     for fault in faults or [*KINDS_BY_FAULT, "none"]:
         if fault == "none":
-            case = Case(fault, rate, day_count)
-            for kind in ("duplicate", "phantom"):
+            for kind, days in (
+                ("duplicate", day_count),
+                ("phantom", day_count),
+                ("phantom", LAST_DAY),
+            ):
+                case = Case(fault, rate, days)
                 yield replace(case, incident=case.create_incident(bank, kind))
             continue
         yield Case(fault, rate, day_count)
@@ -114,6 +118,10 @@ def measure_case(bank: BankTimeline, version: ModelVersion, case: Case) -> dict:
             "injected_rows": int(is_injected.sum()),
             "hidden_rows": len(is_hidden_injected),
             "hidden_true_rows": int(np.sum(~is_hidden_injected)),
+            "listed_rows": sum(len(each.rows) for each in repair.changes),
+            "listed_injected_rows": sum(
+                int(is_injected[each.rows].sum()) for each in repair.changes
+            ),
             "details": f"{case} {repair.residual_fault} {version.entry.incidents}",
         }
 

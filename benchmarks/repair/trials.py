@@ -13,12 +13,9 @@ from benchmarks.quality.consortia import read_public_tables
 from benchmarks.quality.federation import Federation, predict_fraud
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
-from fedspectra.learning.distillation import ResidualFault, distill_parameters
 from fedspectra.protocol.incident import Incident
-from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.signature import FaultKind
-from fedspectra.simulation.fault_schedule import FaultSettings
-from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE, Fault, inject_fault
 from fedspectra.simulation.partition import Partition, PartitionSettings
 
@@ -36,7 +33,6 @@ class Export:
     accounts: pl.DataFrame
     clean_transfers: pl.DataFrame
     transfers: pl.DataFrame
-    is_spurious: np.ndarray
 
 
 @dataclass(frozen=True)
@@ -78,18 +74,16 @@ class Trial:
 class GlobalModel:
     """The product's model after federated training on clean earlier snapshots."""
 
-    def __init__(self, trials: Sequence[Trial], seed: int, training: TrainingSpec | None) -> None:
+    def __init__(self, trials: Sequence[Trial], seed: int) -> None:
         graphs = [trial.build_graphs()[0] for trial in trials]
         self.spec = ModelSpec(feature_names=graphs[0].feature_names)
-        federation = Federation(self.spec, "fedavg", seed, training)
+        federation = Federation(self.spec, "fedavg", seed)
         federation.ingest_snapshots(graphs)
         federation.run_rounds(ROUND_COUNT)
         self.parameters = federation.parameters
 
-    def predict_fraud(self, graph: Graph, fault: ResidualFault | None = None) -> np.ndarray:
-        """Return the scores of `predict`, with the correction for `fault`."""
-        corrected = fault and distill_parameters(graph, self.parameters, self.spec, fault)
-        return predict_fraud(graph, corrected or self.parameters, self.spec)
+    def predict_fraud(self, graph: Graph) -> np.ndarray:
+        return predict_fraud(graph, self.parameters, self.spec)
 
 
 class HeldOutSource:
@@ -125,53 +119,30 @@ class HeldOutSource:
         # The generator leaves too few fraud accounts unlabelled for a stable AUPRC.
         labels = pl.when(pl.col("account_id").hash(0) % 100 >= 30).then("label")
         accounts = snapshot.accounts.with_columns(label=labels)
-        return Export(accounts, snapshot.clean_transfers, snapshot.transfers, snapshot.is_spurious)
+        return Export(accounts, snapshot.clean_transfers, snapshot.transfers)
 
 
 class InjectedSource:
-    """The generator that repair was tuned on, or a public dataset, with the product's injector."""
+    """A public dataset, with the product's injector."""
 
     fault_kinds = FAULT_KINDS_BY_MODE
+    windows = ("cumulative",)
 
-    def __init__(self, seed: int, bank_count: int, data_directory: Path | None = None) -> None:
+    def __init__(self, seed: int, bank_count: int, data_directory: Path) -> None:
         self._seed = seed
-        no_faults = FaultSettings(corrupted_share=0)
-        if data_directory is None:
-            settings = GenerationSettings(
-                bank_count=bank_count,
-                min_account_count=_ACCOUNT_COUNT_RANGE[0],
-                size_ratio=_ACCOUNT_COUNT_RANGE[1] / _ACCOUNT_COUNT_RANGE[0],
-                snapshot_count=5,
-                columns=None,
-                faults=no_faults,
-                seed=seed,
-            )
-            self._banks = list(generate_consortium(settings))
-            self._earlier_indices = {"sliding": 3, "disjoint": 0}
-        else:
-            settings = PartitionSettings(
-                bank_count=bank_count // 2, size_ratio=2, snapshot_count=2, seed=seed
-            )
-            self._banks = list(
-                Partition(*read_public_tables(data_directory), settings).export_banks()
-            )
-            self._earlier_indices = {"cumulative": 0}
-        self.windows = tuple(self._earlier_indices)
+        settings = PartitionSettings(
+            bank_count=bank_count // 2, size_ratio=2, snapshot_count=2, seed=seed
+        )
+        self._banks = list(Partition(*read_public_tables(data_directory), settings).export_banks())
 
     def create_trials(self, window: str, fault: str) -> Iterator[Trial]:
         for index, bank in enumerate(self._banks):
             defect = Fault(fault, RATES[(index + self._seed) % len(RATES)])
             exports = []
-            for snapshot_index in (self._earlier_indices[window], len(bank.snapshots) - 1):
-                snapshot = bank.snapshots[snapshot_index]
+            for snapshot_index, snapshot in enumerate(bank.snapshots):
                 ids, seed = snapshot.accounts["account_id"], 100 * index + snapshot_index
-                rows = inject_fault(snapshot.transfers, ids, defect, seed, mark_rows=True)
-                is_spurious = rows["is_injected"].to_numpy()
-                exports.append(
-                    Export(
-                        snapshot.accounts, snapshot.transfers, rows.drop("is_injected"), is_spurious
-                    )
-                )
+                rows = inject_fault(snapshot.transfers, ids, defect, seed)
+                exports.append(Export(snapshot.accounts, snapshot.transfers, rows))
             labels = ids.to_frame().join(bank.labels, "account_id", maintain_order="left")["label"]
             yield Trial(*exports, labels.to_numpy(), FAULT_KINDS_BY_MODE[fault], defect.rate)
 
@@ -180,16 +151,14 @@ Source = HeldOutSource | InjectedSource
 
 
 def create_source(dataset: str, seed: int, bank_count: int, data_directory: Path | None) -> Source:
-    """Return the source "economy", "tuning" or that of a public dataset."""
+    """Return the source "economy" or that of a public dataset."""
     if dataset == "economy":
         return HeldOutSource(seed, bank_count)
-    return InjectedSource(
-        seed, bank_count, None if dataset == "tuning" else data_directory / dataset
-    )
+    return InjectedSource(seed, bank_count, data_directory / dataset)
 
 
-def train_model(source: Source, seed: int, training: TrainingSpec | None = None) -> GlobalModel:
+def train_model(source: Source, seed: int) -> GlobalModel:
     """Return the model of `source`, which has seen none of the snapshots under repair."""
     window = "disjoint" if "disjoint" in source.windows else source.windows[0]
     trials = list(source.create_trials(window, "random_drop"))
-    return GlobalModel(trials, seed, training)
+    return GlobalModel(trials, seed)

@@ -21,6 +21,7 @@ def state_directory(tmp_path):
 def graphs(state_directory, files, monkeypatch):
     """A stream that is flagged for phantoms, none of which the repair can identify."""
     monkeypatch.setattr("fedspectra.learning.distillation._DRAW_COUNT", 1)
+    monkeypatch.setattr("fedspectra.client.correction.is_confirmed_by_labels", lambda *_: True)
     graphs = ScoredGraphs(state_directory)
     files.ingest_into(graphs)
     files.append_part()
@@ -50,6 +51,16 @@ def test_predict_and_live_scores_have_the_correction_until_the_flag_ends(
     files.update_repair(graphs, diagnosis=None)
     fitter.update_correction(graphs.current, version)
     assert compute_scores().equals(uncorrected)
+
+
+def test_no_correction_is_stored_unless_rows_or_labels_confirm_the_fault(
+    files, graphs, state_directory, monkeypatch
+):
+    monkeypatch.setattr("fedspectra.client.correction.is_confirmed_by_labels", lambda *_: False)
+
+    CorrectionFitter(state_directory).update_correction(graphs.current, files.create_version(1))
+
+    assert get_correction_time(state_directory) == 0
 
 
 def test_correction_is_not_fitted_again_for_every_version(files, graphs, state_directory):

@@ -3,11 +3,15 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.learning import predict_accounts
-from fedspectra.learning.distillation import ResidualFault, distill_parameters
+from fedspectra.learning import create_initial_parameters, predict_accounts
+from fedspectra.learning.distillation import (
+    ResidualFault,
+    distill_parameters,
+    is_confirmed_by_labels,
+)
 from fedspectra.learning.inputs.faults import FaultRates
 from fedspectra.simulation.injection import Fault, inject_fault
-from tests.learning.small_banks import MODEL, create_frames, train_federated
+from tests.learning.small_banks import MODEL, create_frames, remove_labels, train_federated
 
 
 @pytest.mark.parametrize("start_time", [1.706e9, None], ids=["clean_history", "no_clean_history"])
@@ -28,3 +32,16 @@ def test_scores_under_phantoms_approach_those_without_them(start_time, monkeypat
         for graph, parameters in ((clean, shared), (faulty, shared), (faulty, distilled))
     )
     assert np.mean((after - expected) ** 2) < 0.9 * np.mean((before - expected) ** 2)
+
+
+def test_labels_confirm_only_the_parameters_that_rank_fraud_higher():
+    accounts, rows = create_frames(0)
+    graph, unlabelled = (build_graph(each, rows) for each in (accounts, remove_labels(accounts)))
+    worse, better = (
+        create_initial_parameters(MODEL, seed=0),
+        train_federated([graph], round_count=3),
+    )
+
+    assert is_confirmed_by_labels(graph, worse, better, MODEL, None)
+    assert not is_confirmed_by_labels(graph, better, worse, MODEL, None)
+    assert not is_confirmed_by_labels(unlabelled, worse, better, MODEL, None)

@@ -12,7 +12,7 @@ import safetensors.numpy
 
 from fedspectra.client.scored_graphs import ScoredGraph
 from fedspectra.kernels.threads import use_background_pool
-from fedspectra.learning.distillation import distill_parameters
+from fedspectra.learning.distillation import distill_parameters, is_confirmed_by_labels
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.tensors import Tensors, decode_tensors
 from fedspectra.protocol.update import ModelVersion
@@ -47,13 +47,19 @@ class CorrectionFitter:
             return
         shared, model = _get_shared_parameters(model_version), model_version.policy.model
         self._inputs = fault, model_version.version
+        graph, examples = current.graph, current.derived.examples
         with use_background_pool():
-            fitted = distill_parameters(
-                current.graph, shared, model, fault, current.derived.examples
+            fitted = distill_parameters(graph, shared, model, fault, examples)
+            # Without an onset, no rows have confirmed the diagnosis.
+            is_confirmed = fault.start_time is not None or is_confirmed_by_labels(
+                graph, shared, fitted, model, examples
             )
+        self._next_fit_time = started_at + _FIT_DELAY_FACTOR * (time.monotonic() - started_at)
+        if not is_confirmed:
+            self._path.unlink(missing_ok=True)
+            return
         tensors = {name: np.stack([shared[name], fitted[name] - shared[name]]) for name in shared}
         write_atomically(self._path, safetensors.numpy.save(tensors, {"format_version": "1"}))
-        self._next_fit_time = started_at + _FIT_DELAY_FACTOR * (time.monotonic() - started_at)
         logger.info(
             "Repair: the scores allow for %.2f dropped and %.2f invented rows per true row",
             fault.rates.drop,

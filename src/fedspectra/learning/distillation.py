@@ -6,6 +6,7 @@ earlier transfers, and the network learns to give the scores that it gives witho
 
 import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -19,8 +20,9 @@ from fedspectra.learning.inputs.sampling import TransferSampler
 from fedspectra.learning.inputs.subgraphs import Subgraph, sample_subgraph
 from fedspectra.learning.model import instantiate_model
 from fedspectra.learning.optimizer import Adam
-from fedspectra.protocol.base import Message
-from fedspectra.protocol.model import ModelSpec
+from fedspectra.learning.training_set import TrainingSet
+from fedspectra.learning.validation import compute_precisions
+from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.tensors import Tensors
 
 _DRAW_COUNT = 8
@@ -29,9 +31,11 @@ _STEPS_PER_DRAW = 20
 _BATCH_SIZE = 256
 _LEARNING_RATE = 0.003
 _MIN_CLEAN_WINDOW_SHARE = 0.5
+_TESTED_ACCOUNT_COUNT = 16_384
+_MIN_TESTED_LABEL_COUNT = 20
 
 
-class ResidualFault(Message, frozen=True):
+class ResidualFault(NamedTuple):
     """What remains of a fault after its repair. A time of None is beyond the window."""
 
     rates: FaultRates
@@ -70,6 +74,25 @@ def distill_parameters(
             for name, values in student.named_parameters():
                 average[name] += (values.detach().numpy() - average[name]) * (3 / (step_count + 2))
     return average
+
+
+def is_confirmed_by_labels(
+    graph: Graph, shared: Tensors, distilled: Tensors, model: ModelSpec, examples: Examples | None
+) -> bool:
+    """Return whether `distilled` has a higher AUPRC than `shared` on the bank's own labels.
+
+    That tests a fault only if it spans the history, because labelled fraud is weeks old.
+    """
+    modules = [instantiate_model(model, each) for each in (shared, distilled)]
+    training_set = TrainingSet(graph, model, modules[0].network.hop_count, examples)
+    training = TrainingSpec(local_steps=1, batch_size=_TESTED_ACCOUNT_COUNT)
+    gain = 0.0
+    for batch in next(training_set.draw_steps(training, np.random.default_rng(0)), []):
+        is_fraud, weights = batch.labels > 0, 1 / batch.inclusion_rates[batch.labels]
+        for sign, module in zip((-1, 1), modules, strict=True):
+            scores = -module(batch.subgraph, batch.label_counts).log_softmax(1)[:, 0]
+            gain += sign * compute_precisions(is_fraud, scores.detach().numpy(), weights).sum()
+    return training_set.minority_count >= _MIN_TESTED_LABEL_COUNT and gain > 0
 
 
 def _draw_subgraphs(

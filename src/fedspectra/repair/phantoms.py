@@ -61,8 +61,6 @@ class PhantomShares:
             expected = np.maximum(expected, scale * (baseline_counts + 1))
         excess = counts - expected - 1
         excess[excess < MIN_Z_SCORE * np.sqrt(expected + 1)] = 0
-        if excess[defective].sum() > excess[intact].sum():
-            excess[intact] = 0  # This fault leaves defects, so the rest is mostly normal variation.
         return cls(excess / np.maximum(counts, 1))
 
     def needs_scorer(self, min_share: float) -> bool:

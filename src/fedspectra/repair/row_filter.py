@@ -21,7 +21,7 @@ from fedspectra.repair.rows import Reason, Rows, Selection
 MIN_HIDDEN_SHARE = 0.9
 """A payment to a fraud account looks invented too, and losing one costs about as much as keeping
 nine phantoms (journal/repair-streams.md)."""
-MIN_REPORTED_SHARE = 0.5
+MIN_REPORTED_SHARE = 0.25
 MIN_BASELINE_ROW_COUNT = 1000
 _REASONS: tuple[Reason, ...] = ("repeated_id", "copy", "phantom", "unlikely_pair")
 _CHUNK_ROW_COUNT = 1 << 17

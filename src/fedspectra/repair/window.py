@@ -16,7 +16,7 @@ from fedspectra.repair.history import CONFLICTING, MATCHED, UNMATCHED, History
 from fedspectra.repair.imputation import select_imputed_rows
 from fedspectra.repair.pairs import RECURRING, REPEATED, PairClassifier
 from fedspectra.repair.persistence import is_fraud_persistent
-from fedspectra.repair.residual import count_affected_rows, estimate_residual_fault
+from fedspectra.repair.residual import count_affected_rows
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
 from fedspectra.repair.rows import sample_rows, select_rows
 
@@ -74,10 +74,7 @@ def repair_window(
         row_count = min(row_count, MAX_ADDED_ROW_COUNT - added_count)
         if guard.is_significant(row_count) and is_fraud_persistent(history, guard):
             guard.try_change(select_imputed_rows(history, row_count))
-    graph, changes = guard.build_graph(), (*guard.changes, *[suspects][: len(suspects.rows)])
-    unexplained_count = _count_unexplained_rows(snapshot, fault, guard)
-    residual_fault = estimate_residual_fault(graph, fault, unexplained_count, None)
-    return Repair(graph, changes, residual_fault=residual_fault)
+    return Repair(guard.build_graph(), (*guard.changes, *[suspects][: len(suspects.rows)]))
 
 
 def _select_history(
