@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from fedspectra.coordinator.etcd import membership
+from fedspectra.coordinator.etcd.member_rule import has_copied_files
 from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.configuration import ChangeProgress, Configuration, ReplicaProgress
 from fedspectra.protocol.errors import UnavailableError
@@ -17,24 +18,17 @@ async def advance_change(replica: Replica, configuration: Configuration) -> Chan
     ends when such a majority also has every earlier file, and etcd has exactly those members.
     """
     reports = await _collect_progress(replica)
-    gateway, leaving_name = replica.member.gateway, configuration.leaving_name
-    remaining = [each for each in configuration.replicas if each.name != leaving_name]
-    pending = {
-        each.name: report.waiting_reason or f"{each.name} is copying files"
-        if report
-        else f"{each.name} does not answer"
-        for each in remaining
-        if not (report := reports.get(each.name))
-        or report.synchronized_sequence < configuration.sequence
+    gateway, sequence = replica.member.gateway, configuration.sequence
+    synchronized_names = {
+        name for name in reports if reports[name].synchronized_sequence >= sequence
     }
-    if (
-        len(remaining) - len(pending) < configuration.copy_count
-        or configuration.joining_name in pending
-    ):
-        return ChangeProgress(waiting_reason="; ".join(pending.values()))
+    if not has_copied_files(configuration, synchronized_names):
+        names = set(configuration.names) - synchronized_names - {configuration.leaving_name}
+        reasons = [_describe_delay(name, reports.get(name)) for name in sorted(names)]
+        return ChangeProgress(waiting_reason="; ".join(reasons))
     members = await membership.list_members(gateway)
     obsolete_urls = {each.peer_url for each in members} - configuration.remaining_peer_urls
-    saved_count = sum(each.saved_sequence >= configuration.sequence for each in reports.values())
+    saved_count = sum(each.saved_sequence >= sequence for each in reports.values())
     # A replica whose disk is rolled back must hear of this change from the replicas that it knows.
     if obsolete_urls and saved_count < replica.config.majority:
         return ChangeProgress(waiting_reason="too few replicas have saved the configuration")
@@ -55,3 +49,9 @@ async def _collect_progress(replica: Replica) -> dict[str, ReplicaProgress]:
 
         await asyncio.gather(*map(collect_report, pools))
     return reports
+
+
+def _describe_delay(name: str, report: ReplicaProgress | None) -> str:
+    if report is None:
+        return f"{name} does not answer"
+    return report.waiting_reason or f"{name} is copying files"

@@ -7,6 +7,7 @@ from itertools import combinations
 from fedspectra.coordinator.etcd import failures, restore_rule
 from fedspectra.coordinator.etcd.failures import EtcdExitedError
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from tests.faults.model.changes import iter_first_phases
 from tests.faults.model.state import INITIAL_VERSION, Disk, Entry, Replica, Role, Step, World
 
 START_FAILURES = {
@@ -46,7 +47,7 @@ def iter_crash_loops(world: World) -> Iterator[Step]:
 
 
 def iter_empty_disks(world: World) -> Iterator[Step]:
-    for index in range(len(world.replicas)):
+    for index in world.list_members():
         yield from _replace_disk(world, index, Disk(), "lost", f"{index} loses its disk")
 
 
@@ -72,7 +73,8 @@ def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[St
         terms=(*world.terms, entry.position.term),
     )
     backup = frozenset([INITIAL_VERSION])
-    for index, replica in enumerate(world.replicas):
+    for index in world.list_members():
+        replica = world.replicas[index]
         own = replica.disk.list_versions() if replica.disk.is_usable else None
         options = {"a backup" + ", discarding later data" * discard_later_data: backup}
         if own and not discard_later_data:
@@ -89,7 +91,7 @@ def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[St
                 {index: replica._replace(roles=(*replica.roles, role))},
                 required_versions=backup if discard_later_data else world.required_versions,
             )
-            disk = Disk(state, role.member_id, (entry,), versions)
+            disk = Disk(state, role.member_id, (entry,), versions, sequence=replica.disk.sequence)
             yield from _replace_disk(result, index, disk, "lost", f"{index} restores {source}")
 
 
@@ -103,37 +105,52 @@ FAULT_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
     "discarding restore": functools.partial(iter_restores, discard_later_data=True),
 }
 KINDS_WITHOUT_RESTORES = [kind for kind in FAULT_KINDS if "restore" not in kind]
+CHANGE_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
+    "add": functools.partial(iter_first_phases, action="add-replica"),
+    "remove": functools.partial(iter_first_phases, action="remove-replica"),
+    "move": functools.partial(iter_first_phases, action="move-replica"),
+    "remove lost": functools.partial(iter_first_phases, action="remove-replica", is_lost=True),
+    "move lost": functools.partial(iter_first_phases, action="move-replica", is_lost=True),
+}
 
 
 def iter_fault_steps(world: World) -> Iterator[Step]:
     """Yield every instance of the next kind of fault."""
     for kind in world.remaining_faults[:1]:
         faults = world.remaining_faults[1:]
-        yield from FAULT_KINDS[kind](world._replace(remaining_faults=faults, is_connected=False))
+        yield from (FAULT_KINDS | CHANGE_KINDS)[kind](
+            world._replace(remaining_faults=faults, is_connected=False)
+        )
 
 
 def _replace_disk(
     world: World, index: int, disk: Disk, fault: str, description: str
 ) -> Iterator[Step]:
     """Yield the step, unless docs/guarantees.md excludes it: a rollback beside too many faults."""
+    if world.replicas[index].is_dead:
+        return
     may_halt = world.may_halt or is_in_shared_restore(world, index)
     replica = world.replicas[index].kill_process().write_disk(disk, disk_fault=fault)
     world = world.replace_replicas({index: replica})
     epoch = max(world.serving_epochs)
+    members = [world.replicas[each] for each in world.list_members()]
+    if world.phases[-1].action == "add-replica":
+        members = [each for each in members if each.parts[-1] == "member"]
+    majority = len(members) // 2 + 1
     intact = [
-        r
-        for r in world.replicas
-        if r.disk.is_usable and not r.disk_fault and r.disk.state.epoch == epoch
+        r for r in members if r.disk.is_usable and not r.disk_fault and r.disk.state.epoch == epoch
     ]
-    is_majority_lost = len(intact) < world.majority
+    is_majority_lost = len(intact) < majority
     rollback_count = [r.disk_fault for r in world.replicas].count("rolled back")
-    if rollback_count <= (0 if is_majority_lost else 1):
-        voter_count = sum(not r.roles[-1].is_learner for r in intact)
+    # A lost replica counts as an empty disk until it has left, also if it comes back meanwhile.
+    has_lost_replica = world.phases[-1].is_lost and len(members) < 5
+    if rollback_count <= (0 if is_majority_lost or has_lost_replica else 1):
+        voter_count = sum(not (r.roles[-1].is_learner or r.roles[-1].is_removed) for r in intact)
         yield Step(
             description,
             world._replace(
                 has_lost_majority=world.has_lost_majority or is_majority_lost,
-                may_halt=may_halt or voter_count < world.majority,
+                may_halt=may_halt or voter_count < majority,
             ),
         )
 

@@ -7,22 +7,23 @@ from fedspectra.coordinator.etcd.wal import LogPosition
 from tests.faults.model.state import Entry, Role, Step, ViolationError, World
 
 
-def list_roles(world: World, index: int) -> dict[int, Role]:
-    """Return the members by replica index, according to the log of replica `index`."""
-    log = world.replicas[index].disk.log
-    return {
+def list_roles(world: World, index: int, end: int | None = None) -> dict[int, Role]:
+    """Return the members by replica index, according to the log of `index` up to `end`."""
+    log = world.replicas[index].disk.log[:end]
+    roles = {
         other: role
         for other, replica in enumerate(world.replicas)
         for role in replica.roles
         if role.entry in log
     }
+    return {other: role for other, role in roles.items() if not role.is_removed}
 
 
-def find_running_voters(world: World, index: int) -> tuple[list[int], int]:
+def find_running_voters(world: World, index: int, end: int | None = None) -> tuple[list[int], int]:
     """Return the running voters and the quorum size, according to the log of replica `index`."""
     epoch = world.replicas[index].disk.state.epoch
     voters = {
-        other: role for other, role in list_roles(world, index).items() if not role.is_learner
+        other: role for other, role in list_roles(world, index, end).items() if not role.is_learner
     }
     running = [
         other
@@ -75,12 +76,15 @@ def replicate_log(world: World, leader: int, indices: Sequence[int], *entries: E
 
 def iter_raft_steps(world: World) -> Iterator[Step]:
     leaders = list_leaders(world)
-    for index in _iter_electable_replicas(world):
+    electable = list(_iter_electable_replicas(world))
+    # etcd applies a membership change only once it knows of the commit, as from a later entry.
+    for index in {*electable, *_iter_electable_replicas(world, end=-1)}:
         disk = world.replicas[index].disk
         epoch = disk.state.epoch
         missing = world.required_versions - disk.list_versions()
         if any(each.epoch == epoch for each in missing) and can_commit_versions(world, index):
             raise ViolationError(f"{index} can be elected without a committed version")
+    for index in electable:
         if not any(index in find_running_voters(world, leader)[0] for leader in leaders):
             yield from _iter_elections(world, index)
     for leader in leaders:
@@ -89,15 +93,18 @@ def iter_raft_steps(world: World) -> Iterator[Step]:
 
 
 def can_commit_versions(world: World, leader: int) -> bool:
+    """Raft's own quorum suffices, except while the members of a restore are still joining."""
     epoch = world.replicas[leader].disk.state.epoch
+    if epoch == 0:
+        return True
     running, _ = find_running_voters(world, leader)
     return epoch in world.serving_epochs and len(running) >= world.majority
 
 
-def _iter_electable_replicas(world: World) -> Iterator[int]:
+def _iter_electable_replicas(world: World, end: int | None = None) -> Iterator[int]:
     for index, replica in enumerate(world.replicas):
         if replica.is_running:
-            running, quorum_size = find_running_voters(world, index)
+            running, quorum_size = find_running_voters(world, index, end)
             positions = [world.replicas[other].disk.position for other in running]
             if (
                 index in running

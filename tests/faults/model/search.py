@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tests.faults.model import raft
+from tests.faults.model.changes import iter_change_steps
 from tests.faults.model.faults import iter_fault_steps
 from tests.faults.model.state import Replica, Step, ViolationError, World, create_world
 from tests.faults.model.supervisor import Supervisors, is_restore_contested
@@ -18,7 +19,7 @@ class Bounds(NamedTuple):
     replica_count: int
     write_count: int
     fault_kinds: tuple[str, ...]
-    """One key of `FAULT_KINDS` per fault. Each fault may occur at any later step and replica."""
+    """A key of `FAULT_KINDS` or `CHANGE_KINDS` per fault, which may occur at any later step."""
 
 
 class SearchResult(NamedTuple):
@@ -70,6 +71,7 @@ class _Search:
     def _iter_steps(self, world: World) -> Iterator[Step]:
         yield from raft.iter_raft_steps(world)
         yield from self._supervisors.iter_steps(world)
+        yield from iter_change_steps(world)
         yield from iter_fault_steps(world)
 
     def _add_state(self, world: World, parent_id: int, description: str) -> int:

@@ -4,11 +4,14 @@ No field refers to a replica's index, so states that differ only in the order of
 equivalent. Partitions are not state: each step chooses who answers and who receives an entry.
 """
 
+import functools
 from typing import Literal, NamedTuple
 
 from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.status import MemberData, MemberState, MemberStatus
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
+from fedspectra.protocol.configuration import Configuration, ReplicaChange
+from fedspectra.protocol.kit import ReplicaAddress
 
 
 class ViolationError(Exception):
@@ -27,6 +30,16 @@ class Role(NamedTuple):
     entry: Entry
     member_id: int
     is_learner: bool = False
+    is_removed: bool = False
+
+
+class Phase(NamedTuple):
+    """A configuration, without the members, which `Replica.parts` has."""
+
+    action: str | None = None
+    is_joining: bool = False
+    is_lost: bool = False
+    position: tuple[int, int, int] = (0, 0, 0)
 
 
 class Disk(NamedTuple):
@@ -36,6 +49,8 @@ class Disk(NamedTuple):
     restored_versions: frozenset[Entry] = frozenset()
     is_damaged: bool = False
     """The WAL is readable, but etcd crashes on the database."""
+    sequence: int = 0
+    """The index of the saved configuration in `World.phases`."""
 
     @property
     def position(self) -> LogPosition:
@@ -59,6 +74,9 @@ class Disk(NamedTuple):
 class Replica(NamedTuple):
     disk: Disk
     roles: tuple[Role, ...]
+    parts: tuple[Literal["member", "changing"] | None, ...] = ("member",)
+    """What the replica is in each configuration. It is None in all for etcd's placeholder."""
+    is_dead: bool = False
     is_running: bool = False
     is_leader: bool = False
     failures: FailureRecord = FailureRecord()
@@ -101,14 +119,39 @@ class World(NamedTuple):
     """Whether a majority of the disks was ever lost or restored at once."""
     may_halt: bool = False
     """Whether the faults so far exceed those that the cluster survives without an operator."""
+    phases: tuple[Phase, ...] = (Phase(),)
 
     @property
     def majority(self) -> int:
-        return len(self.replicas) // 2 + 1
+        return len(self.list_members()) // 2 + 1
+
+    def list_members(self) -> list[int]:
+        return [index for index, each in enumerate(self.replicas) if each.parts[-1]]
+
+    def get_configuration(self, sequence: int = -1) -> Configuration:
+        """Return the product's configuration, in which each replica's name is its index."""
+        parts = tuple([each.parts[sequence] for each in self.replicas])
+        return _create_configuration(sequence % len(self.phases), self.phases[sequence], parts)
 
     def replace_replicas(self, changes: dict[int, Replica], **fields) -> "World":
         replicas = tuple([changes.get(index, each) for index, each in enumerate(self.replicas)])
         return self._replace(replicas=replicas, **fields)
+
+
+@functools.cache
+def _create_configuration(sequence: int, phase: Phase, parts: tuple) -> Configuration:
+    replicas = tuple(ReplicaAddress(str(i), "", 0, 0) for i, part in enumerate(parts) if part)
+    change = phase.action and ReplicaChange(
+        phase.action, str(parts.index("changing")), phase.is_joining, phase.is_lost
+    )
+    # Without keys, a configuration is hashable.
+    return Configuration(
+        sequence=sequence,
+        replicas=replicas,
+        change=change,
+        membership_position=phase.position,
+        keys=None,
+    )
 
 
 class Step(NamedTuple):

@@ -13,12 +13,14 @@ from fedspectra.coordinator.etcd.member_rule import ClusterMember, find_other_le
 from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
 from fedspectra.coordinator.etcd.status import MemberState, MemberStatus, describe_member
 from fedspectra.protocol.configuration import Configuration
-from fedspectra.protocol.kit import ReplicaAddress
-from tests.faults.model import raft
+from tests.faults.model import changes, raft
 from tests.faults.model.faults import is_in_shared_restore, repeat_failure
 from tests.faults.model.state import Disk, Role, Step, ViolationError, World
 
 DAMAGE_REPORT = EtcdExitedError("panic: invalid page type\n\ngoroutine 1:\ngo.etcd.io/bbolt.(*DB)")
+
+Statuses = tuple[MemberStatus | None, ...]
+"""By replica index; None for a dead replica."""
 
 
 class Supervisors:
@@ -35,22 +37,29 @@ class Supervisors:
         # Behind a partition, a running member may know no leader although there is one.
         connected, partitioned = (
             tuple(
-                self._describe_member(each.disk, each.failures, each.is_running, index in indices)
+                None
+                if each.is_dead
+                else self._describe_member(
+                    each.disk, each.failures, each.is_running, index in indices
+                )
                 for index, each in enumerate(world.replicas)
             )
             for indices in (followers, ())
         )
         for index, replica in enumerate(world.replicas):
+            configuration = world.get_configuration(replica.disk.sequence)
+            if replica.is_dead or not replica.parts[replica.disk.sequence]:
+                continue
             if status := replica.followed_status:
                 result = world.replace_replicas({index: replica._replace(followed_status=None)})
                 yield Step(f"{index} times out", result, is_recovery=True)
                 yield from _iter_rejoins(result, index, status, is_recovery=True)
             elif not replica.is_running:
-                options = self._list_decisions(index, connected, partitioned)
+                options = self._list_decisions(index, connected, partitioned, configuration)
                 for decision, is_recovery in options.items():
                     if is_recovery or not world.is_connected:
                         yield from _apply_decision(world, index, decision, is_recovery)
-            elif len(world.terms) > 1 and self._find_conflict(index, connected):
+            elif len(world.terms) > 1 and self._find_conflict(index, connected, configuration):
                 result = world.replace_replicas({index: replica.stop_etcd()}, is_connected=True)
                 yield Step(f"{index} stops for another epoch", result, is_recovery=True)
         for leader in leaders:
@@ -65,7 +74,7 @@ def is_restore_contested(world: World) -> bool:
         for index, each in enumerate(world.replicas)
     }
     restore = find_latest_restore(statuses)
-    intact_count = sum(not each.disk_fault for each in world.replicas)
+    intact_count = sum(not world.replicas[index].disk_fault for index in world.list_members())
     return (
         bool(restore)
         and intact_count < world.majority
@@ -76,32 +85,35 @@ def is_restore_contested(world: World) -> bool:
 def _describe_member(
     disk: Disk, failures: FailureRecord, is_running: bool, has_leader: bool
 ) -> MemberStatus:
-    return describe_member(disk.read_data(), failures, is_active=is_running, has_leader=has_leader)
+    return describe_member(
+        disk.read_data(),
+        failures,
+        is_active=is_running,
+        has_leader=has_leader,
+        configuration_sequence=disk.sequence,
+    )
 
 
-def _find_conflict(index: int, statuses: tuple[MemberStatus, ...]) -> str | None:
-    answers = {str(other): status for other, status in enumerate(statuses)}
-    return decisions.find_epoch_conflict(str(index), answers, len(statuses))
+def _find_conflict(index: int, statuses: Statuses, configuration: Configuration) -> str | None:
+    names = {str(index), *configuration.names}
+    answers = {name: status for name in names if (status := statuses[int(name)])}
+    return decisions.find_epoch_conflict(str(index), answers, len(configuration.replicas))
 
 
 def _list_decisions(
-    index: int,
-    connected: tuple[MemberStatus, ...],
-    partitioned: tuple[MemberStatus, ...],
+    index: int, connected: Statuses, partitioned: Statuses, configuration: Configuration
 ) -> dict[object, bool]:
     """Return the decisions of replica `index` for all sets of answers, true where all answer."""
-    names = [str(other) for other in range(len(connected))]
-    peers = [other for other in range(len(connected)) if other != index]
+    peers = [
+        other for other in map(int, configuration.names) if other != index and connected[other]
+    ]
     results = {}
     for statuses in dict.fromkeys([connected, partitioned]):
         for count in range(len(peers), -1, -1):
             for answering in combinations(peers, count):
-                answers = {names[other]: statuses[other] for other in (index, *answering)}
+                answers = {str(other): statuses[other] for other in (index, *answering)}
                 decision = decisions.decide_start(
-                    names[index],
-                    answers,
-                    Configuration(replicas=tuple(ReplicaAddress(n, "", 0, 0) for n in names)),
-                    awaits_silent_replicas=False,
+                    str(index), answers, configuration, awaits_silent_replicas=False
                 )
                 if isinstance(decision, Follow):
                     decision = Follow("peer", decision.peer_status)
@@ -170,7 +182,7 @@ def _iter_leader_rejoins(
         replica.disk.read_data(),
         replica.failures,
         members,
-        Configuration(replicas=()),
+        world.get_configuration(replica.disk.sequence),
     )
     for basis, quorum in raft.iter_commits(world, leader):
         result = raft.replicate_log(basis, leader, quorum)
@@ -181,7 +193,17 @@ def _iter_leader_rejoins(
         elif isinstance(decision, Replace):
             result = _discard_data(result, index, leader, decision.state)
             if not find_other_learner(members, str(index)):
-                result = _add_learner(result, index, leader, quorum)
+                majority = (
+                    len(world.get_configuration(world.replicas[leader].disk.sequence).replicas) // 2
+                    + 1
+                )
+                while removed := changes.remove_member(result, leader, quorum, [index], majority):
+                    result = removed
+                    if "crash" in world.remaining_faults[:1]:
+                        crashed = result._replace(remaining_faults=world.remaining_faults[1:])
+                        yield Step(f"{index} crashes while {quorum} remove its member", crashed)
+                if index not in raft.list_roles(result, leader):
+                    result = _add_learner(result, index, leader, quorum)
             yield Step(f"{index} discards its data after a write by {quorum}", result, is_recovery)
 
 
@@ -192,7 +214,9 @@ def _discard_data(world: World, index: int, leader: int, state: MemberState) -> 
     if state.epoch != replica.disk.state.epoch:
         replica = replica._replace(disk_fault="lost")
         world = world._replace(may_halt=world.may_halt or is_in_shared_restore(world, index))
-    replica = replica.write_disk(Disk(state), failures=FailureRecord())
+    replica = replica.write_disk(
+        Disk(state, sequence=replica.disk.sequence), failures=FailureRecord()
+    )
     return world.replace_replicas({index: replica})
 
 
@@ -200,14 +224,16 @@ def _add_learner(world: World, index: int, leader: int, quorum) -> World:
     replica, entry = world.replicas[index], raft.create_entry(world, leader)
     role = Role(entry, len(replica.roles), is_learner=True)
     world = raft.replicate_log(world, leader, quorum, entry)
-    disk = world.replicas[leader].disk._replace(state=replica.disk.state, member_id=role.member_id)
+    disk = world.replicas[leader].disk._replace(
+        state=replica.disk.state, member_id=role.member_id, sequence=replica.disk.sequence
+    )
     replica = replica.write_disk(disk, roles=(*replica.roles, role), is_running=True)
     return world.replace_replicas({index: replica})
 
 
-def _update_state(world: World, index: int, **changes) -> World:
+def _update_state(world: World, index: int, **fields) -> World:
     replica = world.replicas[index]
-    state = msgspec.structs.replace(replica.disk.state, **changes)
+    state = msgspec.structs.replace(replica.disk.state, **fields)
     return world.replace_replicas({index: replica.write_disk(replica.disk._replace(state=state))})
 
 
@@ -216,7 +242,7 @@ def _iter_promotions(world: World, leader: int) -> Iterator[Step]:
         replica = world.replicas[index]
         if (
             not (role.is_learner and replica.is_running)
-            or raft.list_roles(world, index)[index] != role
+            or raft.list_roles(world, index).get(index) != role
         ):
             continue
         if replica.disk.state.is_joining:

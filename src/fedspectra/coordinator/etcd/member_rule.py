@@ -5,10 +5,11 @@ one of 4 voters would lower it from 3 to 2, so a placeholder, a voter that never
 first. It is removed when the quorum no longer needs it.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass
 
 from fedspectra.protocol.base import Message
+from fedspectra.protocol.configuration import Configuration
 
 PLACEHOLDER_URL = "unix://placeholder:0"
 
@@ -31,6 +32,14 @@ class RemoveMember:
 @dataclass(frozen=True)
 class AddPlaceholder:
     """Add a voter at `PLACEHOLDER_URL`."""
+
+
+def has_copied_files(configuration: Configuration, synchronized_names: Set[str]) -> bool:
+    """Return whether the phase of `configuration.change` may end, if exactly the replicas
+    `synchronized_names` have saved that configuration and every file from before it."""
+    has_joined = configuration.joining_name in (None, *synchronized_names)
+    remaining_names = synchronized_names - {configuration.leaving_name}
+    return has_joined and len(remaining_names) >= configuration.copy_count
 
 
 def plan_removal(
