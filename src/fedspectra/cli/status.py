@@ -92,6 +92,11 @@ def format_status(status: "ClusterStatus") -> str:
     if status.duplicate_clients:
         names = _format_banks(status.duplicate_clients)
         rows.insert(0, ("WARNING", f"more than one client uses the kit of {names}"))
+    if change := status.replica_change:
+        warning = (
+            f"{change.action} of {change.name} is not complete; repeat it unless it is running"
+        )
+        rows.insert(0, ("WARNING", warning))
     if not status.has_majority:
         warning = f"{status.replica} cannot reach a majority: nothing commits, and this may be old"
         rows.insert(0, ("WARNING", warning))

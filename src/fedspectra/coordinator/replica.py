@@ -1,7 +1,6 @@
 """The parts of one replica, wired together, and the reads that its API offers."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -9,13 +8,11 @@ from functools import partial
 
 from fedspectra.coordinator import audit, genesis
 from fedspectra.coordinator.certificates import CertificateRegistry
+from fedspectra.coordinator.change_follower import ChangeFollower
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.configuration import follow_configuration
 from fedspectra.coordinator.duplicates import DuplicateDetector
-from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.member import EtcdMember
-from fedspectra.coordinator.etcd.member_rule import PLACEHOLDER_URL
-from fedspectra.coordinator.etcd.membership import list_members, remove_members
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
 from fedspectra.coordinator.incidents.log import IncidentLog
 from fedspectra.coordinator.kit_check import check_kit_replicas
@@ -34,7 +31,7 @@ from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import Packer
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.recovery import Recovery
-from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
+from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.configuration import ReplicaProgress
@@ -47,7 +44,6 @@ from fedspectra.protocol.wire import FIRST_RELEASE, VersionHeader
 logger = logging.getLogger(__name__)
 
 _RETRY_DELAY = 0.1
-_MEMBER_CHECK_INTERVAL = 1.0
 _WARNING_INTERVAL = 5.0
 _DISK_FAILURE_PERIOD = 5.0
 """A replica leaves the aggregation to others for this long after a failed write."""
@@ -76,7 +72,9 @@ class Replica:
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
         self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
-        self._synchronized_sequence = 0
+        self._changes = ChangeFollower(
+            config, self.member, self.metadata, self.store, self._recovery
+        )
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
     @property
@@ -130,9 +128,8 @@ class Replica:
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
-                tasks.create_task(self._recover_files())
+                tasks.create_task(self._changes.run())
                 tasks.create_task(self._pack_versions())
-                tasks.create_task(self._remove_former_members())
                 tasks.create_task(self.incidents.run())
                 tasks.create_task(self.certificates.run())
                 raise VerificationError(await self._halt_reasons.get())
@@ -210,6 +207,7 @@ class Replica:
             ),
             replicas=replicas,
             clients=clients,
+            replica_change=self.config.configuration.current.change,
             duplicate_clients=tuple(sorted(self.find_duplicate_clients())),
         )
 
@@ -220,7 +218,7 @@ class Replica:
             key_digest=self.config.read_key_digest(),
             saved_sequence=self.config.configuration.saved_sequence,
             synchronized_sequence=min(
-                self._synchronized_sequence, self.config.configuration.saved_sequence
+                self._changes.synchronized_sequence, self.config.configuration.saved_sequence
             ),
             waiting_reason=None if self.is_ready else self.describe_unreadiness(),
         )
@@ -263,47 +261,6 @@ class Replica:
     async def _pack_versions(self) -> None:
         await self.metadata.changed.wait_until(lambda: self.state.is_upgraded)
         await Packer(self.store, self.chain).run()
-
-    async def _recover_files(self) -> None:
-        """Recover in the background, and catch up at once in each phase of a change of replicas."""
-        store = self.config.configuration
-
-        def has_new_phase() -> bool:
-            return (
-                bool(store.current.change) and store.current.sequence > self._synchronized_sequence
-            )
-
-        while True:
-            async with asyncio.TaskGroup() as tasks:
-                background = tasks.create_task(self._recovery.run())
-                await self.metadata.changed.wait_until(has_new_phase)
-                background.cancel()
-            sequence = store.current.sequence
-            await _retry_until_done("copying files", self._copy_committed_files)
-            self._synchronized_sequence = sequence
-
-    async def _copy_committed_files(self) -> None:
-        await self.metadata.write_barrier()
-        await self._recovery.catch_up()
-        if totals := self.state.head.totals:
-            for name in filter(None, (*totals.record_names, totals.disagreements_name)):
-                with contextlib.suppress(BlobNotFoundError):
-                    await self.store.read_totals_file(name)
-
-    async def _remove_former_members(self) -> None:
-        """Remove the etcd members that joined a restore under an outdated configuration."""
-        store, gateway, checked_sequence = self.config.configuration, self.member.gateway, 0
-        while True:
-            await asyncio.sleep(_MEMBER_CHECK_INTERVAL)
-            if self.member.is_leader and store.current.sequence > checked_sequence:
-                with contextlib.suppress(EtcdError):
-                    members = await list_members(gateway)
-                    await self.metadata.write_barrier()  # The configuration is then the later one.
-                    current = store.current
-                    urls = {m.peer_url for m in members} - {r.peer_url for r in current.replicas}
-                    if urls - {PLACEHOLDER_URL}:
-                        await remove_members(gateway, members, urls, self.config.majority)
-                    checked_sequence = current.sequence
 
     async def _follow_head(self) -> None:
         while True:

@@ -37,11 +37,14 @@ async def prepare_replica(
 
     Return `keys` with the requested key added. Nothing changes in the consortium.
     """
-    kit = Kit(role="replica", name=address.name, replicas=(address,))
-    keys = await write_replica_kit(operator, keys, kit, request_path, output_directory)
+    key_digest, logged_reason = compute_key_digest(read_request(request_path)), None
+    # This file tells the new process that it is not a replica yet, so it precedes the others.
+    output_directory.mkdir(parents=True, exist_ok=True)
     content = msgspec.json.encode(operator.sign_configuration(current))
     write_public_file(output_directory / CONFIGURATION_FILE, content)
-    key_digest, logged_reason = compute_key_digest(read_request(request_path)), None
+    peers = [each for each in current.replicas if each.name != address.name]
+    kit = Kit(role="replica", name=address.name, replicas=(*peers, address))
+    keys = await write_replica_kit(operator, keys, kit, request_path, output_directory)
     logger.info(
         "Copy the files in %s into the kit with key digest %s, and start `fedspectra coordinator`.",
         *(output_directory, key_digest),

@@ -3,6 +3,7 @@
 from typing import Literal
 
 from fedspectra.protocol.base import ClientId, Message
+from fedspectra.protocol.configuration import ReplicaChange
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.wire import VersionHeader
 
@@ -81,3 +82,4 @@ class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     clients: tuple[ClientStatus, ...]
     duplicate_clients: tuple[ClientId, ...] = ()
     """Banks whose kit more than one client has recently used."""
+    replica_change: ReplicaChange | None = None

@@ -37,15 +37,7 @@ async def move_replica(state: str, cluster: Cluster, random: Random) -> None:
     await old.copy_disk()
     if state == "dead":
         await old.kill()
-    address, new = await _create_machine(cluster, old.name)
-    request_path = new.kit_directory / "request.pem"
-    command = partial(
-        replica_changes.move_replica,
-        address=address,
-        request_path=request_path,
-        output_directory=new.kit_directory,
-    )
-    await _run_change(cluster, random, random.choice(INTERRUPTIONS), command, new)
+    await move_to_new_machine(cluster, random, random.choice(INTERRUPTIONS), old.name)
     await old.roll_back_disk()
     await old.start()
     await cluster.wait_until(
@@ -69,14 +61,16 @@ async def replace_dead_replica(cluster: Cluster, random: Random) -> None:
         await step()
 
 
+async def move_to_new_machine(
+    cluster: Cluster, random: Random, interruption: str, name: str
+) -> None:
+    command, new = await _prepare_join(cluster, replica_changes.move_replica, name)
+    await _run_change(cluster, random, interruption, command, new)
+
+
 async def _add_replica(cluster: Cluster, random: Random, interruption: str) -> None:
-    address, new = await _create_machine(cluster, f"replica-{len(cluster.machines) + 1}")
-    command = partial(
-        replica_changes.add_replica,
-        address=address,
-        request_path=new.kit_directory / "request.pem",
-        output_directory=new.kit_directory,
-    )
+    name = f"replica-{len(cluster.machines) + 1}"
+    command, new = await _prepare_join(cluster, replica_changes.add_replica, name)
     await _run_change(cluster, random, interruption, command, new)
 
 
@@ -89,15 +83,19 @@ async def _remove_replica(
     await replica.destroy()
 
 
-async def _create_machine(cluster: Cluster, name: str) -> tuple[ReplicaAddress, Replica]:
-    """Return an unused address, and a stopped machine with a certificate request in its kit."""
+async def _prepare_join(cluster: Cluster, command, name: str) -> tuple[partial, Replica]:
+    """Return `command` with the address and certificate request of a new machine, and that one."""
     used_ports = {port for each in cluster.machines for port in (each.port, each.peer_port)}
     candidates = (allocate_local_addresses(1)[0] for _ in itertools.count())
     free = next(each for each in candidates if used_ports.isdisjoint({each.port, each.peer_port}))
     address = ReplicaAddress(name, cluster.addresses[0].host, free.port, free.peer_port)
     replica = await cluster.add_machine(address, f"{name}-at-{address.port}")
     write_request(replica.kit_directory)
-    return address, replica
+    paths = {
+        "request_path": replica.kit_directory / "request.pem",
+        "output_directory": replica.kit_directory,
+    }
+    return partial(command, address=address, **paths), replica
 
 
 async def _run_change(

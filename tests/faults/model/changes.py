@@ -43,9 +43,10 @@ def iter_change_steps(world: World) -> Iterator[Step]:
             result = _save_configuration(world, [index])
             yield Step(f"{index} saves configuration {latest}", result, is_recovery=True)
     for leader in _list_serving_leaders(world):
-        yield from _iter_removals(world, leader, (), world.majority)
         if world.phases[-1].action:
             yield from _advance_change(world, leader)
+        else:
+            yield from _iter_removals(world, leader, (), world.majority)
 
 
 def remove_member(

@@ -75,6 +75,8 @@ def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[St
     backup = frozenset([INITIAL_VERSION])
     for index in world.list_members():
         replica = world.replicas[index]
+        if world.get_configuration(replica.disk.sequence).leaving_name == str(index):
+            continue
         own = replica.disk.list_versions() if replica.disk.is_usable else None
         options = {"a backup" + ", discarding later data" * discard_later_data: backup}
         if own and not discard_later_data:
@@ -136,6 +138,8 @@ def _replace_disk(
     members = [world.replicas[each] for each in world.list_members()]
     if world.phases[-1].action == "add-replica":
         members = [each for each in members if each.parts[-1] == "member"]
+        # Without the fourth voter, the other 3 may need a quorum that they cannot check.
+        may_halt |= len(members) == 3 and replica.parts[-1] == "changing"
     majority = len(members) // 2 + 1
     intact = [
         r for r in members if r.disk.is_usable and not r.disk_fault and r.disk.state.epoch == epoch

@@ -91,9 +91,7 @@ def decide_start(
     members = {other: s if s.epoch == epoch else MemberStatus() for other, s in statuses.items()}
     silent_names = ", ".join(other for other in replica_names if other not in statuses)
     has_voter = any(status.is_voting for status in members.values())
-    can_vote = members[name].has_log and not is_outdated(
-        epoch, members[name].position, configuration
-    )
+    can_vote = _can_vote(members[name], configuration)
     if can_vote and not (awaits_silent_replicas and silent_names and not has_voter):
         is_founder = statuses[name].is_founder
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
@@ -176,6 +174,10 @@ def find_peer_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> s
     return min((name for name, status in members.items() if status.has_leader), default=None)
 
 
+def _can_vote(status: MemberStatus, configuration: Configuration) -> bool:
+    return status.has_log and not is_outdated(status.epoch, status.position, configuration)
+
+
 def _find_configuration_obstacle(
     name: str, statuses: Mapping[str, MemberStatus], configuration: Configuration
 ) -> str | None:
@@ -185,7 +187,9 @@ def _find_configuration_obstacle(
         return "another replica has a later configuration"
     # A replica whose disk is rolled back must hear of a new voter from the replicas that it knows.
     is_known = sequences.count(configuration.sequence) > (len(configuration.replicas) - 1) // 2
-    if name == configuration.joining_name and not (statuses[name].has_log or is_known):
+    if name == configuration.joining_name and not (
+        _can_vote(statuses[name], configuration) or is_known
+    ):
         return "waiting for a majority of the other replicas to save the configuration"
     return None
 

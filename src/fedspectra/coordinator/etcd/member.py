@@ -163,6 +163,9 @@ class EtcdMember:
             self._unverified_gateway.disable()
             self.is_leader = self.has_leader = False
             self._revision = 0
+            # In Python 3.11, a task group drops a cancellation that coincides with an error.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError
 
     def _enable_gateway(self, session: aiohttp.ClientSession) -> None:
         epoch = self._storage.read_state().epoch

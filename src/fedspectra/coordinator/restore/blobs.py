@@ -6,6 +6,7 @@ from pathlib import Path
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, Backup
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
@@ -23,7 +24,7 @@ class _IncompleteVersionError(BlobNotFoundError):
 
 
 def select_complete_state(
-    candidates: list[Backup], backup_directory: Path | None, disk: DiskStore, staleness_limit: int
+    candidates: list[Backup], backup_directory: Path | None, disk: DiskStore
 ) -> Backup:
     """Return the first of `candidates` whose blobs exist.
 
@@ -34,7 +35,7 @@ def select_complete_state(
         if errors and candidate.version >= errors[-1].version:
             continue
         try:
-            _collect_blobs(candidate, backup_directory, disk, staleness_limit)
+            _collect_blobs(candidate, backup_directory, disk)
         except _IncompleteVersionError as error:
             errors.append(error)
             continue
@@ -48,9 +49,7 @@ def select_complete_state(
     raise errors[0]
 
 
-def _collect_blobs(
-    backup: Backup, backup_directory: Path | None, disk: DiskStore, staleness_limit: int
-) -> None:
+def _collect_blobs(backup: Backup, backup_directory: Path | None, disk: DiskStore) -> None:
     """Copy the blobs that `disk` lacks. A replica needs every header and the recent versions."""
 
     def collect_blob(digest: Digest, version: int) -> bytes:
@@ -63,6 +62,8 @@ def _collect_blobs(
                 return copy
         raise _IncompleteVersionError(version, digest)
 
+    head = decode_message(collect_blob(backup.header_digest, backup.version), VersionHeader)
+    policy = decode_message(collect_blob(head.manifest_digest, backup.version), Manifest).policy
     header_digest: Digest | None = backup.header_digest
     version, depth = backup.version, 0
     while header_digest is not None:
@@ -71,7 +72,7 @@ def _collect_blobs(
             try:
                 collect_blob(digest, header.version)
             except BlobNotFoundError as error:
-                if depth <= staleness_limit:
+                if depth <= policy.rounds.staleness_limit:
                     raise
                 logger.warning("version %d is restored in part: %s", header.version, error)
         header_digest, version, depth = header.parent_header_digest, header.version - 1, depth + 1

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.coordinator.audit import create_audit_entry
-from fedspectra.coordinator.config import ReplicaConfig, read_genesis
+from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.enrollment import find_revoked_keys
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
@@ -62,8 +62,8 @@ async def restore_replica(
             if backup_directory is None or not discard_later_data:
                 raise
             local = LocalStates()
-        if config.address not in config.replicas:
-            raise InputError(f"{config.describe_exclusion()}. Restore on a current replica.")
+        if exclusion := config.describe_exclusion():
+            raise InputError(f"{exclusion}. Restore on another replica.")
         if local.states:
             _check_version_floor(version_floor, local.states[0])
             save_revoked_keys(config.data_directory, find_revoked_keys(local.states[0].audit_log))
@@ -72,9 +72,8 @@ async def restore_replica(
             _check_version_floor(version_floor, candidates[0])
         elif not (candidates := list(local.states)):
             raise InputError(f"{config.data_directory} has no version in etcd. Pass --backup.")
-        staleness_limit = read_genesis(config.kit_directory).policy.rounds.staleness_limit
         disk = DiskStore(config.data_directory)
-        backup = select_complete_state(candidates, backup_directory, disk, staleness_limit)
+        backup = select_complete_state(candidates, backup_directory, disk)
         revoked_keys = read_revoked_keys(config.data_directory)
         enrollments = {k: apply_revocations(revoked_keys, e) for k, e in backup.enrollments.items()}
         backup = msgspec.structs.replace(backup, enrollments=enrollments)
