@@ -116,6 +116,7 @@ class Cluster:
     async def start_replicas(self) -> None:
         for address in self.addresses:
             self.replicas.append(await self.add_machine(address, address.name))
+            self.replicas[-1].source_tree = self.settings.source_tree
         await self.recover_replicas()
 
     async def add_machine(self, address: ReplicaAddress, machine_name: str) -> Replica:
@@ -128,7 +129,6 @@ class Cluster:
                 await self._proxy_https(peer, address)
         bug = self.settings.seeded_bug
         replica = Replica(self.directory, address.name, etcd_binary, machine_name, bug)
-        replica.source_tree = self.settings.source_tree
         return self.machines.setdefault(address, replica)
 
     def select_replicas(self, addresses: Sequence[ReplicaAddress]) -> None:

@@ -123,7 +123,7 @@ async def test_banks_and_an_empty_replica_find_replicas_that_have_all_moved(tmp_
             await network.close()
 
 
-async def test_refused_and_abandoned_changes_leave_the_replicas_as_they_were(tmp_path):
+async def test_refused_and_abandoned_changes_leave_the_replicas_as_they_were(tmp_path, caplog):
     async with run_consortium(tmp_path, "a") as (cluster, operator):
         initial = await operator.get_configuration()
         address = replace(allocate_local_addresses(1)[0], name="new")
@@ -146,12 +146,8 @@ async def test_refused_and_abandoned_changes_leave_the_replicas_as_they_were(tmp
             lambda _, writer: writer.close(), address.host, address.peer_port
         ):
             start = asyncio.create_task(cluster.start_replicas(3))
-            await wait_until(
-                lambda: (
-                    3 in cluster.replicas
-                    and "etcd exited" in cluster.replicas[3].describe_unreadiness()
-                )
-            )
+            await wait_until(lambda: addition.done() or "etcd exited" in caplog.text)
+            assert not addition.done(), addition.exception()
             start.cancel(), addition.cancel()
             assert (await operator.get_status()).replica_change.name == "new"
             await cluster.run_round(0, "a")

@@ -36,8 +36,9 @@ class PeerPools(Mapping[str, ConnectionPool]):
         return len(self._list_peers())
 
     async def aclose(self) -> None:
-        """Close the connections, also those to former peers."""
-        await asyncio.gather(*(pool.close() for pool in {*self.values(), *self._pools.values()}))
+        """Close the connections, also those to former peers, even if the call is cancelled."""
+        pools = {*self.values(), *self._pools.values()}
+        await asyncio.shield(asyncio.gather(*(pool.close() for pool in pools)))
 
     def _update_addresses(self) -> dict[str, ReplicaAddress]:
         current = {address.name: address for address in self._list_peers()}

@@ -14,6 +14,10 @@ _ABANDONING_ACTIONS = {"add-replica": "remove-replica", "move-replica": "move-re
 """A replica that cannot finish joining can be removed again, or moved to another address."""
 
 
+class NotReadyError(InputError):
+    """A change is unsafe only because some replicas are not ready."""
+
+
 def plan_change(
     configuration: Configuration, action: ReplicaAction, name: str, ready_names: Collection[str]
 ) -> ReplicaChange:
@@ -47,7 +51,7 @@ def plan_change(
     lacks_majority = len(other_names) - len(down_names) <= (len(names) - abandons_join) // 2
     if lacks_majority or (down_names and name in ready_names):
         advice = f"Start, move or remove {', '.join(down_names)}" if down_names else "Add a replica"
-        raise InputError(f"too few replicas would be ready without {name!r}. {advice} first.")
+        raise NotReadyError(f"too few replicas would be ready without {name!r}. {advice} first.")
     is_lost = not is_addition and name not in ready_names
     return ReplicaChange(action, name, is_joining=is_addition, is_lost=is_lost)
 

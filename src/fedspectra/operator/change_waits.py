@@ -22,7 +22,7 @@ from fedspectra.transport.proxy import find_proxy
 
 logger = logging.getLogger(__name__)
 
-_POLL_INTERVAL = 0.25
+POLL_INTERVAL = 0.25
 
 
 async def prepare_replica(
@@ -52,7 +52,7 @@ async def prepare_replica(
     while reason := await _find_start_obstacle(operator, address, key_digest):
         if reason != logged_reason:
             logger.info("Waiting for %s: %s", address.name, logged_reason := reason)
-        await asyncio.sleep(_POLL_INTERVAL)
+        await asyncio.sleep(POLL_INTERVAL)
     return keys
 
 
@@ -62,7 +62,7 @@ async def wait_for_phase(operator: OperatorClient, current: Configuration) -> Co
     while reason := (progress := await operator.advance_change(current.sequence)).waiting_reason:
         if reason != logged_reason:
             logger.info("Waiting: %s", logged_reason := reason)
-        await asyncio.sleep(_POLL_INTERVAL)
+        await asyncio.sleep(POLL_INTERVAL)
     return msgspec.structs.replace(current, membership_position=progress.membership_position)
 
 

@@ -4,15 +4,17 @@ Each phase is a signed configuration, so a repeated command continues from the l
 functions wait until they are cancelled, and log each step and what they wait for.
 """
 
+import asyncio
 import logging
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedspectra.operator.certificates import read_request
-from fedspectra.operator.change_rules import check_released_banks, plan_change
-from fedspectra.operator.change_waits import prepare_replica, wait_for_phase
+from fedspectra.operator.change_rules import NotReadyError, check_released_banks, plan_change
+from fedspectra.operator.change_waits import POLL_INTERVAL, prepare_replica, wait_for_phase
 from fedspectra.operator.client import OperatorClient
 from fedspectra.operator.replica_kits import find_replica_keys, revoke_replica_keys
 from fedspectra.pki.keys import encode_public_key
@@ -22,6 +24,9 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import ReplicaAddress
 
 logger = logging.getLogger(__name__)
+
+_READINESS_TIMEOUT = 5.0
+"""Covers the heartbeats that an election or a previous change has delayed."""
 
 
 async def add_replica(
@@ -90,9 +95,17 @@ async def _plan_change(
     replicas: Sequence[ReplicaAddress],
 ) -> ReplicaChange:
     """Return the first phase of the change from `current` to `replicas`, or raise InputError."""
-    status = await operator.get_status()
-    ready_names = [each.name for each in status.replicas if each.is_healthy or each.slow_cause]
-    change = plan_change(current, action, name, ready_names)
+    deadline = time.monotonic() + _READINESS_TIMEOUT
+    while True:
+        status = await operator.get_status()
+        ready_names = [each.name for each in status.replicas if each.is_healthy or each.slow_cause]
+        try:
+            change = plan_change(current, action, name, ready_names)
+            break
+        except NotReadyError:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(POLL_INTERVAL)
     validate_addresses(replicas)
     check_released_banks(operator.kit.replicas, current.replicas, replicas, status.clients)
     return change

@@ -78,7 +78,13 @@ def iter_raft_steps(world: World) -> Iterator[Step]:
     leaders = list_leaders(world)
     electable = list(_iter_electable_replicas(world))
     # etcd applies a membership change only once it knows of the commit, as from a later entry.
-    for index in {*electable, *_iter_electable_replicas(world, end=-1)}:
+    # The confirmation of a restore follows such entries, which the model omits.
+    unapplied = [
+        index
+        for index in _iter_electable_replicas(world, end=-1)
+        if (state := world.replicas[index].disk.state).replaced_term or not state.epoch
+    ]
+    for index in {*electable, *unapplied}:
         disk = world.replicas[index].disk
         epoch = disk.state.epoch
         missing = world.required_versions - disk.list_versions()

@@ -18,10 +18,6 @@ def select_highest_epoch(select_epoch):
     return lambda statuses, _: max(status.epoch for status in statuses.values())
 
 
-def ignore_later_data(has_later_data):
-    return lambda status, target: False
-
-
 def ignore_survivors_of_a_lost_majority(select_epoch):
     def select_epoch_without_survivors(statuses, replica_count):
         lost = {name: s for name, s in statuses.items() if s.replaced_term or not s.has_log}
@@ -43,8 +39,32 @@ def accept_empty_witnesses(has_committed_writes):
     return check_with_empty_witnesses
 
 
+def return_false(predicate):
+    return lambda *arguments: False
+
+
+def count_every_member(select_counted_members):
+    return lambda name, statuses, configuration: (statuses, configuration.names)
+
+
+def remove_without_placeholder(plan_removal):
+    return lambda members, obsolete_ids, _: plan_removal(members, obsolete_ids, 1)
+
+
+def ignore_lost_replica(select_counted_members):
+    def select_as_if_running(name, statuses, configuration):
+        change = configuration.change and msgspec.structs.replace(
+            configuration.change, is_lost=False
+        )
+        return select_counted_members(
+            name, statuses, msgspec.structs.replace(configuration, change=change)
+        )
+
+    return select_as_if_running
+
+
 _FAILED_START = {"failures.record_failure": count_any_failure_as_damage}
-_UNCONDITIONAL_DISCARD = {"decisions.has_later_data": ignore_later_data}
+_UNCONDITIONAL_DISCARD = {"decisions.has_later_data": return_false}
 _IGNORED_SURVIVORS = {
     "decisions.select_epoch": ignore_survivors_of_a_lost_majority,
     **_UNCONDITIONAL_DISCARD,
@@ -85,6 +105,31 @@ REVERTED_FIXES = {
         {"start_rule._has_committed_writes": accept_empty_witnesses},
         Bounds(5, 1, ("empty disk", "rollback")),
         "can be elected without a committed version",
+    ),
+    "rolled-back founder elects itself": (
+        {"decisions.is_superseded_founder": return_false},
+        Bounds(3, 1, ("restore", "rollback")),
+        "can be elected without a committed version",
+    ),
+    "log from before a change votes": (
+        {"decisions.is_outdated": return_false},
+        Bounds(3, 1, ("move", "rollback")),
+        "can be elected without a committed version",
+    ),
+    "3 voters start as if they were 4": (
+        {"decisions.select_counted_members": count_every_member},
+        Bounds(3, 1, ("add", "rollback")),
+        "can be elected without a committed version",
+    ),
+    "rejoin lowers the quorum of 4 replicas": (
+        {"member_rule.plan_removal": remove_without_placeholder},
+        Bounds(4, 1, ("move", "rollback")),
+        "can be elected without a committed version",
+    ),
+    "dead replica halts its own removal": (
+        {"decisions.select_counted_members": ignore_lost_replica},
+        Bounds(4, 1, ("remove lost", "crash")),
+        "never commits again",
     ),
 }
 """Name to the replaced functions, the bounds that suffice, and the expected violation."""

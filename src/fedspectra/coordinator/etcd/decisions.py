@@ -11,6 +11,7 @@ from fedspectra.coordinator.etcd.member_rule import ClusterMember
 from fedspectra.coordinator.etcd.restore_rule import (
     find_latest_restore,
     has_later_data,
+    is_superseded_founder,
     select_epoch,
 )
 from fedspectra.coordinator.etcd.start_rule import (
@@ -91,7 +92,8 @@ def decide_start(
     members = {other: s if s.epoch == epoch else MemberStatus() for other, s in statuses.items()}
     silent_names = ", ".join(other for other in replica_names if other not in statuses)
     has_voter = any(status.is_voting for status in members.values())
-    can_vote = _can_vote(members[name], configuration)
+    is_superseded = is_superseded_founder(members[name], members.values(), len(replica_names))
+    can_vote = _can_vote(members[name], configuration) and not is_superseded
     if can_vote and not (awaits_silent_replicas and silent_names and not has_voter):
         is_founder = statuses[name].is_founder
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1

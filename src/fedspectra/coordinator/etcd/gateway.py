@@ -33,6 +33,8 @@ _BASE_URL = "http://localhost/v3/"
 _REQUIRE_LEADER = {"Grpc-Metadata-Hasleader": "true"}
 # The gRPC codes INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE.
 _REJECTION_CODES = (3, 5, 9, 11)
+# aiohttp raises RuntimeError for a read from a session that a restart of etcd has closed.
+_CONNECTION_ERRORS = (aiohttp.ClientError, OSError, RuntimeError, msgspec.DecodeError)
 
 
 class EtcdError(FedspectraError):
@@ -140,7 +142,7 @@ class EtcdGateway:
                         events = [event for line in lines for event in _decode_events(line)]
                         if events:
                             yield events
-        except (aiohttp.ClientError, OSError) as error:
+        except _CONNECTION_ERRORS as error:
             raise EtcdUnavailableError(f"the etcd watch of {prefix!r} failed: {error}") from error
         raise EtcdUnavailableError(f"the etcd watch of {prefix!r} ended")
 
@@ -157,7 +159,7 @@ class EtcdGateway:
                     reply: dict[str, Any] = msgspec.json.decode(await response.read())
         except TimeoutError as error:
             raise EtcdUnavailableError(f"etcd {method}: timeout or leader change") from error
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except _CONNECTION_ERRORS as error:
             raise EtcdUnavailableError(f"etcd {method}: {error}") from error
         finally:
             self._timeouts.discard(timeout)

@@ -4,7 +4,7 @@ A restore changes one replica and cannot fence the others. So it records how muc
 accounts for, and no replica discards more than that.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -54,6 +54,18 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
     if change.term <= BOOTSTRAP_TERM or change.epoch == target.epoch:
         return False
     return limit is None or change.epoch != limit.epoch or change > limit
+
+
+def is_superseded_founder(
+    status: MemberStatus, members: Iterable[MemberStatus], replica_count: int
+) -> bool:
+    """Return whether `status` is of a founder that lags a confirmed majority of its `members`.
+
+    Its disk may be rolled back to when it was the only voter, and it would then elect itself.
+    """
+    positions = [each.position for each in members if each.has_log and not each.replaced_term]
+    has_majority = len(positions) > replica_count // 2
+    return status.is_founder and has_majority and max(positions) > status.position
 
 
 def find_latest_restore(statuses: Mapping[str, MemberStatus]) -> MemberStatus | None:
