@@ -1,4 +1,4 @@
-"""Exhaustive search of the rejoin and restore rules, deeper than in the test suite."""
+"""Exhaustive search of the rejoin, restore and membership rules, deeper than in the tests."""
 
 import argparse
 import gc
@@ -11,6 +11,27 @@ from itertools import product
 from tests.faults.model.faults import FAULT_KINDS, KINDS_WITHOUT_RESTORES
 from tests.faults.model.reverted_fixes import REVERTED_FIXES, search_without_fix
 from tests.faults.model.search import Bounds, SearchResult, search_states
+
+CHANGES = [(3, "add"), (3, "move"), (3, "move lost"), (4, "remove"), (4, "remove lost"), (4, "add")]
+"""The number of replicas, and a change that is searched together with one fault."""
+
+
+def list_change_bounds(is_quick: bool) -> list[Bounds]:
+    """Return the searches with 4 replicas, or with changes of the replicas."""
+    bounds = [Bounds(count, 1, (change,)) for count, change in CHANGES]
+    if is_quick:
+        return bounds
+    for (count, change), kind in product(CHANGES, ["crash", "empty disk", "rollback", "restore"]):
+        write_count = int(kind != "restore")
+        bounds += [Bounds(count, write_count, kinds) for kinds in [(change, kind), (kind, change)]]
+    bounds += [Bounds(4, 1, kinds) for kinds in product(KINDS_WITHOUT_RESTORES, repeat=2)]
+    return [
+        Bounds(3, 1, ("add", "remove", "rollback")),
+        Bounds(3, 1, ("add", "empty disk", "crash")),
+        *(Bounds(5, 1, ("remove", kind)) for kind in ("crash", "rollback")),
+        *(Bounds(4, 1, ("move", kind)) for kind in ("crash", "rollback")),
+        *bounds,
+    ]
 
 
 def list_bounds(is_quick: bool) -> list[Bounds]:
@@ -49,7 +70,8 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=2)
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as pool:
-        outcomes = list(pool.map(run_search, list_bounds(arguments.quick)))
+        bounds = list_change_bounds(arguments.quick) + list_bounds(arguments.quick)
+        outcomes = list(pool.map(run_search, bounds))
         reverted = list(pool.map(search_without_fix, REVERTED_FIXES))
     summary = {
         "search_count": len(outcomes),

@@ -21,7 +21,14 @@ SEARCHES = {
     ],
     "5 replicas": [Bounds(5, 1, ("rollback", kind)) for kind in KINDS_WITHOUT_RESTORES],
     "5 replicas, restores": [Bounds(5, 1, ("discarding restore",))],
+    "4 replicas": [Bounds(4, 1, ("empty disk", "rollback"))],
+    "changes of the replicas": [
+        Bounds(3, 1, ("add", "rollback")),
+        Bounds(3, 1, ("move",)),
+        Bounds(4, 1, ("remove", "crash")),
+    ],
 }
+SLOW_SEARCHES = ("leftover restore replaces the survivors", "log from before a change votes")
 
 
 @pytest.mark.parametrize("name", SEARCHES)
@@ -30,6 +37,6 @@ def test_no_sequence_loses_a_version_or_halts_for_good(name):
         assert search_states(bounds).counterexample == [], bounds
 
 
-@pytest.mark.parametrize("name", [name for name in REVERTED_FIXES if "leftover" not in name])
+@pytest.mark.parametrize("name", [name for name in REVERTED_FIXES if name not in SLOW_SEARCHES])
 def test_search_finds_the_bug_of_a_reverted_fix(name):
     assert REVERTED_FIXES[name][2] in search_without_fix(name).counterexample[-1]
