@@ -50,7 +50,7 @@ class Download:
     round_starts_at: float
     """On the clock of `time.monotonic`."""
     needs_admission: bool
-    """Whether the replica paces the uploads of that round."""
+    """Whether the uploads of that round must wait for admission."""
     has_duplicate_client: bool
 
 

@@ -27,6 +27,8 @@ from fedspectra.transport import ConnectionPool
 from fedspectra.transport.configuration import ConfigurationStore
 
 GENESIS_FILE = "genesis.json"
+_PEER_CONNECTION_COUNT = 10
+"""One for each batch that can be in progress."""
 
 
 class Genesis(Message, frozen=True, kw_only=True):
@@ -109,7 +111,9 @@ class ReplicaConfig:
         context = create_client_context(self.kit_directory, self.configuration.get_revoked_digests)
         return PeerPools(
             lambda: peers or self.peers,
-            lambda peer: ConnectionPool(*self.get_endpoint(peer), context, max_kept_count=10),
+            lambda peer: ConnectionPool(
+                *self.get_endpoint(peer), context, max_kept_count=_PEER_CONNECTION_COUNT
+            ),
         )
 
 

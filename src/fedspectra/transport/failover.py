@@ -15,7 +15,11 @@ from fedspectra.protocol.base import Digest
 from fedspectra.protocol.configuration import CONFIGURATION_HEADER
 from fedspectra.protocol.errors import InputError, ProtocolError, UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
-from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_INACTIVITY_TIMEOUT
+from fedspectra.protocol.limits import (
+    INACTIVITY_TIMEOUT,
+    MAX_CONCURRENT_REQUESTS,
+    MAX_INACTIVITY_TIMEOUT,
+)
 from fedspectra.protocol.wire import (
     ADMISSION_HEADER,
     CONFIRMATION_PATH,
@@ -162,10 +166,12 @@ class Transport:
     def _select_pools(self) -> None:
         """Use the current replicas. Requests in progress at a former one run to their end."""
         self._applied_configuration = self.configuration.current
-        pools = []
+        pools, kept_count = [], 1 if self.kit.role == "bank" else MAX_CONCURRENT_REQUESTS
         for each in order_replicas(self.configuration.current.replicas, self.kit.name):
             if self._replica_url in (None, each.url):
-                pool = ConnectionPool(each.host, each.port, self._context, find_proxy(each.host))
+                pool = ConnectionPool(
+                    each.host, each.port, self._context, find_proxy(each.host), kept_count
+                )
                 pools.append(self._pools_by_url.setdefault(each.url, pool))
         self._pools, self._pool_index = pools or self._pools, 0
 

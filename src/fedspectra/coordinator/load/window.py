@@ -13,7 +13,7 @@ from enum import IntEnum
 
 INITIAL_LIMIT = 512 << 10
 MAX_LIMIT = 4 << 20
-"""A link that slows down at the peak must still drain this much."""
+"""Bounds what a link must still drain if it slows down at the peak."""
 MIN_TRANSFER_COUNT = 2
 """So many transfers may be in progress, whatever the limit."""
 
@@ -70,7 +70,7 @@ class TransferWindow:
     def finish_transfer(self, name: str) -> None:
         """End the transfer `name`, if it is in progress."""
         byte_count = self._remove_transfer(name)
-        if byte_count and (self.waiters or self._gain < 0):
+        if self.waiters or self._gain < 0:
             self._set_limit(self.limit + self._gain * byte_count)
 
     def observe_link(self, state: LinkState, is_limited: bool) -> None:

@@ -32,7 +32,7 @@ _MAX_SEGMENT_BYTES = 56 << 20
 _MAX_DISK_BOUND_DELAY = 3.0
 _DISK_BOUND_QUIET_PERIOD = 0.3
 _MIN_DISK_BOUND_SHARE = 0.1
-"""It starts when arrivals pause, with this share of the missing updates or after the delay."""
+"""A batch with a smaller share of the missing updates would delay the burst by its syncs."""
 _POLL_INTERVAL = 0.05
 _MAX_BATCH_LENGTH = 512
 _REJECTION_RECORD_TIMEOUT = 1.0
@@ -154,14 +154,15 @@ class Acceptor:
     def _can_start_batch(self) -> bool:
         if not self._queue:
             return True
+        is_full = len(self._queue) >= self._get_batch_length()
         if self._load.is_disk_bound():
-            return not self._active_batch_count and self._is_worth_a_slow_sync()
+            return not self._active_batch_count and (is_full or self._has_burst_ended())
         if self._load.copies.waiters:
             return False
-        is_full = len(self._queue) >= self._get_batch_length()
         return is_full or self._active_batch_count < _MAX_PARTIAL_BATCH_COUNT
 
-    def _is_worth_a_slow_sync(self) -> bool:
+    def _has_burst_ended(self) -> bool:
+        """Return whether arrivals pause after many updates, or the first has waited too long."""
         state, now = self._metadata.view.state, time.monotonic()
         missing_count = len(state.account_counts) - len(state.updates)
         return now - self._queue[0].queued_at > _MAX_DISK_BOUND_DELAY or (
