@@ -209,6 +209,13 @@ def test_phantoms_with_a_defect_are_hidden(column, first_snapshot):
     assert len(hidden - injected) < 0.05 * len(hidden)
 
 
+def test_change_from_random_to_sequential_ids_hides_no_row():
+    history = export_days(0, 40).with_columns(pl.col("transfer_id").hash().reinterpret(signed=True))
+    snapshot = append_rows(create_graph(history), export_days(40, 60))
+
+    assert repair_since_onset(snapshot, "phantom").graph.overlay is None
+
+
 def test_phantoms_without_a_defect_are_reported_by_their_endpoints():
     def export_rows(start, stop):
         rows = export_days(start, stop, ("amount", "timestamp"))

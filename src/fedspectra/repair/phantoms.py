@@ -57,7 +57,9 @@ class PhantomShares:
                 recurring_counts.sum() / max(baseline_recurring.sum(), 1),
                 _MIN_TRUE_SHARE * len(sample[0]) / len(baseline[0]),
             )
-            expected[intact] = 0
+            # A job that numbers its rows in another way changes how many real rows have no defect.
+            intact_scale = recurring_counts[0] / (baseline_recurring[0] + 1)
+            expected[intact] = intact_scale * (baseline_counts[intact] + 1)
             expected = np.maximum(expected, scale * (baseline_counts + 1))
         excess = counts - expected - 1
         excess[excess < MIN_Z_SCORE * np.sqrt(expected + 1)] = 0
