@@ -106,11 +106,12 @@ def deliver_parts(
                 path = source.transfers / f"{day}-{index}.parquet"
                 rows.drop("is_injected").write_parquet(path)
                 is_injected[str(path)] = rows["is_injected"].to_numpy()
-                # With a given incident, no detector needs more than a round per day.
-                is_due = not case.incident or index == _PARTS_PER_DAY - 1
+                # Only the detector needs more than a round per day, and only during the fault.
+                is_faulty = day > LAST_DAY - case.day_count
+                is_due = (is_faulty and not case.incident) or index == _PARTS_PER_DAY - 1
                 if day == _FIRST_ROUND_DAY or (day > _FIRST_ROUND_DAY and is_due):
                     graphs.ingest_snapshot(source, version)
-                    incident = case.incident if day > LAST_DAY - case.day_count else None
+                    incident = case.incident if is_faulty else None
                     version, state = _decide_round(graphs.current, version, state, incident)
                     repairer.update_repair(version)
             graphs.compact_store()

@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 _FILE_NAME = "correction.safetensors"
 """Each tensor stacks the shared parameter that the correction was fitted to, and its change."""
+_VERSIONS_PER_FIT = 12
 _FIT_DELAY_FACTOR = 20
 """The correction is fitted at most once per this multiple of the time that it takes."""
 _MAX_RELATIVE_DISTANCE = 0.75
@@ -43,10 +44,16 @@ class CorrectionFitter:
             self._path.unlink(missing_ok=True)
             self._inputs = None
             return
-        if (fault, model_version.version) == self._inputs or started_at < self._next_fit_time:
+        # Early versions change quickly, so each doubling of the version number is a new fit too.
+        inputs = (
+            fault,
+            model_version.version // _VERSIONS_PER_FIT,
+            model_version.version.bit_length(),
+        )
+        if inputs == self._inputs or started_at < self._next_fit_time:
             return
         shared, model = _get_shared_parameters(model_version), model_version.policy.model
-        self._inputs = fault, model_version.version
+        self._inputs = inputs
         graph, examples = current.graph, current.derived.examples
         with use_background_pool():
             fitted = distill_parameters(graph, shared, model, fault, examples)

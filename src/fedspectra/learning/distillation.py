@@ -113,9 +113,9 @@ def _draw_subgraphs(
         for time, default in ((fault.start_time, -math.inf), (fault.end_time, math.inf))
     )
     cutoff = fault.start_time if start >= _MIN_CLEAN_WINDOW_SHARE else None
-    builder = InputBuilder(graph, model, labels=labels, cutoff=cutoff)
+    builder = InputBuilder(graph, model, labels=labels, cutoff=cutoff).with_counted_degrees()
+    size = min(graph.account_count, _ACCOUNTS_PER_DRAW)
     for seed in range(_DRAW_COUNT):
-        size = min(graph.account_count, _ACCOUNTS_PER_DRAW)
         rows = np.random.default_rng(seed).choice(graph.account_count, size, replace=False)
         clean = builder.with_seed(seed)
         faulty = clean.with_fault(fault.rates, (start, end))

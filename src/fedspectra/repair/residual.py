@@ -65,7 +65,7 @@ def _measure_rates(graph: Graph, period: Period, sample: Sample) -> FaultRates:
     first, last = measure_time_range(transfers) or (0, 0)
     start, end = max(period[0], first), min(period[1], last)
     is_inside = _is_in_period(transfers, (start, end))
-    if end - start <= _MIN_WINDOW_SHARE * (last - first):
+    if is_inside.all() or end - start <= _MIN_WINDOW_SHARE * (last - first):
         return FaultRates()
     expected_count = is_recurring[~is_inside].mean() * is_inside.sum()
     deficit = expected_count - is_recurring[is_inside].sum()

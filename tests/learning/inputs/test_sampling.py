@@ -4,9 +4,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.transfers import Overlay
+from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.sampling import FANOUT, TransferSampler, merge_partners
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT
-from tests.learning.small_banks import create_graph
+from tests.learning.small_banks import MODEL, create_frames, create_graph
 
 ENDPOINTS = st.integers(0, 7)
 
@@ -51,3 +53,14 @@ def test_sample_of_a_node_is_independent_of_its_batch():
     part, whole = (sampler.sample_transfers(each, 0) for each in (nodes[7:20], nodes))
     indices = np.concatenate([np.arange(*bounds) for bounds in whole.offsets[[7, 20]].T])
     np.testing.assert_equal(part[1:], (whole.codes[indices], whole.partners[indices]))
+
+
+def test_counted_degrees_at_a_cutoff_give_the_inputs_of_estimated_ones():
+    accounts, transfers = create_frames(0)
+    graph = build_graph(accounts, transfers.sort("timestamp"))
+    graph = graph.with_overlay(Overlay(np.arange(0, graph.row_count, 7)))
+    builder = InputBuilder(graph, MODEL, cutoff=1.706e9)
+
+    counted = builder.with_counted_degrees().build_node_inputs(graph.account_nodes)
+
+    np.testing.assert_equal(counted, builder.build_node_inputs(graph.account_nodes))

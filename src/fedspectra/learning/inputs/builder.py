@@ -12,7 +12,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.bank_labels import Labels, read_bank_labels
-from fedspectra.learning.inputs.cutoff import estimate_degrees_until
+from fedspectra.learning.inputs.cutoff import count_degrees_until, estimate_degrees_until
 from fedspectra.learning.inputs.faults import (
     FaultRates,
     FaultSimulation,
@@ -96,6 +96,8 @@ class InputBuilder:
         self._link_input_size = get_link_input_size(model)
         self._sampler, self._seed = TransferSampler(graph, cutoff), seed
         self._fault: FaultSimulation | None = None
+        self._degree_cutoff = cutoff
+        """None if `tables` has the right degrees. Otherwise each batch estimates its own."""
         self.tables = NodeTables(
             create_feature_encoder(graph, model.feature_names),
             graph.account_rows,
@@ -111,6 +113,14 @@ class InputBuilder:
         """Return a builder that draws other samples."""
         builder = copy.copy(self)
         builder._seed = seed
+        return builder
+
+    def with_counted_degrees(self) -> "InputBuilder":
+        """Return a builder that has all degrees at its cutoff, which is faster for many batches."""
+        if self._degree_cutoff is None:
+            return self
+        builder, degrees = copy.copy(self), count_degrees_until(self.graph, self._degree_cutoff)
+        builder.tables, builder._degree_cutoff = self.tables._replace(degrees=degrees), None
         return builder
 
     def with_fault(
@@ -165,7 +175,7 @@ class InputBuilder:
         inputs = np.empty((len(nodes), self.shape.node_input_size), np.float32)
         label_sets = np.empty((len(nodes), get_evidence_size(self.shape.class_count)), np.uint32)
         builder = copy.copy(self)
-        if (cutoff := self._sampler.cutoff) is not None:
+        if (cutoff := self._degree_cutoff) is not None:
             related = sort_distinct(nodes, self.sample_edges(nodes).partners)
             degrees = estimate_degrees_until(self.graph, related, cutoff)
             builder.tables = self.tables._replace(degrees=degrees)

@@ -1,4 +1,4 @@
-"""Reads a graph as it was at a cutoff time, at a cost that depends only on the nodes read."""
+"""Reads a graph as it was at a cutoff time."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +10,7 @@ from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.inputs.transfer_codes import COLUMNS
 
 _DEGREE_SAMPLE_SIZE = 32
+_SAMPLE_ROW_COUNT = 1024
 
 
 def sample_until(
@@ -49,6 +50,19 @@ def estimate_degrees_until(
 
     run_in_parallel(write_degrees, len(nodes), chunk_size=1 << 12)
     return out_degree, in_degree
+
+
+def count_degrees_until(graph: Graph, cutoff: float) -> tuple[UInt32Array, UInt32Array]:
+    """Return every node's out-degree and in-degree at `cutoff`, reading only the newest rows."""
+    stride = graph.row_count // _SAMPLE_ROW_COUNT + 1
+    times = graph.get_column("timestamp")[::stride]
+    start = max(int(np.append(times > cutoff, True).argmax()) - 1, 0) * stride
+    degrees = graph.out_degree.copy(), graph.in_degree.copy()
+    for chunk in graph.iter_transfers(start, ("timestamp",)):
+        assert chunk.timestamp is not None
+        for counts, nodes in zip(degrees, (chunk.src, chunk.dst), strict=True):
+            np.subtract.at(counts, nodes[chunk.timestamp > cutoff], np.uint32(1))
+    return degrees
 
 
 def _find_transfers_until(found: Neighborhoods, cutoff: float) -> NDArray[np.int64]:
