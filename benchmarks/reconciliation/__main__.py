@@ -1,20 +1,19 @@
-"""`python -m benchmarks.reconciliation [cost] [windows] [--quick]`
+"""`python -m benchmarks.reconciliation [cost] [windows] [scenarios] [--quick]`
 
 Recall on streams is measured by `benchmarks.stream_detection`.
 """
 
 import argparse
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 
 from benchmarks.reconciliation.cost import measure_bank, measure_coordinator
+from benchmarks.reconciliation.scenarios import count_scenario_outcomes
 from benchmarks.reconciliation.windows import count_window_outcomes
 
 
-def measure_windows(seeds: range, messiness: float, bank_count: int) -> dict:
-    outcomes = sum(
-        (count_window_outcomes(seed, messiness, bank_count) for seed in seeds), Counter()
-    )
+def summarize_flags(outcomes: Counter) -> dict:
+    """Return [flagged, all] of `outcomes`, which counts (is reconciled, is faulty, is flagged)."""
     return {
         f"{state}_flagged{suffix}": [
             outcomes[is_reconciled, is_faulty, True],
@@ -27,17 +26,26 @@ def measure_windows(seeds: range, messiness: float, bank_count: int) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("parts", nargs="*", default=["cost", "windows"])
+    parser.add_argument("parts", nargs="*", default=["cost", "windows", "scenarios"])
     parser.add_argument("--quick", action="store_true")
     arguments, result = parser.parse_args(), {}
     if "cost" in arguments.parts:
         for bank_count in (50,) if arguments.quick else (400, 1000):
             result[f"{bank_count}_banks"] = measure_coordinator(bank_count, 36)
         result["bank"] = measure_bank(3_000_000 if arguments.quick else 600_000_000)
-    if "windows" in arguments.parts:
-        for index, messiness in enumerate((0.0,) if arguments.quick else (0.0, 0.5, 1.0)):
-            seeds = range(100 + 10 * index, 110 + 10 * index)[: 1 if arguments.quick else None]
-            result[f"windows_messiness_{messiness}"] = measure_windows(seeds, messiness, 30)
+    for index, messiness in enumerate((0.0,) if arguments.quick else (0.0, 0.5, 1.0)):
+        seeds = range(300 + 10 * index, 310 + 10 * index)[: 1 if arguments.quick else None]
+        if "windows" in arguments.parts:
+            outcomes = sum(
+                (count_window_outcomes(seed, messiness, 30) for seed in seeds), Counter()
+            )
+            result[f"windows_messiness_{messiness}"] = summarize_flags(outcomes)
+        if "scenarios" in arguments.parts:
+            by_name, account_count = defaultdict(Counter), 500 if arguments.quick else 15_000
+            for seed in seeds[:2]:
+                for key, count in count_scenario_outcomes(seed, messiness, account_count).items():
+                    by_name[f"{key[0]}_messiness_{messiness}"][key[1:]] += count
+            result |= {name: summarize_flags(outcomes) for name, outcomes in by_name.items()}
     print(json.dumps(result))
 
 

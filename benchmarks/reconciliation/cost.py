@@ -18,7 +18,8 @@ from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.signature.totals import build_timeline, count_totals
 
-FIRST_SLOT = 20_000 * 288 + 108
+FIRST_SLOT = 20_000 * 288 - 18
+"""A new day begins in the middle of the run."""
 
 
 def measure_coordinator(bank_count: int, round_count: int) -> dict:
@@ -41,7 +42,9 @@ def measure_coordinator(bank_count: int, round_count: int) -> dict:
     half_hours = [draw_period(6) for _ in range(totals.HALF_HOUR_COUNT)]
     days = [draw_period(288) for _ in range(totals.DAY_COUNT)]
     contributions = [_create_contribution(client_id) for client_id in keys]
-    contributors = [SimpleNamespace(client_id=client_id, flagged=False) for client_id in keys]
+    contributors = [
+        SimpleNamespace(client_id=client_id, flagged=False, incidents=()) for client_id in keys
+    ]
     rounds, names = [], ()
     with tempfile.TemporaryDirectory() as directory:
         cache = ReconciliationCache(Path(directory))
@@ -53,7 +56,7 @@ def measure_coordinator(bank_count: int, round_count: int) -> dict:
                     slots=create_series(slots, bank, end),
                     late_share=0.0,
                     half_hours=create_series(half_hours, bank, end // 6),
-                    days=create_series(days, bank, end // 288),
+                    days=create_series(days * bool(half_hours or end % 288 == 0), bank, end // 288),
                 )
                 for bank, client_id in enumerate(keys)
             }
@@ -68,7 +71,7 @@ def measure_coordinator(bank_count: int, round_count: int) -> dict:
             names = files.head.record_names
             size = Path(directory, names[-1]).write_bytes(files.contents[names[-1]])
             rounds.append((*np.diff(times).tolist(), times[-1] - times[0], size / 1e6))
-            slots, half_hours, days = [*slots[1:], draw_period(1)], [], []
+            slots, half_hours = [*slots[1:], draw_period(1)], []
         assert all(each.evidence["reconciliation"].intervals[0].scores for each in scored)
         started_at = time.perf_counter()
         assert not ReconciliationCache(Path(directory)).start_round(names)

@@ -6,10 +6,12 @@ import msgspec
 import pytest
 
 from fedspectra.client.participant import Participant
+from fedspectra.coordinator.restore import restore_replica
 from fedspectra.detection.reconciliation import records
 from fedspectra.detection.reconciliation.reconciler import Reconciler
 from fedspectra.detection.reconciliation.statistics import SLOT_SOURCE
 from fedspectra.operator import OperatorClient
+from fedspectra.operator.backup import write_backup
 from fedspectra.operator.reconciliation import check_scores, verify_reconciliation
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.base import compute_digest
@@ -26,17 +28,17 @@ def create_network():
     return network
 
 
-async def run_steps(cluster, network, manifests, count):
+async def run_steps(cluster, network, manifests, count, skipped_version_count=0):
     """Run `count` more rounds, in which every bank sends its update twice."""
     for step in range(len(manifests), len(manifests) + count):
-        submissions = []
+        submissions, version = [], step + skipped_version_count
         for bank, name in enumerate(network.ids):
             needs_history = not manifests or manifests[-1].contributors[bank].needs_history
             totals = network.create_totals(bank, step, needs_history)
             update = dataclasses.replace(create_update(), totals=totals)
-            submissions += [cluster.submit(name, step, update) for _ in range(2)]
+            submissions += [cluster.submit(name, version, update) for _ in range(2)]
         await asyncio.gather(*submissions)
-        manifests.append(await cluster.wait_for_manifest(step + 1))
+        manifests.append(await cluster.wait_for_manifest(version + 1))
 
 
 def list_scores(contributions):
@@ -82,6 +84,24 @@ async def test_failover_changes_no_score_and_lost_totals_stop_no_round(tmp_path)
         assert list_flagged(manifests[-1]) == ["b02", "b04"]
         assert await verify_reconciliation(url, kit) == list(range(16, 29))
         assert (await verify_replica(url, kit)).version_count == 29
+
+
+async def test_restore_keeps_an_incident_and_learns_the_pair_state_again(tmp_path):
+    network, manifests = create_network(), []
+    network.scale_rows(4, 0.8, 18)
+    async with run_cluster(tmp_path, dict.fromkeys(network.ids, 100)) as cluster:
+        await run_steps(cluster, network, manifests, 12)
+        async with OperatorClient(cluster.get_kit_directory("operator")) as operator:
+            await write_backup(operator, tmp_path / "backup")
+        config = cluster.replicas[0].config
+        await cluster.stop_replicas(0)
+        shutil.rmtree(cluster.get_data_directory(0))
+        await restore_replica(config, 12, tmp_path / "backup")
+        await cluster.start_replicas(0)
+        await run_steps(cluster, network, manifests, 12, skipped_version_count=1)
+    assert [list_flagged(manifests[step]) for step in (11, 17)] == [["b02"], ["b02"]]
+    assert list_flagged(manifests[-1]) == ["b02", "b04"]
+    assert sum(len(each.incidents) for each in manifests[-1].contributors) == 2
 
 
 async def test_bank_reads_its_own_disagreements_but_no_totals_or_pair_state(tmp_path, monkeypatch):

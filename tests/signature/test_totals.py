@@ -90,3 +90,18 @@ def test_slot_is_reported_once_few_of_its_rows_are_still_to_come(late_share, wai
     assert timeline.end_slot == END // 300 - waited_slot_count
     is_pending = steps[times // 300 == timeline.end_slot - 1] >= 0
     assert timeline.late_share == pytest.approx(is_pending.mean(), abs=0.025)
+
+
+def test_mostly_elapsed_slot_is_reported_but_completes_no_day():
+    midnight = 20_000 * 86_400
+    graph = build_graph(ACCOUNTS, create_rows(np.arange(midnight - 30_000, midnight - 360)))
+    part = create_rows(np.arange(midnight - 360, midnight - 59))
+    totals = count_all(build_graph(ACCOUNTS, part, graph, append=True))
+    assert (totals.slots.end, totals.elapsed_share) == (midnight // 300, 0.8)
+    assert (totals.half_hours.end, totals.days.end) == (midnight // 1800 - 1, 19_999)
+
+
+def test_timestamps_that_are_rounded_to_hours_give_days_but_no_slots():
+    rows = create_rows(np.arange(END - 250_000, END, 50) // 3600 * 3600)
+    totals = count_all(build_graph(ACCOUNTS, rows))
+    assert totals.days and not totals.slots and not totals.half_hours

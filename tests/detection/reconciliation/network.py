@@ -41,7 +41,7 @@ class Network:
         rows = self.counts[START + first_step : START + stop_step, bank, direction]
         rows[:] = rows * int(factor) + self.rng.binomial(rows, factor % 1)
 
-    def create_totals(self, bank, step, with_history, is_stream=True):
+    def create_totals(self, bank, step, with_history):
         change_step, offset = self.clock_changes.get(bank, (0, 0))
         counts = self.counts[: START + step, bank]
         if step > change_step and offset:
@@ -63,7 +63,7 @@ class Network:
             member_keys=np.array([*keys.values()], "<u4").tobytes(),
             complete_days=(FIRST_SLOT + len(counts)) // 288,
             slots=create_series(1, totals.SLOT_COUNT),
-            late_share=0.0 if step and is_stream else None,
+            late_share=0.0 if step else None,
             half_hours=create_series(6, totals.HALF_HOUR_COUNT) if with_history else None,
             days=create_series(288, totals.DAY_COUNT) if with_history else None,
         )
@@ -102,6 +102,9 @@ class Rounds:
             member_keys=totals.compute_member_keys(self.network.members),
             flags={name: bool(decision.diagnosis) for name, decision in decisions.items()},
             accepted_baselines=accepted,
+            recovered_banks=tuple(
+                name for name, each in self.incidents.items() if not each[-1].is_open
+            ),
         )
         self.reconciler.finish_round(round_input)
 

@@ -147,3 +147,24 @@ def test_shared_defect_blames_no_healthy_bank_among_many_large_ones(factor):
     for bank in range(12):
         network.scale_rows(bank, factor, 8)
     assert [*Rounds(network).run_steps().incidents] == network.ids[:12]
+
+
+@pytest.mark.parametrize(("factor", "expected"), [(0.88, []), (1.15, []), (0.6, ["b05"])])
+def test_lasting_difference_is_an_unexported_product_where_records_are_messy(factor, expected):
+    network = Network(batch_share=0.3, step_count=12)
+    network.scale_rows(5, factor)
+    assert [*Rounds(network).run_steps().incidents] == expected
+
+
+def test_lost_partition_is_blamed_on_the_side_that_has_no_rows():
+    network = Network(batch_share=0.4, step_count=20)
+    network.counts[START + 10 :, 2:5, :, 7] = 0
+    incidents = Rounds(network).run_steps().incidents
+    assert [*incidents] == ["b02", "b03", "b04"]
+    assert all("missing_counterparties" in each.evidence for (each,) in incidents.values())
+
+
+def test_one_late_part_is_no_incident():
+    network = Network(step_count=20)
+    network.scale_rows(3, 0.3, 10, 11)
+    assert Rounds(network).run_steps().incidents == {}

@@ -52,6 +52,30 @@ def test_lost_pair_state_is_learned_again_and_an_open_incident_stays_open():
     }
 
 
+@pytest.mark.parametrize("lost_state", ["coordinator", "bank"])
+def test_lost_state_opens_no_second_incident_for_the_fault_of_the_day_before(lost_state):
+    network = Network((1,) * 6, step_count=240)
+    network.scale_rows(1, 0.8, 8, 150)
+    rounds = Rounds(network).run_steps(range(0, 200, 4))
+    if lost_state == "coordinator":
+        rounds.reconciler = Reconciler()
+    else:  # A graph that is built again has no appended parts.
+        rebuilt = replace(network.create_totals(1, 197, True), late_share=None)
+        rounds.run_round({"b01": BankTotals(1, rebuilt)})
+    incidents = rounds.run_steps(range(200, 240, 4)).incidents
+    assert [(name, each.is_open) for name in incidents for each in incidents[name]] == [
+        ("b01", False)
+    ]
+
+
+def test_bank_that_joins_later_is_reconciled_without_the_history_of_the_others():
+    network = Network(batch_share=0.3, step_count=80)
+    network.scale_rows(11, 0.8, 70)
+    rounds = Rounds(network).run_steps(is_present=lambda bank, step: bank < 11 or step >= 10)
+    ((name, (incident,)),) = rounds.incidents.items()
+    assert name == "b11" and incident.opened_version > 70
+
+
 def test_revocation_and_new_bank_codes_cause_no_evidence():
     network = Network(step_count=70)
     network.scale_rows(4, 0.9, 55)

@@ -81,6 +81,9 @@ class ReconciliationCache:
                 member_keys=compute_member_keys(list_members(enrollments)),
                 flags={each.client_id: each.flagged for each in contributors},
                 accepted_baselines=accepted_baselines,
+                recovered_banks=tuple(
+                    each.client_id for each in contributors if each.incidents and not each.flagged
+                ),
             ),
         )
         contents: dict[str, bytes] = {}

@@ -8,14 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray, Float32Array
-from fedspectra.detection.reconciliation.comparison import (
+from fedspectra.detection.reconciliation.daily_faults import LOST_DIRECTION_EFFECT
+from fedspectra.detection.reconciliation.pairs import (
     SIGNS,
     compute_weighted_median,
     get_shared_effect,
     sum_counterparties,
 )
-from fedspectra.detection.reconciliation.daily_faults import LOST_DIRECTION_EFFECT
-from fedspectra.detection.reconciliation.state import COUNT, PairState
+from fedspectra.detection.reconciliation.state import COUNT, NEVER, PairState
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.protocol.totals import CREDIT, DEBIT, decode_counts
 
@@ -97,7 +97,8 @@ def learn_history(state: PairState, encoded: NDArray[np.float16]) -> None:
 def _start_baselines(state: PairState, is_new: BoolArray, factors: Float32Array) -> None:
     """Scale the normal ratios of the banks that are `is_new` by `factors` [bank, direction]."""
     # A fault that the whole days show must not become the bank's normal.
-    faults = state.daily_faults * is_new[:, None]
+    is_lasting = is_new & (state.is_flagged | (state.flagged_days == NEVER))
+    faults = state.daily_faults * is_lasting[:, None]
     corrections = _convert_to_factors(-faults)
     debits, credits = state.pair_sums
     ratio, is_lost = (debits.sum() + 1) / (credits.sum() + 1), faults < LOST_DIRECTION_EFFECT
@@ -108,6 +109,7 @@ def _start_baselines(state: PairState, is_new: BoolArray, factors: Float32Array)
     state.bank_factors[is_new] *= (factors * corrections)[is_new]
     inherited = get_shared_effect(state.latest_daily_effects - 0.6 * faults)
     state.inherited_effects[is_new] = inherited[is_new]
+    state.corrected_effects[is_new] = faults[is_new]
     state.has_baseline |= is_new
     state.variances[:, :, is_new] = np.inf
     state.dispersion_precisions[is_new] = 0

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedspectra.arrays import Float32Array, Int64Array
-from fedspectra.detection.reconciliation.comparison import (
+from fedspectra.detection.reconciliation.pairs import (
     compute_weighted_median,
     get_shared_effect,
 )

@@ -56,7 +56,7 @@ def add_days(state: PairState, reports: Sequence[Report]) -> None:
 
 def assess_days(state: PairState, report: Report) -> DailyFault | None:
     """Return the result of the new days in `report`, or of its bank's unscored ones, if any."""
-    bank, is_stream = report.bank, report.late_share is not None
+    bank, is_stream = report.bank, report.late_share is not None or state.is_stream[report.bank]
     if report.days and not is_stream:
         days, own = report.days.periods, decode_counts(report.days.all_channels)
         daily = _select_days(state, days, _compare_days(state, bank, days, own))
@@ -78,6 +78,9 @@ def mark_scored_days(state: PairState, reports: Sequence[Report]) -> None:
     for report in reports:
         if state.reported_days[report.bank] - 1 in covered:
             state.has_unscored_days[report.bank] = False
+        has_new_day = report.days and report.days.periods[-1] >= state.reported_days[report.bank]
+        if report.late_share is not None or has_new_day:
+            state.is_stream[report.bank] = report.late_share is not None
 
 
 def _compare_days(state: PairState, bank: int, days: Int64Array, own: Float32Array) -> Float32Array:
@@ -126,6 +129,9 @@ def _record_fault(state: PairState, bank: int) -> None:
             state.accepted_effects[bank] = state.latest_daily_effects[bank]
         if (fault := find_fault(state, bank, daily)).level >= 1:
             state.daily_faults[bank] = fault.effects
+        corrected = state.corrected_effects[bank]
+        if state.latest_daily_effects[bank] @ corrected < corrected @ corrected / 3:
+            state.clear_baseline(bank)  # The fault has ended, and its correction was an estimate.
 
 
 def _learn_normal_effects(state: PairState, bank: int) -> None:

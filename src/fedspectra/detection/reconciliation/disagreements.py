@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedspectra.arrays import Float32Array
-from fedspectra.detection.reconciliation.comparison import MIN_DISPERSION
+from fedspectra.detection.reconciliation.pairs import MIN_DISPERSION
 from fedspectra.detection.reconciliation.slots import POSTING_EFFECT
 from fedspectra.detection.reconciliation.state import (
     COUNT,

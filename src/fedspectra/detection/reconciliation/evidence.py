@@ -44,7 +44,7 @@ def create_slot_interval(
     published, strongest = {}, DRIFT
     for name, each in scores.items():
         deviation, length, effect, latest_deviation, error = (float(array[bank]) for array in each)
-        if deviation > DRIFT:
+        if deviation > (SUSPECT_DEVIATION if state.is_flagged[bank] else DRIFT):
             published[name] = _create_score(deviation, min(error, MAX_ERROR), effect)
             if deviation > strongest:
                 strongest, slot_count = deviation, int(length)

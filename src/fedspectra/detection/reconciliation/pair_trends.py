@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedspectra.arrays import BoolArray, Float32Array, Int64Array
-from fedspectra.detection.reconciliation.comparison import SIGNS, Pairs, sum_counterparties
+from fedspectra.detection.reconciliation.pairs import SIGNS, Pairs, sum_counterparties
 from fedspectra.detection.reconciliation.state import PairState, view_by_bank
 from fedspectra.protocol.totals import CREDIT, DEBIT
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedspectra.arrays import BoolArray, Float32Array
-from fedspectra.detection.reconciliation.comparison import MIN_DISPERSION
+from fedspectra.detection.reconciliation.pairs import MIN_DISPERSION
 from fedspectra.detection.reconciliation.state import (
     COUNT,
     LEAD_SLOTS,
@@ -18,7 +18,7 @@ from fedspectra.protocol.totals import CREDIT, DEBIT
 
 BURST_EFFECT = 0.55
 """A larger excess is a batch posting, or a fault that the bank's own table shows."""
-SETTLING_SLOT_COUNT = 6
+SETTLING_SLOT_COUNT = 4
 """After a batch of debits, its credits may arrive for this long."""
 PAUSE_BALANCE = 0.5
 MAX_PROMPT_MISMATCH = 0.05

@@ -40,6 +40,8 @@ class RoundInput(Message, frozen=True, kw_only=True):
     flags: dict[ClientId, bool]
     """Whether each contributor is flagged."""
     accepted_baselines: tuple[ClientId, ...] = ()
+    recovered_banks: tuple[ClientId, ...] = ()
+    """The contributors with a closed incident. A pair state that was lost does not know of it."""
 
 
 class Reconciler:
@@ -78,6 +80,9 @@ class Reconciler:
             return
         for bank, client_id in enumerate(state.client_ids):
             state.is_flagged[bank] = round_input.flags.get(client_id, state.is_flagged[bank])
+            sent = round_input.totals.get(client_id)
+            if sent and state.flagged_days[bank] <= 0 and client_id in round_input.recovered_banks:
+                state.flagged_days[bank] = sent.totals.complete_days
             if client_id in round_input.accepted_baselines:
                 state.accept_bank(bank)
         add_days(state, reports)

@@ -17,12 +17,11 @@ from fedspectra.detection.reconciliation.windows import (
 from fedspectra.protocol.totals import CREDIT, DEBIT
 
 MIN_ERROR = 0.0015
-ERROR_PER_DISPERSION = 0.025
-SCATTER_ERROR_PER_DISPERSION = 0.15
-ERROR_PER_INHERITED_DEFICIT = 0.2
+ERROR_PER_DISPERSION = 0.018
+SCATTER_ERROR_PER_DISPERSION = 0.1
+ERROR_PER_INHERITED_DEFICIT = 0.15
 """The share of an unexported product changes during the day."""
-ERROR_PER_DISPERSION_VARIANCE = 0.6
-EXTRA_ERROR_FACTOR = 1.5
+ERROR_PER_DISPERSION_VARIANCE = 0.4
 POSTING_TOLERANCE = 0.3
 """Per share of the banks that post a batch. Others do too, with batches too small to be found."""
 EXTRA_POSTING_TOLERANCE = 0.8
@@ -32,9 +31,7 @@ ONE_SIDED_TOLERANCE = 0.6
 ONE_SIDED_POSTING_TOLERANCE = 1.0
 HOLIDAY_FACTOR = 4.0
 """A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
-FILE_EFFECT = 0.55
-MAX_SCATTER_DEVIATION = 1.8
-BOUNDARY_SCATTER = 0.08
+FILE_EFFECT = 0.65
 USUAL_AGES = slice(6, 24)
 CHANCE_SILENT_ROWS = 6.0
 
@@ -69,19 +66,14 @@ def score_counts(slots: RecentSlots) -> dict[str, SlotScores]:
     )
     scatter_errors = np.sqrt((MIN_ERROR + scatter_error) ** 2 + slots.dispersion_variances)
 
-    # Files that cross a slot boundary scatter two slots, so a small scatter has to last longer.
-    scatters = slots.scatters.clip(max=MAX_SCATTER_DEVIATION * np.sqrt(slots.scatter_variances))
-    scatters = np.maximum(scatters, slots.scatters - BOUNDARY_SCATTER)
-
-    changes = measure_volume_changes(slots.volumes)
-    counts = slots.variances, errors, changes
+    counts = slots.variances, errors, measure_volume_changes(slots.volumes)
     scores = {
         "missing_rows": score_windows(-1, missing, *counts),
-        "extra_rows": score_windows(
-            1, extra, slots.variances, EXTRA_ERROR_FACTOR * errors, changes
-        ),
+        "extra_rows": score_windows(1, extra, *counts),
         # A row that moves between two pairs adds to the variance of both.
-        "misrouted_rows": score_windows(0.5, scatters, slots.scatter_variances, scatter_errors),
+        "misrouted_rows": score_windows(
+            0.5, slots.scatters, slots.scatter_variances, scatter_errors
+        ),
     }
     for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
         scores[name] = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))

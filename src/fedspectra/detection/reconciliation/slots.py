@@ -7,13 +7,9 @@ import numpy as np
 from fedspectra.arrays import BoolArray, Int64Array
 from fedspectra.detection.reconciliation import baseline
 from fedspectra.detection.reconciliation.clocks import OFFSET_STEP, fit_clock, record_lag
-from fedspectra.detection.reconciliation.comparison import (
-    Comparison,
-    compare_pairs,
-    compute_weighted_median,
-    scale_pairs,
-)
+from fedspectra.detection.reconciliation.comparison import Comparison, compare_pairs
 from fedspectra.detection.reconciliation.pair_trends import find_dissenters, update_pair_trends
+from fedspectra.detection.reconciliation.pairs import compute_weighted_median, scale_pairs
 from fedspectra.detection.reconciliation.reports import Counts, Report, select_channel
 from fedspectra.detection.reconciliation.state import (
     LEAD_SLOTS,

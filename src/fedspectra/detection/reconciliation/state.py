@@ -116,6 +116,8 @@ class PairState:
     """The bank's earlier slots are ignored."""
     scored_slots: Int64Array = _declare_array((MEMBERS,), np.int64)
     """The end of the slots that have been scored or skipped."""
+    is_stream: BoolArray = _declare_array((MEMBERS,), np.bool_)
+    """The bank appends parts. That holds until its next day if it rebuilds its graph."""
     has_unscored_days: BoolArray = _declare_array((MEMBERS,), np.bool_)
     is_flagged: BoolArray = _declare_array((MEMBERS,), np.bool_)
     is_suspected: BoolArray = _declare_array((MEMBERS,), np.bool_)
@@ -158,6 +160,8 @@ class PairState:
     """About the share of a slot's rows that only one side books in that slot."""
     routine_deficits: Float32Array = _declare_array((MEMBERS, 2), np.float32)
     """The deficit that the bank's history reached repeatedly."""
+    corrected_effects: Float32Array = _declare_array((MEMBERS, 2), np.float32)
+    """The daily fault that was taken out of the bank's baseline."""
     inherited_effects: Float32Array = _declare_array((MEMBERS,), np.float32)
     """The effect over whole days that the bank's baseline treats as normal."""
     dispersions: Float32Array = _declare_array((MEMBERS, 2), np.float32, 0.03)

@@ -7,7 +7,7 @@ import numpy as np
 from fedspectra.arrays import Float32Array, Int64Array
 from fedspectra.detection.reconciliation.recent_slots import BURST_EFFECT
 
-MAX_SLOT_DEVIATION = 2.3
+MAX_SLOT_DEVIATION = 1.6
 WEAKER_DIRECTION_MARGIN = 2.3
 """Business often moves one direction, so two count at most this much more than the weaker one."""
 MIN_RECOVERY_SLOT_COUNT = 4
@@ -15,7 +15,7 @@ REFERENCE_SLOT_COUNT = 8
 VOLUME_DRIFT = 0.04
 """By this much a healthy bank's logarithmic volume moves from one slot to the next."""
 SUPPORT_PER_LOG_LIKELIHOOD = 0.23
-MAX_SUPPORT = 1.0
+MAX_SUPPORT = 0.6
 MAX_CONTRADICTION = 3.0
 """By this much the bank's own volume can lower a deviation, and by `MAX_SUPPORT` raise it."""
 
