@@ -10,6 +10,7 @@ import polars as pl
 from benchmarks.stream_detection.feeds import Feed
 from benchmarks.stream_detection.replay import BankRun, decide_consortium, report_feed
 from benchmarks.stream_detection.scenarios import generate_feeds
+from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS
 
@@ -24,11 +25,7 @@ def count_scenario_outcomes(seed: int, messiness: float, min_account_count: int)
     generated = generate_feeds(
         seed, BANK_COUNT, STEP_COUNT, messiness=messiness, columns=OPTIONAL_COLUMNS, **settings
     )
-    feeds = [
-        replace(feed, transfers=feed.transfers.drop("transfer_id", "channel", strict=False))
-        for feed in generated
-    ]
-    feeds.sort(key=lambda feed: -len(feed.transfers))
+    feeds = sorted(map(_prepare_feed, generated), key=lambda feed: -len(feed.transfers))
     bank_ids = [feed.bank_id for feed in feeds]
     healthy, outcomes = [report_feed(feed, bank_ids) for feed in feeds], Counter()
     for name, is_fault, changed, member_indices in _iter_scenarios(feeds):
@@ -46,6 +43,14 @@ def count_scenario_outcomes(seed: int, messiness: float, min_account_count: int)
             for index, run in zip(member_indices, decided, strict=True):
                 outcomes[name, is_reconciled, is_fault and index in changed, any(run.flags)] += 1
     return outcomes
+
+
+def _prepare_feed(feed: Feed) -> Feed:
+    """Return `feed` without ids and channels, in a time zone where `FIRST_STEP` is at 02:00."""
+    offset = (2 * 3600 - feed.start_time - (FIRST_STEP - 1) * SLOT_SECONDS) % 86_400
+    rows = feed.transfers.drop("transfer_id", "channel", strict=False)
+    rows = rows.with_columns(pl.col("timestamp") + int(offset))
+    return replace(feed, transfers=rows, start_time=feed.start_time + offset)
 
 
 def _iter_scenarios(
