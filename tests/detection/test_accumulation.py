@@ -37,6 +37,11 @@ def test_incident_has_the_onset_end_and_rate_of_the_fault():
     assert not bank.accumulators
 
 
+def test_age_of_the_first_score_moves_the_onset_back():
+    bank = accumulate(create_intervals([HEALTHY] * 5 + [Score(8.0, 0.02, 0.2, age=3)] * 3))
+    assert bank.incidents[0].started_at == 600
+
+
 def test_lasting_fault_is_one_open_incident():
     (incident,) = accumulate(create_intervals([FAULTY] * 2000)).incidents
     assert incident.is_open

@@ -15,12 +15,23 @@ from fedspectra.signature.stream import reader
 from tests.signature.stream.feeds import ACCOUNT_COUNT, HISTORY_END, create_feed
 
 STEP = pl.col("step")
-SHARD_FAULT_LIMITS = {"lost_sender_shard": (4500, 42), "lost_remainder": (1500, 34)}
+
 FAULTS = WHOLE_FEED_FAULTS | {
     "wrong_join": (
         ("phantom",),
         lambda rows, _: rows.with_columns(pl.col("dst").reverse().over(pl.col("dst") < 10_000)),
     ),
+    "wrong_mapping": (
+        ("phantom",),
+        lambda rows, _: rows.with_columns(pl.col("dst") ^ pl.col("src") % 2 * 7),
+    ),
+    "random_half": (("drop",), lambda rows, _: rows.sample(fraction=0.5, seed=0)),
+    "lost_minutes": (
+        ("drop",),
+        lambda rows, _: rows.filter(~(pl.col("timestamp") % 300).is_between(100, 190)),
+    ),
+    "hour_ahead": (("time_shift",), lambda rows, _: rows.with_columns(pl.col("timestamp") + 3600)),
+    "hour_behind": (("time_shift",), lambda rows, _: rows.with_columns(pl.col("timestamp") - 3600)),
     "lost_remainder": (("drop",), lambda rows, _: rows.filter(pl.col("src") % 4 > 0)),
     "truncated_parts": (("drop",), lambda rows, _: rows.filter(pl.col("timestamp") % 300 < 200)),
 }
@@ -52,17 +63,15 @@ def test_fault_is_one_incident_of_its_kind_that_closes_after_the_fix(name):
     run = replay_fault(name, 10, 45)
     (incident,) = run.incidents.values()
     assert incident.kind in FAULTS[name][0]
-    # A slice is overdue only once a few of its rows are missing.
-    max_onset_error, max_step = SHARD_FAULT_LIMITS.get(name, (900, 34))
-    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= max_onset_error
-    assert incident.opened_version <= max_step and 45 < incident.closed_version <= 58
+    assert abs(incident.started_at - (HISTORY_END + 9 * 300)) <= 900
+    assert incident.opened_version <= 34 and 45 < incident.closed_version <= 58
     assert max(run.trusts[incident.opened_version : 46]) == 0.01
 
 
-def test_dead_feed_loses_trust_within_30_minutes_and_is_stale_within_2_hours():
+def test_dead_feed_loses_trust_within_30_minutes_and_is_stale_after_125_minutes():
     run = replay_fault("dead_feed", 10, 72)
     assert run.trusts[12] == 1 and run.trusts[15] < 0.5
-    assert [(each.kind, each.opened_version) for each in run.incidents.values()] == [("stale", 32)]
+    assert [(each.kind, each.opened_version) for each in run.incidents.values()] == [("stale", 34)]
 
 
 def test_single_repeated_part_is_an_incident():
@@ -117,10 +126,42 @@ def test_daily_batch_that_runs_an_hour_late_is_no_incident():
     assert not replay_rows(pl.concat([create_feed(rows_per_slot=40).transfers, batch])).incidents
 
 
-def test_fall_in_volume_alone_lowers_trust_and_is_no_incident():
-    rows = create_feed().transfers
-    run = replay_rows(rows.filter(STEP.lt(10) | (np.random.default_rng(0).random(len(rows)) < 0.5)))
+def thin_rows(rows, kept_share):
+    return rows.filter(kept_share > pl.Series(np.random.default_rng(0).random(len(rows))))
+
+
+def test_gradual_fall_in_volume_lowers_trust_and_is_no_incident():
+    run = replay_rows(thin_rows(create_feed().transfers, (1 - (STEP - 10) / 24).clip(0.5)))
     assert not run.incidents and min(run.trusts) == 0.5
+
+
+@pytest.mark.parametrize("is_affected", [pl.col("src") < ACCOUNT_COUNT, pl.col("amount") > 33])
+def test_sudden_fall_of_one_kind_of_payments_is_no_incident(is_affected):
+    kept_share = 1 - 0.6 * (STEP.ge(10) & is_affected)
+    assert not replay_rows(thin_rows(create_feed().transfers, kept_share)).incidents
+
+
+def test_fixed_wrong_mapping_stays_one_incident_and_closes_after_the_fix():
+    (incident,) = replay_fault("wrong_mapping", 10, 660, step_count=700).incidents.values()
+    assert incident.kind == "phantom" and 660 < incident.closed_version <= 673
+
+
+def test_nightly_pause_of_the_export_is_routine_from_the_second_night():
+    rows = create_feed(step_count=700).transfers
+    delays = pl.when((STEP % 288).is_between(190, 220)).then(220 - STEP % 288).otherwise(0)
+    run = replay_rows(rows.with_columns(STEP + delays), step_count=700)
+    assert [each.kind for each in run.incidents.values()] == ["stale"]
+    assert min(run.trusts[288:]) >= 0.5
+
+
+@pytest.mark.parametrize("has_routing", [False, True])
+def test_history_without_inbound_rows_is_an_incident_at_a_bank_with_routing_columns(has_routing):
+    rows = create_feed().transfers.filter(pl.col("src") < ACCOUNT_COUNT)
+    is_internal = pl.col("dst") % 10 == 0
+    rows = rows.with_columns(pl.col("dst") - 10_000 * is_internal)
+    if has_routing:
+        rows = rows.with_columns(src_bank=pl.lit("own"), dst_bank=pl.lit("other"))
+    assert replay_rows(rows).flags[1:] == [has_routing] * 72
 
 
 def test_unsorted_rows_with_missing_and_absurd_timestamps_are_no_incident():
@@ -136,6 +177,21 @@ def test_bank_with_dates_only_is_flagged_only_while_it_duplicates():
     (incident,) = run.incidents.values()
     assert incident.kind == "duplicate"
     assert 10 <= incident.opened_version <= 13 and 30 < incident.closed_version <= 42
+
+
+def test_bank_with_dates_only_and_hourly_parts_is_flagged_for_a_wrong_join():
+    rows = create_feed().transfers.with_columns(pl.col("timestamp") // 86_400 * 86_400)
+    faulty_rows = FAULTS["wrong_join"][1](rows.filter(STEP > 36), None)
+    rows = pl.concat([rows.filter(STEP <= 36), faulty_rows]).with_columns((STEP + 11) // 12 * 12)
+    (incident,) = replay_rows(rows).incidents.values()
+    assert incident.kind == "phantom" and incident.opened_version > 36
+
+
+def test_copies_at_the_start_of_each_long_part_are_one_incident():
+    rows = create_feed().transfers
+    rows = pl.concat([rows, rows.filter((STEP % 24).is_between(1, 4))])
+    (incident,) = replay_rows(rows.with_columns((STEP + 23) // 24 * 24)).incidents.values()
+    assert incident.is_open
 
 
 def test_sample_of_a_large_bank_shows_the_same_fault(monkeypatch):

@@ -118,7 +118,9 @@ def add_stream_evidence(contribution, phase, random, logs):
     end_time = 10**6 + 300 * step
     for source in sorted(SOURCES - {"clock"}):
         scores = {
-            name: Score(random.gauss(3 * (name in faulty_names) + (40 < step < 50), 1), 1 / 16)
+            name: Score(
+                random.gauss(3 * (name in faulty_names) + (40 < step < 50), 1), 1 / 16, age=step % 3
+            )
             for name, statistic in STATISTICS.items()
             if statistic.source == source and random.random() < 0.9
         }

@@ -51,7 +51,7 @@ def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport
     """Return the scores of `pinned`, with its evidence since the cursor in the bank's `entry`."""
     report, stream = replace(pinned.report, release=RELEASE), pinned.derived.stream
     if not stream.intervals:
-        return report
+        return replace(report, feed=stream.feed)
     stream = stream.apply_acceptances(entry.incidents if entry else ())
     evidence = stream.select_evidence(entry.cursors.get(STREAM_SOURCE) if entry else None)
     return replace(report, evidence=report.evidence | {STREAM_SOURCE: evidence}, feed=stream.feed)

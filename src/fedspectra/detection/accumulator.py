@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fedspectra.detection.statistic import Statistic
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.evidence import Interval, Score
+from fedspectra.protocol.evidence import SLOT_SECONDS, Interval, Score
 
 MAX_LEVEL = 4.0
 """A total stops growing at this multiple of its threshold; a supporting one at the threshold."""
@@ -47,7 +47,8 @@ def add_score(
     if accumulator is None:
         if increment < _EPSILON:
             return None
-        accumulator = Accumulator(first_snapshot=interval.snapshot, started_at=interval.start_time)
+        started_at = interval.start_time and interval.start_time - score.age * SLOT_SECONDS
+        accumulator = Accumulator(first_snapshot=interval.snapshot, started_at=started_at)
     recovery = 0.0
     if accumulator.is_alarmed:
         increment = max(increment, 0.0)

@@ -12,8 +12,8 @@ INITIAL_PERIOD = 3600
 """The export period that is assumed until one has been measured."""
 MAX_ROUND_SECONDS = 3600
 """One report adds at most this much staleness, since a bank that was away may still be reading."""
-MIN_SHIFT = 5400
-"""A smaller change of a feed's offset is daylight saving time, or jitter of its export job."""
+MIN_SHIFT = 2700
+"""A smaller change of a feed's offset is jitter of its export job."""
 _PAUSE_COUNT = 5
 _JITTER, _OFFSET_STEP = 900, 60
 _FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
@@ -113,7 +113,7 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    is_explained = clock.has_jumped and abs(shift - clock.jump) < MIN_SHIFT // 3
+    is_explained = clock.has_jumped and abs(shift - clock.jump) < abs(shift) / 3
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return replace(clock, is_shifted=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.

@@ -34,9 +34,14 @@ class Statistic:
     for changes that are too small to matter."""
     has_common_mode: bool = False
     """Whether an event such as a payday moves it at all banks, so that their median is removed."""
+    has_baseline: bool = True
+    """Whether the bank fits its usual rate and variation, or only its backtest."""
+    backtest_margin: float = 1.0
+    """The history's deviations are multiplied by this before the backtest, where a week is likely
+    to show only the smaller ones."""
     is_verdict: bool = False
-    """Whether the bank decides its deviations without a baseline. While its total is positive, a
-    verdict is pending, and the open incident waits for it. Its rate is always 1."""
+    """Whether a positive total means that a verdict is pending, for which the open incident waits.
+    Its rate is always 1."""
     is_supporting: bool = False
     """Whether business alone can move it. It then opens no incident: it lowers trust to 0.5 at
     most, and the threshold of the other statistics of its kind by half at most."""

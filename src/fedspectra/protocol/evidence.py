@@ -31,6 +31,8 @@ class Score(Message, frozen=True, array_like=True, omit_defaults=True):
     """The fault rate that would give a deviation of 1, to a power of 2; 0 if it is unknown."""
     rate: Annotated[float, Meta(ge=0, le=1)] = 0.0
     """Estimated fault rate. 0 stands for `deviation * standard_error`."""
+    age: Annotated[int, Meta(ge=0, le=10**6)] = 0
+    """The number of slots by which the estimated onset precedes the interval."""
 
 
 class Interval(Message, frozen=True, kw_only=True, omit_defaults=True):

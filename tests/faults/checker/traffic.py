@@ -33,7 +33,7 @@ class Interval(Schema):
     start_time: int | None = None
     end_time: int | None = None
     weight: float = 1
-    scores: dict[Literal[*STATISTICS], Annotated[list[float], Meta(max_length=3)]] | None = None
+    scores: dict[Literal[*STATISTICS], Annotated[list[float], Meta(max_length=4)]] | None = None
 
 
 class Evidence(Schema):

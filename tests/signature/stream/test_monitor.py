@@ -50,6 +50,6 @@ def test_degenerate_feed_gives_a_valid_report(seed):
     monitor, intervals = StreamMonitor.fit(graph, stops[0], ())
     for start, stop in itertools.pairwise(stops):
         intervals += monitor.add_rows(graph, start, stop, ())
-        monitor = StreamMonitor.resume(monitor.state, graph, stop)
+        monitor = StreamMonitor.resume(monitor.state, graph, stop, ())
     report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(HISTORY_END))
     assert msgspec.json.decode(msgspec.json.encode(report), type=StreamReport) == report

@@ -15,7 +15,8 @@ from tests.signature.stream.feeds import HISTORY_END
 def create_report(values):
     """`values` has each slot's deviation, which all statistics share."""
     values = np.outer(values, np.ones(len(STATISTIC_INDICES)))
-    deviations = Deviations(values, 0.0041 * values, np.full(values.shape, 0.0041), values)
+    errors, ages = np.full(values.shape, 0.0041), np.zeros(values.shape, np.uint16)
+    deviations = Deviations(values, 0.0041 * values, errors, values, ages)
     edges = HISTORY_END + 300.0 * np.arange(len(values) + 1)
     return StreamReport(intervals=tuple(create_intervals(edges, deviations, 1.0, 1_000_000)))
 

@@ -60,6 +60,23 @@ def test_bank_without_an_append_stores_and_reports_nothing(bank):
     assert not (bank.directory / "stream").exists()
 
 
+def test_history_that_ends_in_small_parts_is_a_feed_before_its_first_append(bank):
+    for step in range(1, 7):
+        bank.write_part(step)
+    shutil.rmtree(bank.directory / "graphs")
+    bank.restart()
+    feed = bank.record_snapshot().feed
+    assert (feed.latest_time, feed.max_pause) == (HISTORY_END + 1800, 0)
+
+
+def test_restart_of_a_large_bank_does_not_suspend_its_dead_feed(bank, monkeypatch):
+    report = bank.append_part(1)
+    bank.restart()
+    monkeypatch.setattr(store, "MAX_SAMPLE_ROW_COUNT", 1000)
+    assert bank.record_snapshot() == report
+    bank.stream._scan.result()
+
+
 def test_restart_repeats_the_report_and_continues_with_the_same_scores(bank, tmp_path):
     report = bank.append_part(1)
     bank.restart()

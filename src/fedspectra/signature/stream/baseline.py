@@ -6,14 +6,14 @@ from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedspectra.arrays import Float64Array
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
-from fedspectra.signature.stream.panel import CHANNEL_GROUP, GROUP_NAMES
-from fedspectra.signature.stream.summaries import STATISTIC_INDICES, Summaries
+from fedspectra.signature.stream.summaries import Summaries
 
 MIN_HISTORY_SLOT_COUNT = SLOTS_PER_DAY
 BACKTEST_LEVEL = 0.45
@@ -23,11 +23,9 @@ _SEGMENT_COUNT = 6
 _BLOCK_SLOT_COUNT = 6
 _SCALE_STEP = 1.1
 _STRATUM_MEMORY = 0.85
-_MAX_MEAN_DIFFERENCE, _MAX_DIFFERENCE = 0.7, 3.0
-"""By how much a stratum's moving average, and its deviation, may exceed the other's."""
+_STRATUM_RATIO, _MAX_MEAN_EXCESS, _MAX_EXCESS = 2.0, 0.5, 2.5
+"""By how much a stratum's moving average, and its deviation, may exceed twice the other's."""
 _MAX_DEVIATION = 10.0
-_PANEL_MARGIN = 2.5
-_PANEL_INDICES = [STATISTIC_INDICES[name] for name in GROUP_NAMES]
 
 
 class Deviations(NamedTuple):
@@ -39,6 +37,7 @@ class Deviations(NamedTuple):
     standard_errors: Float64Array
     recent_means: Float64Array
     """Moving averages of `values`."""
+    ages: NDArray[np.uint16]
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -61,12 +60,13 @@ class Baseline(msgspec.Struct, frozen=True):
         baseline = cls(np.full(shape, np.nan), np.zeros(shape), np.ones(shape[0]))
         if len(summaries) >= MIN_HISTORY_SLOT_COUNT:
             for cell in np.ndindex(shape):
-                baseline.rates[cell], baseline.tolerances[cell] = _fit_rate(moments[:, *cell])
+                fitted = _fit_rate(moments[:, *cell], STREAM_STATISTICS[cell[0]].min_error)
+                baseline.rates[cell], baseline.tolerances[cell] = fitted
         for index, statistic in enumerate(STREAM_STATISTICS):
+            if not statistic.has_baseline:
+                baseline.rates[index] *= 0
+                baseline.tolerances[index] = 0
             baseline.tolerances[index] = np.hypot(baseline.tolerances[index], statistic.min_error)
-        # The panel has the slices that happened to be busy, so they are too rarely silent in
-        # the history that it was selected on.
-        baseline.rates[_PANEL_INDICES] = np.maximum(baseline.rates[_PANEL_INDICES], -0.01)
         deviations = baseline.standardize(summaries, np.zeros(shape)).values
         for index, statistic in enumerate(STREAM_STATISTICS):
             ceiling = ceilings.get(statistic.name)
@@ -87,14 +87,15 @@ class Baseline(msgspec.Struct, frozen=True):
         """
         parameters = (self.rates, self.tolerances, self.scales)
         moments = summaries["moments"].astype(np.float64)
-        return Deviations(*_standardize(*parameters, moments, stratum_means))
+        values, rates, errors, means = _standardize(*parameters, moments, stratum_means)
+        return Deviations(values, rates, errors, means, summaries["ages"])
 
 
-def _fit_rate(moments: Float64Array) -> tuple[float, float]:
+def _fit_rate(moments: Float64Array, max_rise: float) -> tuple[float, float]:
     """Return the usual rate of `[slot, field]` `moments`, and its variation beyond sampling noise.
 
-    Both are medians over segments, and the rate is of the older half, so that a fault that began
-    in the history is not taken for usual.
+    Both are medians over segments. The rate is at most `max_rise` above that of the older half, so
+    that a fault that began in the history is not taken for usual.
     """
     moments = moments[moments[:, 1] > 0]
     if len(moments) < _MIN_EXPOSED_SLOT_COUNT:
@@ -105,16 +106,14 @@ def _fit_rate(moments: Float64Array) -> tuple[float, float]:
     rates = totals.sum(axis=1, keepdims=True) / exposures.sum(axis=1, keepdims=True)
     excess = (totals - rates * exposures) ** 2 - variances - np.maximum(rates, 0) * exposures
     variance = np.sort(excess.sum(axis=1) / (exposures**2).sum(axis=1))[_SEGMENT_COUNT // 2 - 1]
-    return float(np.sort(rates[: _SEGMENT_COUNT // 2, 0])[1]), 2 * math.sqrt(max(variance, 0))
+    rate = min(np.median(rates), np.median(rates[: _SEGMENT_COUNT // 2]) + max_rise)
+    return float(rate), 2 * math.sqrt(max(variance, 0))
 
 
 def _fit_scale(deviations: Float64Array, statistic: Statistic) -> float:
     """Return the smallest divisor of a history's `deviations` that passes the backtest."""
-    deviations, scale = deviations[~np.isnan(deviations)], 1.0
+    deviations, scale = statistic.backtest_margin * deviations[~np.isnan(deviations)], 1.0
     limit = BACKTEST_LEVEL * statistic.threshold
-    # Real accounts fall silent in groups, and a week of history shows only the smaller groups.
-    if statistic.name in GROUP_NAMES and statistic.name != GROUP_NAMES[CHANNEL_GROUP]:
-        deviations = deviations * _PANEL_MARGIN
     while _find_peak(deviations / scale, statistic.drift, statistic.max_deviation) > limit:
         scale *= _SCALE_STEP
     return scale
@@ -130,6 +129,16 @@ def _find_peak(deviations: Float64Array, drift: float, max_deviation: float) -> 
         if total < 0.5 * peak:
             completed_peak = peak
     return completed_peak
+
+
+@compile_kernel
+def _find_excess(values: Float64Array, max_excess: float) -> int:
+    """Return the stratum whose one of the two `values` is far above the other, or else -1."""
+    for stratum in range(2):
+        other = values[1 - stratum]
+        if values[stratum] > _STRATUM_RATIO * other * (other > 0) + max_excess:
+            return stratum
+    return -1
 
 
 @compile_kernel
@@ -152,12 +161,9 @@ def _standardize(
                 if exposure > 0 and not math.isnan(rate):
                     bounded = min(max(deviations[stratum], -1.5), _MAX_DEVIATION)
                     means[stratum] += (1 - _STRATUM_MEMORY) * (bounded - means[stratum])
-            # A comparison with the NaN of a missing stratum is false.
-            difference, excluded = deviations[1] - deviations[0], -1
-            if abs(difference) > _MAX_DIFFERENCE:
-                excluded = int(difference > 0)
-            elif abs(means[1] - means[0]) > _MAX_MEAN_DIFFERENCE and not math.isnan(difference):
-                excluded = int(means[1] > means[0])
+            excluded = _find_excess(deviations, _MAX_EXCESS)
+            if excluded < 0 and not math.isnan(deviations.sum()):
+                excluded = _find_excess(means, _MAX_MEAN_EXCESS)
             residual = exposure = variance = spread = mean = 0.0
             for stratum in range(2):
                 sums, rate = moments[slot, index, stratum], rates[index, stratum]

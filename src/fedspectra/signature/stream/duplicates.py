@@ -58,4 +58,4 @@ def fit_ceilings(history: Rows) -> dict[str, float]:
         ceilings["near_copies"] = 0.025 + chance
     else:
         ceilings["near_copies"] = 0.05 + chance
-    return ceilings
+    return ceilings | {"identical_rows": ceilings["near_copies"]}

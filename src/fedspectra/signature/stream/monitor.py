@@ -13,9 +13,11 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, Baseline
+from fedspectra.signature.stream.page_limit import PageLimit
 from fedspectra.signature.stream.profile import Profile
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, describe_columns
 from fedspectra.signature.stream.report import create_intervals, merge_intervals, round_time
+from fedspectra.signature.stream.schedule import ExportSchedule
 from fedspectra.signature.stream.slots import HOUR_SECONDS, MAX_SLOT_COUNT, Clock
 from fedspectra.signature.stream.summaries import (
     STATISTIC_INDICES,
@@ -23,7 +25,6 @@ from fedspectra.signature.stream.summaries import (
     create_summaries,
     find_healthy_slots,
 )
-from fedspectra.signature.stream.time_gaps import weigh_time_gaps
 
 PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 """Slots after which the profile is fitted again; sooner if that doubles the history."""
@@ -31,9 +32,12 @@ _WARM_UP_SLOT_COUNT = 18
 _PARTIAL_SLOT_WEIGHT = 0.25
 _MAX_ACCOUNT_GROWTH = 1.03
 _PAIR_INDICES = [STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs")]
-_ACCOUNT_INDICES = [
-    STATISTIC_INDICES[name] for name in ("dense_block", "silent_accounts", "silent_counterparties")
+_ACCOUNT_INDICES = [STATISTIC_INDICES[name] for name in ("dense_block", "silent_accounts")]
+_DELIVERY_INDICES = [
+    STATISTIC_INDICES[name]
+    for name in ("repeated_ids", "identical_rows", "near_copies", "time_gaps")
 ]
+_CLEAR_DEVIATION = 5.0
 _MAX_FAULTY_LOOKBACK_SHARE = 0.03
 _MAX_SWAPPED_LOOKBACK_SHARE = 0.3
 
@@ -58,10 +62,8 @@ class MonitorState(msgspec.Struct, kw_only=True):
     excluded_periods: list[tuple[int | None, int | None]]
     """The incidents that the baseline was fitted without."""
     stratum_means: Float64Array
-    delivery_slot_counts: tuple[int, ...] = ()
-    """Of the last three deliveries."""
-    last_row_count: int = 1
-    """Of the last delivery."""
+    schedule: ExportSchedule = msgspec.field(default_factory=ExportSchedule)
+    page_limit: PageLimit = msgspec.field(default_factory=PageLimit)
     account_count: int
     """When the profile was fitted."""
 
@@ -97,7 +99,9 @@ class StreamMonitor:
         profile = Profile.fit(sample, rows, is_healthy, reader.plan.is_date_only)
         if any(each.is_accepted and each.kind == "duplicate" for each in incidents):
             profile.ceilings = {}
-        summaries = create_summaries(rows, profile.measure_rows(sample, rows, False))
+        if any(each.is_accepted and each.kind == "drop" for each in incidents):
+            profile.lacks_direction = False
+        summaries = create_summaries(rows, profile.measure_rows(sample, rows, ()))
         lifetime = min(max(int(is_healthy.sum()), _WARM_UP_SLOT_COUNT), PROFILE_LIFETIME)
         baseline = Baseline.fit(summaries[is_healthy], profile.ceilings)
         state = MonitorState(
@@ -119,11 +123,13 @@ class StreamMonitor:
         return cls(state, reader), create_intervals(edges, deviations, 1.0, snapshot=1)
 
     @classmethod
-    def resume(cls, state: MonitorState, graph: Graph, stop: int) -> Self:
+    def resume(
+        cls, state: MonitorState, graph: Graph, stop: int, incidents: Sequence[Incident]
+    ) -> Self:
         """Return the monitor of a stored `state` that has scored the rows before `stop`."""
         reader = RowReader(state.plan, graph)
         start = max(stop - 2 * state.plan.lookback * state.plan.stride, 0)
-        reader.read_rows(graph, start, stop, None)
+        reader.read_rows(graph, start, stop, None, _find_freeze_time(incidents))
         return cls(state, reader)
 
     def is_fit_due(self, window_start: float, incidents: Sequence[Incident]) -> bool:
@@ -143,26 +149,32 @@ class StreamMonitor:
     ) -> tuple[Interval, ...]:
         """Return the scores of the next delivery, the rows `start:stop` of `graph`."""
         state = self.state
-        if start == stop or not (
-            delivery := self._reader.read_rows(graph, start, stop, state.clock)
-        ):
+        frozen_at = _find_freeze_time(incidents)
+        if not (delivery := self._reader.read_rows(graph, start, stop, state.clock, frozen_at)):
             return ()
         self._update_baseline(incidents)
         sample, rows = delivery
         incident = get_open_incident(incidents)
-        moments = state.profile.measure_rows(sample, rows, incident is not None)
+        alarms = incident.evidence if incident else {}
+        moments = state.profile.measure_rows(sample, rows, alarms)
         summaries = create_summaries(rows, moments)
         state.clock = rows.slots.clock
-        state.delivery_slot_counts = (*state.delivery_slot_counts[-2:], rows.slots.count)
+        state.schedule.record_delivery(rows.slots.edges)
         state.recent.append(summaries)
         deviations = state.baseline.standardize(summaries, state.stratum_means)
         unreliable = self._list_unreliable_statistics(graph, incidents)
         summaries["moments"][:, unreliable] = 0
         deviations.values[:, unreliable] *= 0
-        weigh_time_gaps(deviations.values[:, STATISTIC_INDICES["time_gaps"]], state.last_row_count)
-        state.last_row_count, edges = stop - start, rows.slots.edges
+        gap_deviations, edges = (
+            deviations.values[:, STATISTIC_INDICES["time_gaps"]],
+            rows.slots.edges,
+        )
+        state.page_limit.weigh_gaps(gap_deviations, moments["time_gaps"].total, stop - start)
+        for index in _DELIVERY_INDICES if rows.slots.count > 1 else ():
+            # A defect of each delivery shows in only some of its slots. The others prove nothing.
+            if np.any((values := deviations.values[:, index]) >= _CLEAR_DEVIATION):
+                values[values < _CLEAR_DEVIATION / 2] = np.nan
         weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
-        alarms = incident.evidence if incident else ()
         intervals = create_intervals(edges, deviations, weight, graph.snapshot, alarms)
         return merge_intervals(intervals, SLOTS_PER_DAY)
 
@@ -173,9 +185,7 @@ class StreamMonitor:
             pause = 100 / state.plan.rows_per_slot
         else:
             pause = state.profile.calendar.predict_pauses(np.full(2, clock.time))[0]
-        # The coordinators need two pauses to learn an export period of more than an hour.
-        if (period := min(state.delivery_slot_counts, default=0)) > HOUR_SECONDS / SLOT_SECONDS + 1:
-            pause = max(pause, period)
+        pause = max(pause, state.schedule.predict_pause(clock.time))
         return FeedStatus(
             window_start=HOUR_SECONDS * round(window_start / HOUR_SECONDS),
             latest_time=None if state.plan.is_date_only else round_time(clock.latest_time),
@@ -202,11 +212,18 @@ class StreamMonitor:
         if graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count:
             return _PAIR_INDICES + _ACCOUNT_INDICES
         duration = SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot
-        distorting = [each for each in incidents if each.kind in ("duplicate", "drop", "swapped")]
+        distorting = [
+            each
+            for each in incidents
+            if each.kind in ("duplicate", "drop", "swapped")
+            or (each.kind == "phantom" and not each.is_open)
+        ]
         share = compute_faulty_share(distorting, state.clock.time - duration, state.clock.time)
         if share > _MAX_SWAPPED_LOOKBACK_SHARE:
             return [*_PAIR_INDICES, STATISTIC_INDICES["reversed_pairs"]]
-        return _PAIR_INDICES if share > _MAX_FAULTY_LOOKBACK_SHARE else []
+        indices = _PAIR_INDICES if share > _MAX_FAULTY_LOOKBACK_SHARE else []
+        is_frozen = _find_freeze_time(incidents) < math.inf
+        return [*indices, STATISTIC_INDICES["dense_block"]] if is_frozen else indices
 
     def _is_partial_slot(self, edges: Float64Array, row_count: int) -> bool:
         """Return whether a delivery has less than half of a slot's duration and of its rows."""
@@ -214,6 +231,17 @@ class StreamMonitor:
         if calendar is None or edges[-1] - edges[0] >= SLOT_SECONDS / 2:
             return False
         return bool(row_count < calendar.predict_row_counts(edges)[0] / 2)
+
+
+def _find_freeze_time(incidents: Sequence[Incident]) -> float:
+    """Return the onset of the open incident if it is one of unknown pairs, or else infinity.
+
+    Its pairs must not become known, or a fixed wrong mapping of accounts would end the incident.
+    """
+    incident = get_open_incident(incidents)
+    if incident and incident.kind == "phantom" and "dense_block" not in incident.evidence:
+        return incident.started_at or math.inf
+    return math.inf
 
 
 def _list_periods(incidents: Sequence[Incident]) -> list[tuple[int | None, int | None]]:

@@ -17,6 +17,7 @@ _ACTIVITY_EDGES = np.array([0.01, 1.0, 4.0, 30.0])
 _FINE_CELL_COUNT = _COARSE_CELL_COUNT * (len(_ACTIVITY_EDGES) + 1) ** 2
 _MIN_CELL_ROW_COUNT = 50
 _MIN_CELL_MEAN = 0.05
+_SURGE_DEVIATION = 0.5
 
 
 class NoveltyModel(msgspec.Struct, frozen=True):
@@ -82,8 +83,10 @@ class NoveltyModel(msgspec.Struct, frozen=True):
             variances = (weights**2 * variances)[cells]
             for index, mask in enumerate(masks):
                 exposure = rows.sum_by_slot(effects * mask)
-                variance = rows.sum_by_slot(variances * mask) + (2 * surges * exposure) ** 2
                 total = rows.sum_by_slot(residuals * mask)
+                # What remains of a deviation accumulates nothing, but shows in the common mode.
+                surge_error = np.minimum(2 * surges * exposure, np.abs(total) / _SURGE_DEVIATION)
+                variance = rows.sum_by_slot(variances * mask) + surge_error**2
                 moments[f"{name}/{index}"] = Moments(total, exposure, variance)
         return moments
 

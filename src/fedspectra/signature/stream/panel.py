@@ -13,16 +13,10 @@ from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.tables.keys import compute_node_keys, mix_codes, recover_codes
 
-GROUP_NAMES = (
-    "silent_accounts",
-    "silent_counterparties",
-    "silent_shards",
-    "silent_channels",
-    "silent_banks",
-)
-"""The kinds of slices: own accounts, external accounts, own account ids modulo `_SHARD_MODULUS`,
-channels and counterparty banks. Each direction is a slice of its own."""
-ACCOUNT_GROUP_COUNT, CHANNEL_GROUP = 2, 3
+OWN_ACCOUNTS, EXTERNAL_ACCOUNTS, SHARDS, CHANNELS, BANKS = (0, 1), (2, 3), (4, 5), (6, 7), (8, 9)
+"""The groups of slices: accounts as senders and as receivers, and then the outbound and the inbound
+rows of own account ids modulo `_SHARD_MODULUS`, of channels and of counterparty banks."""
+GROUP_COUNT = 10
 _SHARD_MODULUS = 80
 """A multiple of the usual numbers of shards: 2, 4, 5, 8, 10 and 16."""
 _MAX_SLICE_COUNT = 4096
@@ -39,7 +33,7 @@ class Panel(msgspec.Struct, frozen=True):
     table_slices: NDArray[np.int16]
     """With `table_keys`, a hash table from key to slice index; -1 is an empty entry."""
     groups: NDArray[np.uint8]
-    """Per slice: its index in `GROUP_NAMES`."""
+    """Per slice: its group."""
     shares: Float64Array
     """Per slice: its share of the routine rows. A last element, 0, serves the index -1."""
     is_one_way: BoolArray
@@ -53,11 +47,14 @@ class Panel(msgspec.Struct, frozen=True):
         min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)
         all_keys, candidates = list_slice_keys(history), []
         for column in range(all_keys.shape[1]):
-            row_groups = np.full(len(used_rows), column)
-            if column < ACCOUNT_GROUP_COUNT:
-                row_groups = 1 - history.is_own[used_rows, column]
-            for group in range(len(GROUP_NAMES)):
-                keys, counts = np.unique_counts(all_keys[used_rows[row_groups == group], column])
+            if column < len(OWN_ACCOUNTS):
+                is_first = history.is_own[used_rows, column]
+                column_groups = OWN_ACCOUNTS[column], EXTERNAL_ACCOUNTS[column]
+            else:
+                is_first = history.is_own[used_rows, 0]
+                column_groups = (SHARDS, CHANNELS, BANKS)[column - len(OWN_ACCOUNTS)]
+            for group, mask in zip(column_groups, (is_first, ~is_first), strict=True):
+                keys, counts = np.unique_counts(all_keys[used_rows[mask], column])
                 candidates.append((keys, counts, np.full(len(keys), group, np.uint8)))
         keys, counts, groups = (np.concatenate(each) for each in zip(*candidates, strict=True))
         selected = np.flatnonzero(counts >= min_count)
@@ -66,7 +63,11 @@ class Panel(msgspec.Struct, frozen=True):
         opposites = _find_slices(*table, ~keys)
         reverse_counts = np.bincount(opposites + 1, counts, len(selected) + 1)[1:]
         is_one_way = reverse_counts < _MAX_REVERSE_SHARE * counts[selected]
-        shares = np.append(counts[selected] / max(len(used_rows), 1), 0)
+        # A block of test accounts that appeared in the history has no share of its older rows.
+        older_rows = used_rows[: len(used_rows) // 3 + 1]
+        older_slices = _find_slices(*table, all_keys[older_rows].ravel())
+        older_counts = np.bincount(older_slices + 1, minlength=len(selected) + 1)[1:]
+        shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (len(used_rows) + 1), 0)
         rows_per_slot = len(history.times) / history.slots.count
         return cls(*table, groups[selected], shares, np.append(is_one_way, False), rows_per_slot)
 

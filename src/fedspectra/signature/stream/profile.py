@@ -1,5 +1,6 @@
 """All that is fitted to the rows of a bank's window, and the reduction of rows to sums per slot."""
 
+from collections.abc import Collection
 from typing import Self
 
 import msgspec
@@ -8,6 +9,11 @@ import numpy as np
 from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
 from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.directions import (
+    count_directions,
+    lacks_direction,
+    measure_one_way_flow,
+)
 from fedspectra.signature.stream.duplicates import (
     fit_ceilings,
     measure_duplicates,
@@ -15,13 +21,12 @@ from fedspectra.signature.stream.duplicates import (
 from fedspectra.signature.stream.id_gaps import IdSequence
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.novelty import NoveltyModel
-from fedspectra.signature.stream.panel import CHANNEL_GROUP, Panel, list_slice_keys
+from fedspectra.signature.stream.panel import CHANNELS, Panel, list_slice_keys
 from fedspectra.signature.stream.roles import measure_roles
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.silence import (
     Silence,
-    count_directions,
     find_presence,
     measure_exposures,
 )
@@ -30,6 +35,7 @@ from fedspectra.signature.stream.surges import (
     compute_surges,
     track_usual_counts,
 )
+from fedspectra.signature.stream.thinning import Thinning, tabulate_slots
 from fedspectra.signature.stream.time_gaps import TimeGaps
 from fedspectra.signature.stream.volume import create_volume_state, measure_volume
 
@@ -53,6 +59,8 @@ class Profile(msgspec.Struct, kw_only=True):
     volume_state: Float64Array
     """Of `measure_volume`. Without a calendar, its first two fields are `track_usual_counts`'s."""
     time_gaps: TimeGaps
+    thinning: Thinning
+    lacks_direction: bool
 
     @classmethod
     def fit(
@@ -70,10 +78,12 @@ class Profile(msgspec.Struct, kw_only=True):
         directions = count_directions(history, novelty.split_strata(history)[0])
         direction_shares = directions.sum(axis=1) / max(counts.sum(), 1)
         exposures = measure_exposures(directions, direction_shares, exposure * is_healthy_slot)
+        # The rows of a surge make slices present too, so they must count for the rates.
+        exposures[0] = measure_exposures(directions, direction_shares, counts * is_healthy_slot)[0]
         silence = Silence.fit(panel, presence, exposures)
         # A channel's share varies with the hour. With dates only, the history's slots have equal
         # row counts, which also hides the short runs of quiet hours.
-        silence.rates[panel.groups == CHANNEL_GROUP] /= 12 if is_date_only else 3
+        silence.rates[np.isin(panel.groups, CHANNELS)] /= 12 if is_date_only else 3
         return cls(
             ceilings=fit_ceilings(history),
             novelty=novelty,
@@ -86,13 +96,16 @@ class Profile(msgspec.Struct, kw_only=True):
             silence=silence,
             volume_state=create_volume_state(),
             time_gaps=TimeGaps(np.empty(0)),
+            thinning=Thinning(),
+            lacks_direction=lacks_direction(history),
         )
 
     def measure_rows(
-        self, sample: Sample, rows: Rows, is_incident_open: bool
+        self, sample: Sample, rows: Rows, alarms: Collection[str]
     ) -> dict[str, Moments]:
         """Return the moments of the next `rows`, which were taken from `sample`.
 
+        `alarms` are the statistics that are evidence of the open incident.
         A key is the name of a statistic, followed by `/` and the stratum if it has strata.
         """
         moments, exposure = _measure_exposure(
@@ -109,10 +122,14 @@ class Profile(msgspec.Struct, kw_only=True):
         moments |= measure_duplicates(rows, surges)
         moments |= self.novelty.measure_rows(rows, strata, surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
-        exposures = measure_exposures(
-            count_directions(rows, strata[0]), self.direction_shares, exposure
-        )
-        moments |= self.silence.measure_slots(self.panel, presence, exposures, is_incident_open)
+        directions = [count_directions(rows, stratum) for stratum in strata]
+        exposures = measure_exposures(directions[0], self.direction_shares, exposure)
+        moments |= self.silence.measure_slots(self.panel, presence, exposures, bool(alarms))
+        if self.calendar is not None:
+            slots = tabulate_slots(np.vstack(directions), rows.slots.edges, self.calendar)
+            moments["thinning"] = self.thinning.measure_slots(slots, "thinning" in alarms)
+        if self.lacks_direction:
+            moments["one_way_flow"] = measure_one_way_flow(rows)
         moments["time_gaps"] = self.time_gaps.measure_rows(rows)
         if self.id_sequence is not None:
             moments["id_gaps"] = self.id_sequence.measure_rows(sample, rows.slots)
@@ -128,7 +145,9 @@ class Profile(msgspec.Struct, kw_only=True):
         """Return the usual row count of each slot between `edges`, given its actual `counts`."""
         if self.calendar is None:
             return track_usual_counts(counts, self.median_row_count, self.volume_state[:2])
-        return self.calendar.predict_row_counts(edges)
+        # A batch that is long enough to be in the calendar is still a surge.
+        lowest_counts = self.calendar.predict_lowest_counts(edges)
+        return np.minimum(self.calendar.predict_row_counts(edges), 2.5 * lowest_counts)
 
 
 def _measure_exposure(

@@ -59,9 +59,12 @@ class RowReader:
         self._index = RowIndex(plan.lookback, plan.rows_per_slot, graph)
 
     def read_rows(
-        self, graph: Graph, start: int, stop: int, clock: Clock | None
+        self, graph: Graph, start: int, stop: int, clock: Clock | None, frozen_at: float = math.inf
     ) -> tuple[Sample, Rows] | None:
-        """Read the rows `start:stop`, which follow `clock`. Return None if none is sampled."""
+        """Read the rows `start:stop`, which follow `clock`. Return None if none is sampled.
+
+        Pairs are not learned from the time `frozen_at` on.
+        """
         if start == stop:
             return None
         sample = draw_sample(graph, start, stop, self.plan.stride)
@@ -73,7 +76,7 @@ class RowReader:
             slots = assign_dated_slots(timestamps, clock, rows_per_slot)
         else:
             slots = assign_timed_slots(timestamps, clock)
-        return sample, self._index.add_rows(graph, sample, slots)
+        return sample, self._index.add_rows(graph, sample, slots, frozen_at)
 
 
 def describe_columns(graph: Graph) -> tuple[str, ...]:

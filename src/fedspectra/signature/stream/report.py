@@ -82,6 +82,7 @@ def create_intervals(
     has_error |= np.array([statistic.name in alarms for statistic in STREAM_STATISTICS])
     errors = (has_error * 2 ** np.rint(np.log2(deviations.standard_errors).clip(-8, 4))).tolist()
     rates = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.rates, 0).tolist()
+    ages = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.ages, 0).tolist()
     times = [round_time(edge) for edge in edges.tolist()]
     return [
         Interval(
@@ -91,12 +92,16 @@ def create_intervals(
             end_time=times[slot + 1],
             weight=weight,
             scores={
-                statistic.name: Score(value, error, rate and _convert_rate(statistic.kind, rate))
-                for statistic, value, error, rate in zip(STREAM_STATISTICS, *columns, strict=True)
+                statistic.name: Score(
+                    value, error, rate and _convert_rate(statistic.kind, rate), age
+                )
+                for statistic, value, error, rate, age in zip(
+                    STREAM_STATISTICS, *columns, strict=True
+                )
                 if not math.isnan(value)
             },
         )
-        for slot, columns in enumerate(zip(values, errors, rates, strict=True))
+        for slot, columns in enumerate(zip(values, errors, rates, ages, strict=True))
     ]
 
 

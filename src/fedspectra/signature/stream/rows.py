@@ -56,7 +56,8 @@ class Rows:
     """Whether the row is current and no copy, and neither endpoint is far busier than usual. A
     payroll, a sale or a billing run is such a burst."""
     is_ordinary: BoolArray
-    """Whether it is routine, and neither endpoint has several percent of the recent rows."""
+    """Whether it is routine, and neither endpoint has several percent of the recent rows, or
+    twice as many partners within the hour as it usually has rows."""
 
     @property
     def is_copy(self) -> BoolArray:
@@ -82,7 +83,7 @@ class RowIndex:
     """
 
     def __init__(self, lookback: int, rows_per_slot: float, graph: Graph) -> None:
-        self._lookback, self._row_count = lookback, 0
+        self._lookback, self._row_count, self._learned_count = lookback, 0, 1.0
         self._partner_distance = PARTNER_SLOT_COUNT * rows_per_slot
         self._pairs = DecayingCounter(lookback, lookback)
         self._copies = DecayingCounter(lookback, DAY_SECONDS)
@@ -93,8 +94,11 @@ class RowIndex:
         self._bursts = DecayingCounter(32 * rows_per_slot, _BURST_SLOT_COUNT * rows_per_slot)
         self._partners = DecayingCounter(8 * self._partner_distance, self._partner_distance)
 
-    def add_rows(self, graph: Graph, sample: Sample, slots: Slots) -> Rows:
-        """Add the rows of `sample`, which `slots` has ordered, and return their features."""
+    def add_rows(self, graph: Graph, sample: Sample, slots: Slots, frozen_at: float) -> Rows:
+        """Add the rows of `sample`, which `slots` has ordered, and return their features.
+
+        Pairs and activities are not learned from the slots that end at `frozen_at` or later.
+        """
         is_sampled = sample.has_sampled_pair[slots.order]
         transfers = sample.transfers.select_rows(slots.order[is_sampled])
         times, is_current = slots.times[is_sampled], slots.is_current[is_sampled]
@@ -112,27 +116,32 @@ class RowIndex:
             delays, _ = self._ids.add_keys(hash_rows(transfers, ("amount", "transfer_key")), times)
             has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
 
-        distances = self._add_pairs(transfers, numbers)
+        slot_indices = slots.indices[is_sampled]
+        is_learned = (slots.edges[1:] < frozen_at)[slot_indices]
+        positions = self._learned_count + np.cumsum(is_learned, dtype=np.float64)
+        self._learned_count = float(positions[-1])
+        distances = self._add_pairs(transfers, positions, is_learned)
         pair_distances = distances[::2]
         # A pair counts once per period, so a block whose pairs recur stays visible.
         is_partner = pair_distances > numbers % self._partner_distance
-        _, partner_counts = self._partners.add_keys(
-            (endpoint_keys ^ ROLE_MASKS).ravel(), numbers.repeat(2), is_partner.repeat(2)
-        )
-        activities = _count_endpoints(self._activities, endpoint_keys, numbers)
-        activities /= -np.expm1(-numbers / self._activities.decay_distance)[:, None]
+        role_keys = endpoint_keys ^ ROLE_MASKS
+        partner_counts = _count_endpoints(self._partners, role_keys, numbers, is_partner)
+        activities = _count_endpoints(self._activities, endpoint_keys, positions, is_learned)
+        activities /= -np.expm1(-positions / self._activities.decay_distance)[:, None]
         usual_shares = activities / self._activities.decay_distance
-        recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers)
+        recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers, numbers > 0)
         recent_shares = (recent_counts - 2) / (_BURST_MULTIPLE * self._bursts.decay_distance)
         is_routine = (
             is_current
             & (copy_delays > SLOT_SECONDS)
             & _holds_for_both(recent_shares <= usual_shares)
         )
+        is_steady = partner_counts <= 2 + 2 * self._partner_distance * usual_shares
+        is_steady &= recent_shares <= _MAX_ORDINARY_SHARE
         return Rows(
             slots=slots,
             transfers=transfers,
-            slot_indices=slots.indices[is_sampled],
+            slot_indices=slot_indices,
             times=times,
             is_timed=slots.is_timed[is_sampled],
             is_current=is_current,
@@ -142,28 +151,31 @@ class RowIndex:
             copy_delays=copy_delays,
             copy_counts=copy_counts,
             has_repeated_id=has_repeated_id,
-            has_lookback=numbers > self._lookback,
+            has_lookback=positions > self._lookback,
             is_new_pair=pair_distances > self._lookback,
             has_known_reverse=distances[1::2] <= self._lookback,
             activities=activities,
-            partner_counts=partner_counts.reshape(-1, 2),
+            partner_counts=partner_counts,
             is_routine=is_routine,
-            is_ordinary=is_routine & _holds_for_both(recent_shares <= _MAX_ORDINARY_SHARE),
+            is_ordinary=is_routine & _holds_for_both(is_steady),
         )
 
-    def _add_pairs(self, transfers: Transfers, numbers: Float64Array) -> Float64Array:
+    def _add_pairs(
+        self, transfers: Transfers, numbers: Float64Array, is_learned: BoolArray
+    ) -> Float64Array:
         """Return each row's distances to the last row of its pair and of the reverse, in turn."""
         reversed_rows = Transfers(transfers.row, transfers.dst, transfers.src)
         keys = np.column_stack([hash_rows(transfers, ()), hash_rows(reversed_rows, ())])
-        is_counted = np.tile([True, False], len(keys))
+        is_counted = (is_learned[:, None] & [True, False]).ravel()
         return self._pairs.add_keys(keys.ravel(), numbers.repeat(2), is_counted)[0]
 
 
 def _count_endpoints(
-    counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Float64Array
+    counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Float64Array, is_counted: BoolArray
 ) -> Float64Array:
-    """Add the `[n, 2]` `keys` of the rows `numbers`, and return their earlier counts."""
-    return counter.add_keys(keys.ravel(), numbers.repeat(2))[1].reshape(-1, 2)
+    """Return the earlier counts of the `[n, 2]` `keys` of the rows `numbers`, and add the keys of
+    the rows that `is_counted` selects."""
+    return counter.add_keys(keys.ravel(), numbers.repeat(2), is_counted.repeat(2))[1].reshape(-1, 2)
 
 
 def _holds_for_both(condition: BoolArray) -> BoolArray:

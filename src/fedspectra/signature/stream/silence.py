@@ -11,19 +11,22 @@ from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
-from fedspectra.signature.stream.panel import ACCOUNT_GROUP_COUNT, CHANNEL_GROUP, GROUP_NAMES, Panel
+from fedspectra.signature.stream.panel import CHANNELS, GROUP_COUNT, Panel
 from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.silent_shares import (
+    HORIZONS,
+    OVERDUE_ROW_COUNT,
+    fit_benign_shares,
+    measure_silent_shares,
+)
 
-_PRIOR_ODDS = 0.025
-"""That a slice is lost, when it has just had a row."""
-_IGNORED_SLICE_COUNTS = (1.5, 2.0, 1.5, 0.0, 2.0)
-"""By group. One account or counterparty can pause for reasons of its own."""
-_REGULAR_PROBABILITY = 0.25
-"""A lost slice counts as 1 if it is this likely to be in a slot. A rarer one counts less."""
+_LOST_CHANNEL_ROW_COUNT = 6.0
+"""A channel is as likely lost as not once it lacks this many rows."""
+_LONG_OVERDUE_ROW_COUNT = 7.0
+_RETURN_MEMORY, _MIN_RETURN_COUNT = 0.8, 3.0
 _MIN_DIRECTION_SHARE = 0.1
-_GROUP_COUNT = len(GROUP_NAMES)
-_MAX_ACCOUNT_AGE, _MAX_FEED_AGE = SLOTS_PER_DAY, 7 * SLOTS_PER_DAY
-"""Silent slots after which an account, and a bank or channel, count as closed."""
+_MAX_AGE = 4 * SLOTS_PER_DAY
+"""Silent slots after which a slice counts as closed."""
 
 
 class Silence(msgspec.Struct, frozen=True):
@@ -31,10 +34,14 @@ class Silence(msgspec.Struct, frozen=True):
 
     rates: Float64Array
     """The slice has a row with probability `1 - exp(-rate * exposure)` in a slot."""
-    expected_counts: Float64Array
-    """Rows that were expected during the run."""
+    benign_shares: Float64Array
+    horizons: Float64Array
+    """`HORIZONS` as exposures."""
+    run_exposures: Float64Array
     ages: NDArray[np.int32]
     """Length of the run outside incidents."""
+    returns: Float64Array
+    """Decaying counts of the long overdue slices that had a row, and that usually would have."""
 
     @classmethod
     def fit(cls, panel: Panel, presence: BoolArray, exposures: Float64Array) -> Self:
@@ -44,7 +51,7 @@ class Silence(msgspec.Struct, frozen=True):
         likely. The longest one is left to show in the backtest, as a new one will in the future.
         """
         slice_count = presence.shape[1]
-        rates, is_channel = np.zeros(slice_count), panel.groups == CHANNEL_GROUP
+        rates, is_channel = np.zeros(slice_count), np.isin(panel.groups, CHANNELS)
         for is_selected, exposure in zip((~is_channel, is_channel), exposures, strict=True):
             if not exposure.any():
                 continue
@@ -53,29 +60,33 @@ class Silence(msgspec.Struct, frozen=True):
             grid = np.geomspace(1e-4, 1e3, 100) / exposure.mean()
             levels = np.quantile(exposure, (np.arange(50) + 0.5) / 50)
             shares = -np.expm1(-grid[:, None] * levels).mean(axis=1)
-            fitted = np.interp(
-                (counts - np.sqrt(counts * (1 - counts / len(exposure)))) / (len(exposure) + 3),
-                shares,
-                grid,
-            )
+            fitted = np.interp(counts / (len(exposure) + 3), shares, grid)
             fitted = np.where(is_channel[is_selected], panel.shares[:-1][is_selected], fitted)
             longest_runs = fitted * _find_second_longest_runs(selected, exposure)
             rates[is_selected] = fitted / np.maximum(longest_runs / (np.log(counts + 2) + 1), 1)
-        return cls(rates, np.zeros(slice_count), np.full(slice_count, _MAX_FEED_AGE, np.int32))
+        ages = np.full(slice_count, _MAX_AGE, np.int32)
+        benign_shares = fit_benign_shares(panel.groups, presence & (exposures[:1].T > 0))
+        return cls(
+            rates,
+            benign_shares,
+            HORIZONS * exposures[0].mean(),
+            np.zeros(slice_count),
+            ages,
+            np.zeros(2),
+        )
 
     def measure_slots(
         self, panel: Panel, presence: BoolArray, exposures: Float64Array, is_incident_open: bool
     ) -> dict[str, Moments]:
-        """Count, per group, the overdue slices that are again absent, and advance the runs."""
-        runs = (self.rates, self.expected_counts, self.ages)
-        sums = _track_runs(*runs, panel.groups, presence, exposures, is_incident_open)
-        return {name: Moments(*sums[group]) for group, name in enumerate(GROUP_NAMES)}
-
-
-def count_directions(rows: Rows, is_small: BoolArray) -> Float64Array:
-    """Return `[2, slot]`: the outbound and the inbound routine rows that `is_small` selects."""
-    is_outbound, is_counted = rows.is_own[:, 0], rows.is_routine & is_small
-    return np.array([rows.sum_by_slot(is_counted & each) for each in (is_outbound, ~is_outbound)])
+        """Return the moments of the next slots, and advance the runs."""
+        first_horizons = self.horizons.searchsorted(OVERDUE_ROW_COUNT / (self.rates + 1e-30))
+        slices = (self.rates, first_horizons, self.run_exposures, self.ages, panel.groups)
+        counts, channel_sums = _track_runs(
+            *slices, self.horizons, self.returns, presence, exposures, is_incident_open
+        )
+        return measure_silent_shares(counts, self.benign_shares) | {
+            "silent_channels": Moments(*channel_sums)
+        }
 
 
 def measure_exposures(
@@ -117,41 +128,50 @@ def _find_second_longest_runs(presence: BoolArray, exposure: Float64Array) -> Fl
 @compile_kernel
 def _track_runs(
     rates: Float64Array,
-    expected_counts: Float64Array,
+    first_horizons: NDArray[np.intp],
+    run_exposures: Float64Array,
     ages: NDArray[np.int32],
     groups: NDArray[np.uint8],
+    horizons: Float64Array,
+    returns: Float64Array,
     presence: BoolArray,
     exposures: Float64Array,
     is_incident_open: bool,
-) -> Float64Array:
-    """Return `[group, field of Moments, slot]`. A slice weighs its probability of being lost."""
-    sums = np.zeros((_GROUP_COUNT, 3, len(presence)))
+) -> tuple[NDArray[np.float32], Float64Array]:
+    """Return the argument of `measure_silent_shares`, and `[2, slot]`: the rows that the lost
+    channels and all channels were expected to have. Channels are few, so they count by rows."""
+    counts = np.zeros((3, len(presence), GROUP_COUNT, len(horizons)), np.float32)
+    counts[2] = _MAX_AGE
+    channel_sums = np.zeros((2, len(presence)))
     for slot in range(len(presence)):
         for index, group in enumerate(groups):
-            is_present = presence[slot, index]
-            expected_count = rates[index] * exposures[int(group == CHANNEL_GROUP), slot]
-            max_age = _MAX_ACCOUNT_AGE if group < ACCOUNT_GROUP_COUNT else _MAX_FEED_AGE
-            is_open = ages[index] < max_age
-            if is_open and group == CHANNEL_GROUP:
-                # Channels are few and large, so they count by their rows.
-                odds = _PRIOR_ODDS**2 * math.exp(min(expected_counts[index] + expected_count, 30))
-                sums[group, 0, slot] += odds / (1 + odds) * expected_count * (not is_present)
-                sums[group, 1, slot] += expected_count
-            elif is_open:
-                probability = 1 - math.exp(-expected_count)
-                size = min(probability / _REGULAR_PROBABILITY**2, 1 / probability)
-                belief = _PRIOR_ODDS / (_PRIOR_ODDS + math.exp(-expected_counts[index]))
-                sums[group, 0, slot] += size * belief * (probability - is_present)
-                sums[group, 1, slot] += size * probability
-                # A slice that is certainly overdue is no longer a source of noise.
-                variance = (1 - belief) * probability * (1 - probability)
-                sums[group, 2, slot] += (size * belief) ** 2 * variance
-            if is_present:
-                expected_counts[index], ages[index] = 0.0, 0
+            is_channel, first = CHANNELS[0] <= group <= CHANNELS[1], first_horizons[index]
+            exposure = exposures[int(is_channel), slot]
+            if not is_channel and rates[index] * run_exposures[index] > _LONG_OVERDUE_ROW_COUNT:
+                returns[0] += presence[slot, index]
+                returns[1] += (ages[index] < _MAX_AGE) * (1 - math.exp(-rates[index] * exposure))
+            if presence[slot, index]:
+                run_exposures[index], ages[index] = 0.0, 0
             else:
-                expected_counts[index] += expected_count
+                run_exposures[index] += exposure
                 ages[index] += not is_incident_open
-        for group in range(_GROUP_COUNT):
-            total = sums[group, 0, slot]
-            sums[group, 0, slot] = min(total, max(total - _IGNORED_SLICE_COUNTS[group], total / 4))
-    return sums
+            if ages[index] >= _MAX_AGE:
+                continue
+            if is_channel:
+                odds = math.exp(_LOST_CHANNEL_ROW_COUNT - rates[index] * run_exposures[index])
+                channel_sums[0, slot] += rates[index] * exposure / (1 + odds)
+                channel_sums[1, slot] += rates[index] * exposure
+            elif first < len(horizons):
+                counts[0, slot, group, first] += 1
+                while first < len(horizons) and run_exposures[index] >= horizons[first]:
+                    counts[1, slot, group, first] += 1
+                    counts[2, slot, group, first] = min(counts[2, slot, group, first], ages[index])
+                    first += 1
+        # Once overdue slices return at their usual rate, the runs of the rarer ones mean nothing.
+        if returns[0] >= max(_MIN_RETURN_COUNT, returns[1] / 2):
+            run_exposures[:], returns[:] = 0.0, 0.0
+        returns *= _RETURN_MEMORY
+        for horizon in range(1, len(horizons)):
+            for group_index in range(GROUP_COUNT):
+                counts[0, slot, group_index, horizon] += counts[0, slot, group_index, horizon - 1]
+    return counts, channel_sums

@@ -18,6 +18,8 @@ MAX_LATE_DELIVERY_COUNT = 12
 """After this many late deliveries in a row, each later than the last, the clock is set back."""
 _DATE_RESOLUTION = 1800
 """Midnight is a multiple of this in nearly every time zone."""
+_MIN_DIVIDED_SIZE = 4
+"""Smaller deliveries of dates may be single slots of the busy hours."""
 _CALENDAR_RANGE = (1e8, 4e9)
 
 
@@ -32,6 +34,9 @@ class Clock(NamedTuple):
     """The last discontinuity of more than `LATE_SECONDS` between two deliveries."""
     late_count: int = 0
     slot_count: int = 0
+    delivery_count: int = 0
+    delivery_size: float = 1.0
+    """With dates only: the geometric mean of the recent deliveries' rows, in mean slots."""
 
 
 @dataclass(frozen=True)
@@ -77,7 +82,8 @@ def assign_timed_slots(timestamps: Float64Array, clock: Clock | None) -> Slots:
     start = max(start, end - MAX_SLOT_COUNT * SLOT_SECONDS)
     count = max(round((end - start) / SLOT_SECONDS), 1)
     edges = start + np.arange(count + 1) * (max(end - start, 0) / count)
-    jump = float(gap) if abs(gap) > LATE_SECONDS and clock.slot_count else clock.jump
+    is_jump = abs(gap) > (1.5 * HOUR_SECONDS if is_night(clock.time) else LATE_SECONDS)
+    jump = float(gap) if is_jump and clock.slot_count else clock.jump
     return Slots(
         edges=edges,
         order=order,
@@ -90,16 +96,25 @@ def assign_timed_slots(timestamps: Float64Array, clock: Clock | None) -> Slots:
 
 
 def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: float) -> Slots:
-    """Cut rows that have only a date into slots: one, unless they are those of several hours."""
+    """Cut rows that have only a date into as many slots as a delivery usually spans.
+
+    A history, or the rows of more than half a day, are cut into slots of `rows_per_slot` rows.
+    """
     dates = np.where(is_calendar_time(dates), dates, clock.time if clock else np.nanmedian(dates))
     order = np.argsort(dates, kind="stable")
     count = min(round(len(dates) / rows_per_slot), MAX_SLOT_COUNT)
-    count = count if count > SLOTS_PER_DAY // 2 else 1
+    delivery_count, size = (clock.delivery_count, clock.delivery_size) if clock else (0, 1.0)
+    if clock and count <= SLOTS_PER_DAY // 2:
+        delivery_count += 1
+        size *= (len(dates) / rows_per_slot / size) ** (1 / min(delivery_count + 1, SLOTS_PER_DAY))
+        count = min(round(size), len(dates)) if size >= _MIN_DIVIDED_SIZE else 1
+    count = max(count, 1)
     indices = np.arange(len(dates)) * count // len(dates)
     middle_rows = ((np.arange(count) + 0.5) * len(dates) / count).astype(np.intp)
     ends = dates[order[middle_rows]]
     clock = clock or Clock(float(ends[0]), float(ends[0]))
     edges = np.maximum(np.concatenate([ends[:1], ends]), clock.time)
+    time = float(edges[-1])
     return Slots(
         edges=edges,
         order=order,
@@ -107,8 +122,13 @@ def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: 
         times=((clock.slot_count + indices) * SLOT_SECONDS).astype(np.float64),
         is_timed=np.zeros(len(dates), np.bool_),
         is_current=dates[order] >= clock.time - DAY_SECONDS,
-        clock=Clock(float(edges[-1]), float(edges[-1]), slot_count=clock.slot_count + count),
+        clock=Clock(time, time, 0.0, 0, clock.slot_count + count, delivery_count, size),
     )
+
+
+def is_night(times: Float64Array | float) -> BoolArray:
+    """Return whether daylight saving time can begin or end at each of `times`: 23:00 to 04:30."""
+    return np.asarray((times + HOUR_SECONDS) % DAY_SECONDS < 5.5 * HOUR_SECONDS)
 
 
 def is_calendar_time(timestamps: Float64Array) -> BoolArray:

@@ -17,7 +17,9 @@ from fedspectra.signature.stream.files import LogFiles, StreamLog
 from fedspectra.signature.stream.monitor import MonitorState, StreamMonitor
 from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, probe_times
 from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.schedule import describe_initial_feed
 from fedspectra.signature.stream.summaries import list_row_incidents
+from fedspectra.system.allocator import retain_freed_memory
 
 logger = logging.getLogger(__name__)
 
@@ -55,9 +57,9 @@ class StreamStore:
 
         `incidents` are those of the bank's latest entry. None stands for the last known ones.
         """
-        log = self._log = self._log or self._read_log()
+        self._log = self._log or self._read_log()
         if self._scan and not self._scan.done():
-            return _suspend_feed(log.report)
+            return self._report_during_scan(snapshot)
         try:
             scan, self._scan = self._scan, None
             if scan:
@@ -78,6 +80,8 @@ class StreamStore:
         start = self._find_first_unscored(snapshot) if len(times) else None
         if start is None or snapshot.time_kind not in ("instant", "date"):
             self._monitor = self._graph = None
+            if self._log.state is None:
+                return replace(report, feed=describe_initial_feed(snapshot, times))
             return _suspend_feed(report)
         is_continued = self._graph and (
             self._graph.snapshot_id == snapshot.snapshot_id
@@ -90,7 +94,7 @@ class StreamStore:
                 snapshot, start, state if is_applicable else None, MAX_SAMPLE_ROW_COUNT
             )
         if self._scan or self._monitor is None:
-            return _suspend_feed(report)
+            return self._report_during_scan(snapshot)
 
         log, monitor, window_start = self._log, self._monitor, float(np.quantile(times, 0.005))
         intervals = monitor.add_rows(snapshot, start, snapshot.row_count, log.incidents)
@@ -111,6 +115,12 @@ class StreamStore:
         if monitor.is_fit_due(window_start, log.incidents):
             self._start_scan(snapshot, snapshot.row_count, None, _MAX_REFIT_ROW_COUNT)
         return report
+
+    def _report_during_scan(self, snapshot: Graph) -> StreamReport:
+        """Return the last report. Its feed stays live if `snapshot` has no rows that wait."""
+        log = self._log
+        assert log is not None
+        return log.report if log.snapshot_id == snapshot.snapshot_id else _suspend_feed(log.report)
 
     def _find_first_unscored(self, snapshot: Graph) -> int | None:
         """Return the first row to score, or None if `snapshot` does not continue a stream."""
@@ -147,12 +157,13 @@ class StreamStore:
         are read in the background.
         """
 
+        @retain_freed_memory()
         def scan_rows() -> None:
             log = self._log
             assert log is not None
             self._monitor = self._graph = None
             if state:
-                monitor = StreamMonitor.resume(state, snapshot, stop)
+                monitor = StreamMonitor.resume(state, snapshot, stop, log.incidents)
             elif len(probe_times(snapshot, 0, stop)):
                 monitor, intervals = StreamMonitor.fit(snapshot, stop, log.incidents)
                 report = log.report if log.state else replace(log.report, intervals=(*intervals,))

@@ -17,8 +17,9 @@ SUMMARY_DTYPE = np.dtype(
     [
         ("start", np.float64),
         ("end", np.float64),
-        # By statistic, stratum and field of `Moments`. Without strata, the second is empty.
-        ("moments", np.float32, (len(STREAM_STATISTICS), 2, len(Moments._fields))),
+        # By statistic, stratum and sum of `Moments`. Without strata, the second is empty.
+        ("moments", np.float32, (len(STREAM_STATISTICS), 2, 3)),
+        ("ages", np.uint16, len(STREAM_STATISTICS)),
     ]
 )
 Summaries = NDArray[np.void]
@@ -39,7 +40,8 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
     target = summaries["moments"].transpose(1, 3, 2, 0)
     for key, values in moments.items():
         name, _, stratum = key.partition("/")
-        for field, value in enumerate(values):
+        summaries["ages"][:, STATISTIC_INDICES[name]] = np.maximum(values.age, 0)
+        for field, value in enumerate(values[:3]):
             target[STATISTIC_INDICES[name], field, int(stratum or 0)] = value
     row_counts = np.bincount(rows.slot_indices, minlength=rows.slots.count)
     summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, np.array(_DESCRIBES_ROWS))] = 0

@@ -20,7 +20,7 @@ def compute_surges(counts: Float64Array, usual_counts: Float64Array) -> Float64A
 def track_usual_counts(
     counts: Float64Array, median_count: float, state: Float64Array
 ) -> Float64Array:
-    """Return each slot's usual row count, at most `median_count`, at a bank without a calendar.
+    """Return each slot's usual row count, at most 1.5 `median_count`, without a calendar.
 
     A surge at night can stay below the median. So the level is a moving average of `counts`, which
     follows the daily cycle and is held during a jump. `state` has that level (0 at first) and the
@@ -35,7 +35,7 @@ def track_usual_counts(
         elif (held_count := held_count + 1) >= _MAX_SURGE_SLOT_COUNT:
             level, held_count = count, 0
     state[:] = level, held_count
-    return np.minimum(levels, median_count)
+    return np.minimum(levels, 1.5 * median_count)
 
 
 def add_surge_variance(moments: Moments, surges: Float64Array) -> Moments:

@@ -1,4 +1,4 @@
-"""Empty time between two deliveries, which a truncated or a lost part file leaves."""
+"""Empty time in or between deliveries, which a truncated or a lost part file leaves."""
 
 import math
 
@@ -12,11 +12,12 @@ from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
 
-_CLEAR_DEVIATION = 6.0
 _CONTEXT_COUNT = 40
 """Distinct timestamps on each side of a gap from which the local rate is estimated."""
 _LATE_ROW_PENALTY = 3.0
 """Rows that commit late fill a gap at exp(-3) of the rate around it."""
+_INNER_GAP_PENALTY = 8.0
+"""A gap inside a slot is the largest of many."""
 _MAX_TIME_GAP = 3 * SLOT_SECONDS
 """A longer pause may be an outage, whose rows are booked afterwards."""
 _MIN_RECORDED_RATIO = 8.0
@@ -34,7 +35,7 @@ class TimeGaps(msgspec.Struct):
     """A feed that has filled a gap later delivers out of order, and is not tested for a week."""
 
     def measure_rows(self, rows: Rows) -> Moments:
-        """Measure the empty time at the start of each slot of the next `rows`."""
+        """Measure the empty time in each slot of the next `rows`."""
         self.suspended_slot_count = max(self.suspended_slot_count - rows.slots.count, 0)
         if any(self._is_filled(rows, *gap) for gap in self.gaps):
             self.gaps, self.suspended_slot_count = [], 7 * SLOTS_PER_DAY
@@ -59,22 +60,11 @@ class TimeGaps(msgspec.Struct):
         return bool(len(np.unique(np.floor(rows.times[first:stop]))) > density * (end - start) / 2)
 
 
-def weigh_time_gaps(deviations: Float64Array, last_row_count: int) -> None:
-    """Limit a delivery's `deviations`, because one gap can be a pause of the bank's bookings.
-
-    A gap after a delivery of a round `last_row_count` is a page limit, and so conclusive.
-    """
-    is_truncated = last_row_count % 100 == 0 and deviations[0] >= _CLEAR_DEVIATION
-    np.minimum(deviations, _CLEAR_DEVIATION, out=deviations)
-    if is_truncated:
-        deviations[0] = np.inf
-
-
 @compile_kernel
 def _find_time_gaps(
     seconds: Float64Array, offsets: NDArray[np.intp]
 ) -> tuple[Float64Array, Float64Array, Float64Array]:
-    """Return, per slot, the log likelihood ratio of a gap after the previous slot's last second,
+    """Return, per slot, the log likelihood ratio of a gap since the previous slot's last second,
     that of a gap as long as a slot, and the variance that turns the first into a deviation."""
     ratios, exposures = np.zeros(len(offsets) - 1), np.zeros(len(offsets) - 1)
     variances = np.zeros(len(offsets) - 1)
@@ -91,6 +81,14 @@ def _find_time_gaps(
         for rank in range((stop - start) // 2):
             empty_seconds = seconds[start + rank] - last - 1 - rank
             ratios[slot] = max(ratios[slot], hazard * empty_seconds - _LATE_ROW_PENALTY * rank)
+        for index in range(start + 1, stop - 2):
+            after = min(stop - 1 - index, _CONTEXT_COUNT)
+            occupancy = min(
+                _CONTEXT_COUNT / (seconds[index - 1] - seconds[index - 1 - _CONTEXT_COUNT] + 2),
+                (after - 1) / (seconds[index + after] - seconds[index] + 2),
+            )
+            ratio = occupancy * (seconds[index] - seconds[index - 1] - 1) - _INNER_GAP_PENALTY
+            ratios[slot] = max(ratios[slot], ratio)
         if ratios[slot] < hazard * _MAX_TIME_GAP:
             exposures[slot], variances[slot] = hazard * SLOT_SECONDS, ratios[slot] / 2
             ratios[slot] -= 2  # The mean of the gap that contains a given instant.

@@ -8,7 +8,7 @@ from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS
+from fedspectra.signature.stream.slots import HOUR_SECONDS, is_night
 
 _LEVEL_SLOT_COUNT = 48
 _MAX_LEVEL = 1.3
@@ -39,8 +39,8 @@ def measure_volume(
     seasonal_counts = calendar.predict_row_counts(edges) * (edges[1:] - edges[:-1]) / SLOT_SECONDS
     expected = _track_level(counts, seasonal_counts, state[_PAUSE_FIELD_COUNT:])
     # Daylight saving time skips an hour of the night.
-    is_night = (edges[:-1] + HOUR_SECONDS / 2) % DAY_SECONDS < 4 * HOUR_SECONDS
-    pauses = np.maximum(calendar.predict_pauses(edges), is_night * HOUR_SECONDS / SLOT_SECONDS)
+    skipped_counts = is_night(edges[:-1]) * HOUR_SECONDS / SLOT_SECONDS
+    pauses = np.maximum(calendar.predict_pauses(edges), skipped_counts)
     min_count = _MIN_MISSING_COUNT + 4 * calendar.pause_row_count
     if state[0]:
         state[_RECOVERED_INDEX] += np.count_nonzero(~rows.is_current & ~rows.is_copy)

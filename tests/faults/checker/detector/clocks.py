@@ -64,7 +64,8 @@ class Clock:
             self.offset = self.feed["latest_time"] - now
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
-        is_explained = jump != self.previous_feed.get("clock_jump", 0) and abs(shift - jump) < 1800
-        self.is_shifted = abs(shift) >= 5400 and (self.is_shifted or is_explained)
+        has_jumped = jump != self.previous_feed.get("clock_jump", 0)
+        is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
+        self.is_shifted = abs(shift) >= 2700 and (self.is_shifted or is_explained)
         if not self.is_shifted and abs(shift) > 900:
             self.offset += max(shift, -60)

@@ -84,16 +84,17 @@ class EvidenceRecord:
             is_alarmed = accumulator and accumulator.is_alarmed
             if statistic.source != source or (name not in scores and is_alarmed is not False):
                 continue
-            z, error, rate = [*scores.get(name, ()), 0, 0, 0][:3]
+            z, error, rate, age = [*scores.get(name, ()), 0, 0, 0, 0][:4]
             is_explainable = "supporting" in statistic.marks and statistic.kind == "drop"
             if name in scores and is_explainable and end_time <= self.agrees_until:
-                z, error, rate = -statistic.max_deviation, 0, 0
+                z, error, rate, age = -statistic.max_deviation, 0, 0, 0
             elif name in scores and "common" in statistic.marks:
                 self.recent[name] = round((self.recent.get(name, 0) + z) / 2, 3)
                 if current.common_modes.get(name) and not is_alarmed:
                     z = (1 - current.common_modes[name]) * min(z, statistic.max_deviation)
+            start_time = interval.get("start_time")
             accumulator = accumulator or Accumulator(
-                interval["snapshot"], interval.get("start_time")
+                interval["snapshot"], start_time and start_time - 300 * age
             )
             self.accumulators[name] = accumulator
             _add_score(accumulator, statistic, current.factor, interval, (z, error, rate))

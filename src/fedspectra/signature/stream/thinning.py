@@ -1,0 +1,150 @@
+"""A sudden fall of every kind of rows by the same share, as when an export loses random rows.
+
+Business changes gradually, or at night, or for one direction or range of amounts.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+from fedspectra.arrays import Float64Array
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.moments import Moments
+from fedspectra.signature.stream.slots import is_night
+
+_CLASS_COUNT = 4
+_REFERENCE_SLOT_COUNT = 12
+_FALL_SLOT_COUNTS = (1, 2, 3, 6, 12)
+_MIN_FALL_SLOT_COUNT = 3
+_EARLIER_SLOT_COUNT = 4 * _REFERENCE_SLOT_COUNT
+_KEPT_SLOT_COUNT = _EARLIER_SLOT_COUNT + _FALL_SLOT_COUNTS[-1]
+_LEVEL_ERROR = 0.05
+"""The usual relative change of a bank's volume within half an hour, beyond sampling noise."""
+_MIN_THRESHOLD, _HISTORY_MARGIN = 5.5, 2.5
+_MAX_LEVEL = 1.2
+"""A fall from above this multiple of the calendar is the end of a surge."""
+_EMPTY_SHARE = 0.15
+_PENDING_DELIVERY_COUNT = 4
+"""A fall that has opened no incident after this many deliveries is forgotten."""
+
+
+class Thinning(msgspec.Struct):
+    """What the test carries from one delivery to the next."""
+
+    threshold: float = math.inf
+    """The deviation from which a fall is reported."""
+    slots: Float64Array = msgspec.field(
+        default_factory=lambda: np.zeros((_KEPT_SLOT_COUNT, _CLASS_COUNT + 2))
+    )
+    """The last rows of the argument of `measure_slots`."""
+    level: float = 0.0
+    """Rows over the calendar's rows before the reported fall; 0 if there is none."""
+    lost_share: float = 0.0
+    delivery_count: int = 0
+
+    def measure_slots(self, slots: Float64Array, is_alarmed: bool) -> Moments:
+        """Estimate the lost rows. The first call has the history, and sets the threshold.
+
+        Args:
+            slots: The result of `tabulate_slots`.
+            is_alarmed: Whether this statistic is evidence of the open incident.
+        """
+        self.delivery_count += 1
+        if not is_alarmed and self.delivery_count > _PENDING_DELIVERY_COUNT:
+            self.level = 0.0
+        all_slots = np.ascontiguousarray(np.concatenate([self.slots, slots]))
+        self.slots, falls = all_slots[-_KEPT_SLOT_COUNT:], _find_falls(all_slots)
+        if self.threshold == math.inf:
+            self.threshold = max(_MIN_THRESHOLD, _HISTORY_MARGIN * float(falls[:, 0].max()))
+        moments = np.zeros((len(slots), 4))
+        for slot, (deviation, level, lost_share, first_deviation, age) in enumerate(falls):
+            count, expected = (
+                slots[slot, :_CLASS_COUNT].sum(),
+                self.level * slots[slot, _CLASS_COUNT],
+            )
+            if self.level:
+                is_low = count < (1 - self.lost_share / 2) * expected
+                surplus = max(count - _MAX_LEVEL * expected, 0)
+                variance = expected + (_LEVEL_ERROR * expected) ** 2 + surplus**2
+                moments[slot] = is_low * (expected - count), expected, variance, 0
+            elif deviation >= self.threshold:
+                self.level, self.lost_share = float(level), float(lost_share)
+                self.delivery_count = 0
+                moments[slot] = deviation, deviation / lost_share, 0, age
+            else:
+                # This accumulates nothing, but shows in time that a fall is common to all banks.
+                moments[slot] = min(max(first_deviation, -1), 1), 1 / _LEVEL_ERROR, 0, 0
+        return Moments(*moments.T)
+
+
+def tabulate_slots(counts: Float64Array, edges: Float64Array, calendar: Calendar) -> Float64Array:
+    """Return a row per slot between `edges`: its `counts`, the rows that `calendar` predicts, and
+    1 if a fall may begin there. `counts` is `[class, slot]`: rows by direction and amount."""
+    usual_counts = calendar.predict_row_counts(edges)
+    is_busy = (usual_counts >= calendar.row_counts.mean() / 4) & ~is_night(edges[:-1])
+    # A batch can end earlier than usual.
+    is_level = calendar.predict_lowest_counts(edges) >= usual_counts / 2
+    return np.vstack([counts, usual_counts * np.diff(edges) / SLOT_SECONDS, is_busy & is_level]).T
+
+
+@compile_kernel
+def _find_falls(slots: Float64Array) -> Float64Array:
+    """Return, per slot after the kept ones, `_measure_fall` of the clearest fall that lasts until
+    that slot, the deviation of one that began within the last two slots, and the former's age."""
+    falls = np.zeros((len(slots) - _KEPT_SLOT_COUNT, 5))
+    for index, fall in enumerate(falls):
+        stop = index + _KEPT_SLOT_COUNT + 1
+        for length in _FALL_SLOT_COUNTS:
+            result = _measure_fall(slots[stop - length - _EARLIER_SLOT_COUNT : stop])
+            if length < _MIN_FALL_SLOT_COUNT:
+                fall[3] = result[0] if length == 1 else max(fall[3], result[0])
+            elif result[0] > fall[0]:
+                fall[0], fall[1], fall[2] = result
+                fall[4] = length - 1
+    return falls
+
+
+@compile_kernel
+def _measure_fall(slots: Float64Array) -> tuple[float, float, float]:
+    """Return the deviation, the earlier level and the lost share of a fall after the reference.
+
+    The reference is the last hour of the first `_EARLIER_SLOT_COUNT` `slots`. Each third of it, and
+    each hour before it, must be higher than each third of the remaining slots.
+    """
+    before = slots[_EARLIER_SLOT_COUNT - _REFERENCE_SLOT_COUNT : _EARLIER_SLOT_COUNT]
+    after = slots[_EARLIER_SLOT_COUNT:]
+    if not after[0, -1] or not slots[-len(before) - len(after) :, _CLASS_COUNT].all():
+        return -1.0, 0.0, 0.0
+    level, new_level, size = np.inf, 0.0, max(len(after) // 3, 1)
+    for start in range(0, len(before), len(before) // 3):
+        level = min(level, _compute_level(before[start : start + len(before) // 3]))
+    for start in range(0, len(after), size):
+        new_level = max(new_level, _compute_level(after[start : start + size]))
+    for start in range(len(after)):
+        if (
+            not 0 < level <= _MAX_LEVEL
+            or _compute_level(after[start : start + 1]) < _EMPTY_SHARE * level
+        ):
+            return -1.0, 0.0, 0.0
+    # A rise of the calendar that does not take place, as on a holiday, is no fall.
+    seasonal_count, length_ratio = after[:, _CLASS_COUNT].sum(), len(after) / len(before)
+    growth = seasonal_count / before[:, _CLASS_COUNT].sum() / length_ratio
+    kept_share = new_level / level * max(growth, 1.0)
+    for start in range(0, _EARLIER_SLOT_COUNT, len(before)):
+        hourly_level = _compute_level(slots[start : start + len(before)])
+        kept_share = max(kept_share, new_level / (_MAX_LEVEL * hourly_level + 1e-9))
+    for column in range(_CLASS_COUNT):
+        usual_count = before[:, column].sum() * length_ratio * min(growth, 1.0) + 1
+        lower_count = after[:, column].sum() - 1.5 * math.sqrt(usual_count)
+        kept_share = max(kept_share, lower_count / usual_count - _LEVEL_ERROR)
+    error = math.sqrt((1 + length_ratio) / (level * seasonal_count) + _LEVEL_ERROR**2)
+    return 2 * (1 - math.sqrt(kept_share)) / error, level, 1 - kept_share
+
+
+@compile_kernel
+def _compute_level(slots: Float64Array) -> float:
+    """Return the rows of `slots` over those that the calendar predicts."""
+    return float(slots[:, :_CLASS_COUNT].sum() / (slots[:, _CLASS_COUNT].sum() + 1e-9))
