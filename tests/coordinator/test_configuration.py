@@ -1,5 +1,8 @@
 """The signed configuration: its publication, and how replicas and banks learn it."""
 
+import asyncio
+import shutil
+
 import msgspec
 import pytest
 
@@ -36,3 +39,27 @@ async def test_absent_replica_and_bank_learn_and_save_a_published_configuration(
         store.adopt_record(
             SignedConfiguration(configuration=altered, signature=store.signed.signature)
         )
+
+
+async def test_survivor_keeps_its_data_beside_a_cluster_that_empty_replicas_created(
+    tmp_path, caplog
+):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        async with OperatorClient(cluster.get_kit_directory("operator"), TIMEOUT) as operator:
+            await operator.publish_configuration(
+                await operator.get_configuration(), "renew", "", ""
+            )
+        await wait_until(lambda: cluster.replicas[2].config.configuration.saved_sequence)
+        await cluster.stop_replicas(0, 1, 2)
+        survivor_directory = cluster.get_data_directory(2).rename(tmp_path / "survivor")
+        shutil.rmtree(tmp_path / "data")
+        await cluster.start_replicas(0, 1, 2)
+        await cluster.stop_replicas(2)
+        shutil.rmtree(cluster.get_data_directory(2))
+        survivor_directory.rename(cluster.get_data_directory(2))
+
+        caplog.set_level("INFO")
+        start = asyncio.create_task(cluster.start_replicas(2))
+        await wait_until(lambda: start.done() or "needs `fedspectra restore`" in caplog.text)
+        assert start.cancel()
+        assert not (cluster.get_data_directory(2) / "etcd" / "discarded").exists()

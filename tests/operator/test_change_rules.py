@@ -21,7 +21,7 @@ def create_configuration(names, change=None):
         ("abc", "ab", "move-replica", "a", "Start, move or remove c first"),
         ("abcde", "abcd", "remove-replica", "a", "Start, move or remove e first"),
         ("abcde", "ab", "remove-replica", "e", "Start, move or remove c, d first"),
-        ("a", "a", "move-replica", "a", "Add a replica first"),
+        ("a", "a", "add-replica", "b", "without fault tolerance"),
     ],
 )
 def test_unsafe_change_is_refused(names, ready_names, action, name, message):

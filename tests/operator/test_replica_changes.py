@@ -92,7 +92,12 @@ async def test_accepted_update_outlives_the_removal_of_its_replicas(tmp_path, mo
         assert {m.peer_url for m in members} == {r.peer_url for r in survivor.config.replicas}
 
         removed = cluster.replicas[holders[0]]
-        assert not removed.is_ready
+        async with failover.Transport(
+            cluster.get_kit_directory("a"), removed.config.address.url
+        ) as bank:
+            request = asyncio.create_task(bank.request("GET", "/v1/versions/latest/header"))
+            await wait_until(lambda: bank.configuration.current.sequence > 0)
+            assert request.cancel()
         context = create_client_context(removed.config.kit_directory)
         async with ConnectionPool(*survivor.config.address.peer_endpoint, context) as pool:
             path = "/etcd/add-learner?revision=0"
@@ -120,6 +125,7 @@ async def test_banks_and_an_empty_replica_find_replicas_that_have_all_moved(tmp_
         try:
             assert len((await cluster.run_round(0, "relay")).contributors) == 2
         finally:
+            await cluster.close()
             await network.close()
 
 

@@ -35,13 +35,16 @@ def plan_change(
     ) == (action, name)
     if change and not abandons_join:
         raise InputError(f"{change.action} of {change.name!r} is not complete. Repeat it first.")
+    if len(names) < MIN_REPLICA_COUNT:
+        # With an empty disk, a replica whose kit lists only itself would found a second cluster.
+        raise InputError("the replica of a consortium without fault tolerance cannot be changed.")
     if is_addition and name in names:
         raise InputError(f"replica {name!r} exists at another address. Use `move-replica`.")
     if not is_addition and name not in names:
         raise InputError(f"there is no replica {name!r}; the replicas are {', '.join(names)}.")
     if is_addition and len(names) >= MAX_REPLICA_COUNT:
         raise InputError(f"there are {len(names)} replicas already. Move or remove one instead.")
-    if action == "remove-replica" and len(names) <= MIN_REPLICA_COUNT and not abandons_join:
+    if action == "remove-replica" and len(names) <= MIN_REPLICA_COUNT:
         raise InputError(
             f"{len(names) - 1} replicas would survive no failure. Add one first, or use "
             f"`move-replica` to put {name!r} on another machine."
@@ -50,7 +53,7 @@ def plan_change(
     down_names = [other for other in other_names if other not in ready_names]
     lacks_majority = len(other_names) - len(down_names) <= (len(names) - abandons_join) // 2
     if lacks_majority or (down_names and name in ready_names):
-        advice = f"Start, move or remove {', '.join(down_names)}" if down_names else "Add a replica"
+        advice = f"Start, move or remove {', '.join(down_names)}"
         raise NotReadyError(f"too few replicas would be ready without {name!r}. {advice} first.")
     is_lost = not is_addition and name not in ready_names
     return ReplicaChange(action, name, is_joining=is_addition, is_lost=is_lost)

@@ -7,6 +7,7 @@ from itertools import combinations
 from fedspectra.coordinator.etcd import failures, restore_rule
 from fedspectra.coordinator.etcd.failures import EtcdExitedError
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.start_rule import is_outdated
 from tests.faults.model.changes import iter_first_phases
 from tests.faults.model.state import INITIAL_VERSION, Disk, Entry, Replica, Role, Step, World
 
@@ -149,7 +150,11 @@ def _replace_disk(
     # A lost replica counts as an empty disk until it has left, also if it comes back meanwhile.
     has_lost_replica = world.phases[-1].is_lost and len(members) < 5
     if rollback_count <= (0 if is_majority_lost or has_lost_replica else 1):
-        voter_count = sum(not (r.roles[-1].is_learner or r.roles[-1].is_removed) for r in intact)
+        voter_count = sum(
+            not (r.roles[-1].is_learner or r.roles[-1].is_removed)
+            and not is_outdated(epoch, r.disk.position, world.get_configuration())
+            for r in intact
+        )
         yield Step(
             description,
             world._replace(

@@ -84,6 +84,8 @@ def decide_start(
     if (peer := find_peer_with_leader(statuses, epoch)) is not None:
         if has_later_data(statuses[name], statuses[peer]):
             return Wait(_describe_later_data([name]))
+        if configuration.sequence and not statuses[peer].configuration_sequence:
+            return Wait(f"{peer} has not saved any configuration, and may lead another cluster")
         return Follow(peer, statuses[peer])
     is_new = not (statuses[name].has_log or configuration.sequence)
     if is_new and can_bootstrap(statuses, replica_names):

@@ -6,6 +6,7 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdRejectedError
 from fedspectra.coordinator.etcd.member_rule import (
     PLACEHOLDER_URL,
@@ -15,6 +16,7 @@ from fedspectra.coordinator.etcd.member_rule import (
     plan_removal,
 )
 from fedspectra.coordinator.etcd.wal import LogPosition
+from fedspectra.coordinator.storage.metadata import read_configuration
 from fedspectra.protocol.kit import ReplicaAddress
 
 MISSING_REVISION = "missing"
@@ -74,6 +76,20 @@ async def promote_learner(
         if member.peer_url == address.peer_url and member.is_learner:
             await gateway.call("cluster/member/promote", {"ID": member.member_id})
     await remove_members(gateway, await list_members(gateway), (), config.majority)
+
+
+async def check_cluster_origin(gateway: EtcdGateway, config: ReplicaConfig, epoch: int) -> None:
+    """Raise InvalidDataError if this member's cluster of `epoch` lacks the consortium's history.
+
+    With empty disks, the replicas from `init` know of no later ones, and create a new cluster.
+    """
+    if epoch == 0 and (sequence := config.configuration.current.sequence):
+        await gateway.write_barrier()
+        if await read_configuration(gateway) is None:
+            raise InvalidDataError(
+                f"this etcd cluster was created on empty disks after configuration {sequence}, "
+                "so the consortium needs `fedspectra restore`"
+            )
 
 
 async def commit_position(gateway: EtcdGateway) -> LogPosition:

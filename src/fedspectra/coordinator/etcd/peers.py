@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd import membership
+from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import (
     REQUEST_TIMEOUT,
     EtcdError,
@@ -38,6 +39,11 @@ def create_peer_handler(
     """Return the handler of `/etcd/...`. A replica can change only its own membership."""
     membership_lock = asyncio.Lock()
 
+    async def list_members(_caller: ReplicaAddress, _: int) -> object:
+        epoch = (await supervisor.read_status()).epoch
+        await membership.check_cluster_origin(gateway, config, epoch)
+        return await membership.list_members(gateway)
+
     async def add_learner(caller: ReplicaAddress, _: int) -> object:
         async with membership_lock:
             return await membership.add_learner(gateway, config, caller)
@@ -50,7 +56,7 @@ def create_peer_handler(
         "status": lambda _caller, _revision: supervisor.read_status(),
         "peer-statuses": lambda _caller, _revision: supervisor.relay_statuses(),
         "stop": lambda _caller, _revision: supervisor.stop_leaderless_process(),
-        "members": lambda _caller, _revision: membership.list_members(gateway),
+        "members": list_members,
         "add-learner": add_learner,
         "promote": promote_learner,
         "digest": lambda _caller, revision: membership.compute_state_digest(gateway, revision),
@@ -65,7 +71,7 @@ def create_peer_handler(
             return _create_text_response(f"there is no endpoint {request.path}", 404)
         try:
             reply = await method(addresses[identity.name], int(request.query["revision"]))
-        except (EtcdError, OSError) as error:
+        except (EtcdError, InvalidDataError, OSError) as error:
             return _create_text_response(str(error), 503)
         return create_json_response(reply)
 

@@ -18,6 +18,7 @@ from fedspectra.coordinator.etcd.gateway import (
 )
 from fedspectra.coordinator.etcd.membership import (
     MISSING_REVISION,
+    check_cluster_origin,
     compute_state_digest,
     list_members,
 )
@@ -134,6 +135,7 @@ class MemberVerifier:
             digest = await compute_state_digest(self._gateway, revision)
         except EtcdChecksumError as error:
             raise InvalidDataError(str(error)) from error
+        await check_cluster_origin(self._gateway, self._config, self._storage.read_state().epoch)
 
         def is_confirmed(digests: dict[str, str]) -> bool:
             match_count = 1 + list(digests.values()).count(digest)

@@ -109,7 +109,7 @@ class LoadMonitor:
         """Return whether every majority of the live replicas includes a slow disk."""
         reports = (link.report for link in self.links.values() if not link.is_silent(_IDLE_PERIOD))
         are_slow = [self.slowness.has_slow_disk, *(each.has_slow_disk for each in reports if each)]
-        return any(are_slow) and are_slow.count(False) <= len(self.links) // 2
+        return any(are_slow) and are_slow.count(False) <= (len(self.links) + 1) // 2
 
     async def run(self, rank_peers: Callable[[], list[str]]) -> None:
         """Sample until cancelled. The first of `rank_peers` receives this replica's segments."""
