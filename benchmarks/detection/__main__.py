@@ -32,9 +32,9 @@ def parse_arguments():
     parser.add_argument("families", nargs="*", help=f"default: {', '.join(FAMILIES)}")
     parser.add_argument("--quick", action="store_true", help="40 banks and one seed")
     parser.add_argument("--data", type=Path, help="directory of the public graphs")
-    parser.add_argument("--seed", type=int, default=9000, help="the first seed")
-    parser.add_argument("--banks", type=int, default=400)
-    parser.add_argument("--seed-count", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=9500, help="the first seed")
+    parser.add_argument("--banks", type=int, default=200)
+    parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--processes", type=int, default=min(len(os.sched_getaffinity(0)), 8))
     return parser.parse_args()
 
@@ -47,8 +47,7 @@ def run_family(family, arguments, executor):
     for position, (generator, mode) in enumerate(FAMILIES[family]):
         for index in range(seed_count):
             source = Source(generator, mode, arguments.seed + position * seed_count + index)
-            # Training is the costly part, so only the first seed has the update baselines.
-            jobs = list_jobs(source, bank_count, arguments.data, has_updates=index == 0)
+            jobs = list_jobs(source, bank_count, arguments.data)
             cases = list(executor.map(operator.call, jobs))
             replay = partial(executor.submit, replay_consortium)
             replays += [

@@ -33,7 +33,7 @@ def measure_accounts(snapshot, *columns):
     """Return the report of `snapshot`, with `columns` replacing those of its accounts table."""
     graph = build_graph(snapshot.accounts.with_columns(columns), snapshot.transfers)
     scores = compute_signature(graph, includes_window=False)
-    return Report(scores, graph.account_count, graph.transfer_count, 0.0, None)
+    return Report(scores, graph.account_count, 0.0, None)
 
 
 def weigh_reports(reports, state, version):

@@ -5,7 +5,6 @@ from itertools import product
 
 import numpy as np
 
-from benchmarks.detection.baselines import compute_update
 from benchmarks.detection.generators.injection import inject_variant
 from fedspectra.graph.build import build_graph
 from fedspectra.signature import compute_signature
@@ -19,15 +18,12 @@ TIMINGS = ("from_start", "later", "recovering", "fixed", "ramp", "intermittent")
 
 @dataclass(frozen=True)
 class Report:
-    """What the detectors see of one snapshot, and its ground truth."""
+    """What the detector sees of one snapshot, and its ground truth."""
 
     scores: dict[str, float]
     account_count: int
-    transfer_count: int
-    """Rows that the job delivered."""
     fault_rate: float
     event: str | None
-    update: np.ndarray | None = None
 
 
 @dataclass(frozen=True)
@@ -40,7 +36,7 @@ class Case:
     timing: str
 
 
-def measure_snapshots(snapshots, fault_rates, known=(), has_updates=False):
+def measure_snapshots(snapshots, fault_rates, known=()):
     """Return the reports of one bank. `known` has the reports of its first snapshots."""
     reports, previous = [], None
     for index, snapshot in enumerate(snapshots):
@@ -49,14 +45,12 @@ def measure_snapshots(snapshots, fault_rates, known=(), has_updates=False):
             reports.append(known[index])
         else:
             scores = compute_signature(graph, previous, volume_origin=VolumeOrigin(0.0, 0))
-            counts = graph.account_count, snapshot.transfers.height
-            update = compute_update(graph) if has_updates else None
-            reports.append(Report(scores, *counts, fault_rates[index], snapshot.event, update))
+            reports.append(Report(scores, graph.account_count, fault_rates[index], snapshot.event))
         previous = graph
     return reports
 
 
-def convert_bank(bank, has_updates):
+def convert_bank(bank):
     """Return the case of a bank that its generator has already corrupted."""
     # A generator that counts whole rows misses the nominal rate slightly.
     rates = [
@@ -66,8 +60,8 @@ def convert_bank(bank, has_updates):
         for rate in (snapshot.fault_rate for snapshot in bank.faulty)
     ]
     start = next((index for index, rate in enumerate(rates) if rate), len(rates))
-    healthy = measure_snapshots(bank.healthy, [0.0] * len(rates), (), has_updates)
-    faulty = measure_snapshots(bank.faulty, rates, healthy[:start], has_updates)
+    healthy = measure_snapshots(bank.healthy, [0.0] * len(rates))
+    faulty = measure_snapshots(bank.faulty, rates, healthy[:start])
     return Case(healthy, faulty, bank.fault, bank.kinds, bank.timing)
 
 

@@ -16,28 +16,18 @@ from benchmarks.detection.cases import (
     measure_snapshots,
 )
 from benchmarks.detection.generators import economy
-from benchmarks.detection.generators.export import generate_bank
 from benchmarks.detection.generators.public import BANK_COUNT, PUBLIC_GRAPHS, partition_public
 from fedspectra.simulation.dataset import Snapshot
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 
 FAMILIES = {
-    "held_out_windows": [("held_out", "sliding"), ("held_out", "disjoint")],
-    "windows": [
-        ("product", "sliding"),
-        ("contacts", "disjoint"),
-        ("urn", "cumulative"),
-        ("gravity", "sliding"),
-        ("churn", "sliding"),
-        ("segments", "disjoint"),
-        ("economy", "sliding"),
-    ],
+    "held_out": [("held_out", "sliding"), ("held_out", "disjoint")],
+    "generated": [("product", "sliding"), ("economy", "sliding"), ("economy", "disjoint")],
     "public": [("public", name) for name in PUBLIC_GRAPHS],
 }
 SMALL_BANK_COUNT = 10
 SNAPSHOT_COUNT = 6
-PRODUCT_STEPS = {"sliding": 0.25, "disjoint": 1.0}
 
 
 @dataclass(frozen=True)
@@ -56,11 +46,11 @@ def create_executor(process_count):
     return ProcessPoolExecutor(process_count, get_context("spawn"))
 
 
-def list_jobs(source, bank_count, data_directory, has_updates):
+def list_jobs(source, bank_count, data_directory):
     """Yield, per bank, a picklable function that returns its case."""
     if source.generator == "held_out":
         for index in range(bank_count):
-            yield partial(_create_held_out_case, source, index, has_updates)
+            yield partial(_create_held_out_case, source, index)
     elif source.generator == "economy":
         settings = economy.Settings(
             seed=source.seed,
@@ -79,30 +69,21 @@ def list_jobs(source, bank_count, data_directory, has_updates):
             bank_count=bank_count,
             size_ratio=10,
             snapshot_count=SNAPSHOT_COUNT,
-            step_share=PRODUCT_STEPS[source.mode],
             columns=None,
             faults=FaultSettings(corrupted_share=0),
             seed=source.seed,
         )
         for index, bank in enumerate(generate_consortium(settings)):
             yield partial(create_case, bank.snapshots, source.seed, index)
-    elif source.generator == "public":
+    else:
         banks = partition_public(data_directory, source.mode, source.seed, SNAPSHOT_COUNT)
         for index, snapshots in enumerate(banks):
             yield partial(create_case, snapshots, source.seed, BANK_COUNT * source.seed + index)
-    else:
-        for index in range(bank_count):
-            yield partial(_create_generated_case, source, index)
 
 
-def _create_held_out_case(source, index, has_updates):
+def _create_held_out_case(source, index):
     bank = held_out.generate_bank(source.seed, index, source.mode, SNAPSHOT_COUNT)
-    return convert_bank(bank, has_updates)
-
-
-def _create_generated_case(source, index):
-    snapshots = generate_bank(source.generator, source.mode, source.seed, index, SNAPSHOT_COUNT)
-    return create_case(snapshots, source.seed, index)
+    return convert_bank(bank)
 
 
 def _create_economy_case(healthy_plan, faulty_plan):

@@ -4,7 +4,6 @@ import math
 
 import polars as pl
 
-from benchmarks.detection.baselines import score_baselines
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
@@ -71,8 +70,7 @@ def replay_trial(cases, corrupted, round_count):
                     "is_kind_correct": diagnosis is not None and diagnosis.kind in case.kinds,
                 }
             )
-    baselines = {name: scores.ravel() for name, scores in score_baselines(histories).items()}
-    return pl.DataFrame(rows, infer_schema_length=None).with_columns(**baselines)
+    return pl.DataFrame(rows, infer_schema_length=None)
 
 
 def create_contribution(index, snapshot, report, version):

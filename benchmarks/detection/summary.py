@@ -2,8 +2,6 @@
 
 import polars as pl
 
-from benchmarks.detection.baselines import BASELINES
-
 IS_HEALTHY = pl.col("rate") == 0
 IS_FIRST = ~IS_HEALTHY & (pl.col("affected_count") == 1)
 IS_STEP = pl.col("timing") != "ramp"
@@ -58,14 +56,9 @@ def estimate_mean(rows, value, condition):
 
 
 def summarize_rows(rows):
-    """Return every measure, and each baseline's recall at the detector's false-flag rate."""
+    """Return every measure."""
     summary = {name: estimate_mean(rows, *measure) for name, measure in MEASURES.items()}
     summary["largest_flagged_weight_ratio"] = rows.filter(FLAGGED)["weight_ratio"].max()
-    for name in BASELINES:
-        if name in rows.columns and (scored := rows.filter(pl.col(name).is_not_null())).height:
-            healthy = scored.filter(IS_HEALTHY)
-            threshold = healthy[name].quantile(1 - healthy["flagged"].mean(), "lower")
-            summary[name] = estimate_mean(scored, pl.col(name) > threshold, IS_FIRST & IS_STEP)
     return summary
 
 

@@ -8,52 +8,38 @@ import argparse
 import json
 import math
 import operator
-import subprocess
-import sys
-import tempfile
 from functools import partial
-from importlib import import_module
 
 import numpy as np
 import torch
 
-from benchmarks.detection.cases import convert_bank
-from benchmarks.detection.consortia import (
-    FAMILIES,
-    SMALL_BANK_COUNT,
-    SNAPSHOT_COUNT,
-    Source,
-    create_executor,
-    list_jobs,
-)
+from benchmarks.detection.consortia import SMALL_BANK_COUNT, Source, create_executor, list_jobs
 from benchmarks.detection.replay import CORRUPTED_SHARE, create_contribution
 from fedspectra.detection.state import BankState
 from fedspectra.detection.window.detector import WindowDetector
-from fedspectra.detection.window.hypotheses import TESTS
-from fedspectra.detection.window.margins import Margins
 from fedspectra.detection.window.record import add_window
 
-PRIOR = Margins(
-    multiples={
-        "consortium_error": 6.0,
-        "duplicate_error": 4.0,
-        "history_error": 4.0,
-        "few_banks": 20.0,
-        "skewness": 30.0,
-        "unreported_event": 8.0,
-        "merger": 1.5,
-        "growth": 0.3,
-        "own_variation": 1.5,
-    },
-    # Real account ids correlate with activity, and generated ones do not.
-    floors={test.name: 0.025 for test in TESTS} | {"silent_ids consortium": 0.04},
+SOURCES = (
+    Source("product", "sliding", 100),
+    Source("economy", "sliding", 106),
+    Source("economy", "disjoint", 107),
+    *(Source("held_out", ("sliding", "disjoint")[seed % 2], seed) for seed in range(9100, 9104)),
 )
+PRIOR = {
+    "floor": 0.02,
+    "routine_floor": 0.03,
+    "error": 4.0,
+    "consortium_error": 4.0,
+    "few_banks": 20.0,
+    "skewness": 30.0,
+    "unreported_event": 8.0,
+    "merger": 1.5,
+    "own_variation": 1.5,
+}
 """The starting point, where a number stays unless the generators say otherwise."""
 PRIOR_WEIGHT = 1.5e-3
-FALSE_FLAG_COST = 8
-RETIRED_GENERATORS = ("fc4dca8", "ef79329")
-"""Commits with an earlier held-out generator. Without them, the fit does not carry over."""
-SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.25, 0.5)}
+FALSE_FLAG_COST = 6
+SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.4, 0.5)}
 """By rounds per snapshot and banks per consortium: the weights of recall and of false flags."""
 
 
@@ -77,7 +63,7 @@ def record_tests(cases, round_count, margins):
             detector.assess_banks(banks, contributions, version)
         scores = detector.score_records([bank.window for bank in banks])
         sizes.append(scores.sizes.T)
-        terms.append(np.stack([scores.terms[name] for name in margins.multiples]).T)
+        terms.append(np.stack([scores.terms[name] for name in margins]).T)
     return np.concatenate(sizes), np.concatenate(terms), _weigh_windows(cases, histories)
 
 
@@ -114,16 +100,10 @@ def record_settings(consortia, margins, executor):
 
 def fit_margins(margins, sizes, terms, weights):
     """Return the margins that gradient descent reaches from `margins`."""
-    prior, logarithms = (
-        torch.tensor([*each.floors.values(), *each.multiples.values()]).log()
-        for each in (PRIOR, margins)
-    )
-    floor_count = len(PRIOR.floors)
-    floor_indices = [[*PRIOR.floors].index(test.name) for test in TESTS]
+    prior, logarithms = (torch.tensor([*each.values()]).log() for each in (PRIOR, margins))
 
     def compute_levels(sizes, terms):
-        squares = (2 * logarithms).exp()
-        thresholds = (squares[floor_indices] + terms.square() @ squares[floor_count:]).sqrt()
+        thresholds = (terms.square() @ (2 * logarithms).exp()).sqrt()
         return (sizes / thresholds).amax(dim=1).clamp(min=1e-3)
 
     is_close = compute_levels(sizes, terms).log().abs() < 1.5
@@ -133,36 +113,11 @@ def fit_margins(margins, sizes, terms, weights):
         gain = weights @ torch.sigmoid(10 * compute_levels(sizes, terms).log())
         optimizer.zero_grad()
         (PRIOR_WEIGHT * (logarithms - prior).square().sum() - gain).backward()
+        # Generated banks have fewer routine copies and gaps than real ones.
+        logarithms.grad[[*PRIOR].index("routine_floor")] = 0
         optimizer.step()
     values = [float(f"{each:.2g}") for each in logarithms.exp().tolist()]
-    return Margins(
-        dict(zip(PRIOR.multiples, values[floor_count:], strict=True)),
-        dict(zip(PRIOR.floors, values[:floor_count], strict=True)),
-    )
-
-
-def create_retired_case(archive, source, bank_index):
-    """Return a case of the generator in the zip file `archive`."""
-    if archive not in sys.path:
-        sys.path.append(archive)
-    generate_bank = import_module(source.generator).generate_bank
-    return convert_bank(generate_bank(source.seed, bank_index, source.mode, SNAPSHOT_COUNT), False)
-
-
-def list_consortia(temporary_directory):
-    """Yield the jobs of each consortium of 100 banks."""
-    for seed in (100, 110):
-        for index, (generator, mode) in enumerate(FAMILIES["windows"]):
-            yield list_jobs(Source(generator, mode, seed + index), 100, None, False)
-    for commit in RETIRED_GENERATORS:
-        archive, tree = (
-            f"{temporary_directory}/{commit}.zip",
-            f"{commit}:benchmarks/detection/held_out",
-        )
-        subprocess.run(["git", "archive", f"--prefix={commit}/", "-o", archive, tree], check=True)
-        for seed, mode in zip((100, 101, 110, 111), ("sliding", "disjoint") * 2, strict=True):
-            source = Source(commit, mode, seed)
-            yield [partial(create_retired_case, archive, source, index) for index in range(100)]
+    return dict(zip(PRIOR, values, strict=True))
 
 
 def main():
@@ -170,19 +125,16 @@ def main():
     parser.add_argument("--quick", action="store_true", help="20 banks of one generator")
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
+    sources, bank_count = (SOURCES[:1], 20) if arguments.quick else (SOURCES, 100)
     margins = PRIOR
-    with (
-        create_executor(arguments.processes) as executor,
-        tempfile.TemporaryDirectory() as directory,
-    ):
-        quick_jobs = list_jobs(Source("contacts", "disjoint", 101), 20, None, False)
+    with create_executor(arguments.processes) as executor:
         consortia = [
-            list(executor.map(operator.call, jobs))
-            for jobs in ([quick_jobs] if arguments.quick else list_consortia(directory))
+            list(executor.map(operator.call, list_jobs(source, bank_count, None)))
+            for source in sources
         ]
         for _ in range(2):
             margins = fit_margins(margins, *record_settings(consortia, margins, executor))
-    print(json.dumps(margins._asdict()))
+    print(json.dumps(margins))
 
 
 if __name__ == "__main__":

@@ -84,6 +84,16 @@ def test_new_fraud_pattern_is_no_label_fault(run_round):
         assert list_flagged(run_round(is_fraud.cast(pl.Int8).alias("label"))) == []
 
 
+@pytest.mark.parametrize(("label_odds", "expected"), [(-3, [0]), (1, [])])
+def test_inseparable_labels_are_a_fault_from_the_start_only_for_a_rare_class(label_odds, expected):
+    scores = {"degree_laplacian": 1, "label_odds": label_odds, "sampled_labels": 64}
+    contributions = [
+        create_contribution(str(index), scores | {"label_separation": separation})
+        for index, separation in enumerate([0.1, *[0.8] * 5])
+    ]
+    assert list_flagged(Consortium().run_round(contributions)) == expected
+
+
 def test_bank_that_labels_only_its_fraud_cases_is_healthy(run_round):
     assert list_flagged(run_round(pl.when(LABEL == 1).then(LABEL))) == []
 

@@ -191,11 +191,11 @@ def test_delayed_copies_are_flagged_among_banks_with_many_identical_rows():
     assert list_flagged(consortium.run_round()) == [1]
 
 
-@pytest.mark.parametrize("name", ["identical_rows", "id_gaps", "time_gaps"])
+@pytest.mark.parametrize("name", ["near_copies", "id_gaps", "time_gaps"])
 @pytest.mark.parametrize("is_stream", [False, True])
 def test_copies_and_gaps_in_a_first_window_are_flagged_only_if_no_stream_follows(name, is_stream):
     consortium = Consortium()
-    assert consortium.run_snapshots(1, {4: {name: 0.3}}, {name: 0}) == [[]]
+    assert consortium.run_snapshots(1, {4: {name: 0.3}}, {name: 0, "identical_rows": 0}) == [[]]
     contributions = consortium.list_contributions()
     # A large bank's first appends have no evidence, because it fits its baseline meanwhile.
     for omitted_name in ("accounts", "relative_volume"):

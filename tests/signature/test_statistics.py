@@ -158,14 +158,13 @@ def test_drop_leaves_a_trace_of_its_size(accounts, transfers, name, is_kept):
 
 def test_truncated_hubs_tie_at_the_limit(accounts, transfers):
     truncated = transfers.filter(pl.int_range(pl.len()).over("src") < 25)
-    assert measure_change(accounts, transfers, truncated)["degree_cap"] > 0.1
+    assert measure_change(accounts, transfers, truncated)["flat_hubs"] > 0.8
 
 
 def test_hubs_that_lose_rows_after_their_truncation_are_still_flat(accounts, transfers):
     truncated = transfers.filter(pl.int_range(pl.len()).over("src") < 30)
     thinned = truncated.sample(fraction=0.95, seed=0)
     scores = compute_signature(build_graph(accounts, thinned))
-    assert scores["degree_cap"] == 0
     assert scores["flat_hubs"] > 0.8
     assert compute_signature(build_graph(accounts, transfers))["flat_hubs"] == 0
 

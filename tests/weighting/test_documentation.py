@@ -16,7 +16,7 @@ NUMBER_FIELDS = ("threshold", "drift", "max_deviation", "closing_slots", "half_t
 
 
 def format_marks(**marks):
-    return ", ".join(name.replace("_", " ") for name, is_set in marks.items() if is_set)
+    return ", ".join(name for name, is_set in marks.items() if is_set)
 
 
 def format_statistics():
@@ -34,19 +34,13 @@ def format_hypotheses():
     table = ""
     for each in HYPOTHESES:
         loadings = ", ".join(f"`{name}` {value:g}" for name, value in each.loadings.items())
-        floors = [
-            format(MARGINS.floors[f"{each.name} {comparison}"], "g")
-            if comparison in each.comparisons
-            else ""
-            for comparison in ("consortium", "history")
-        ]
         marks = format_marks(
             seasonal=each.is_seasonal,
             difference=each.is_difference,
             skewed=each.is_skewed,
-            no_streams=not each.covers_streams,
+            routine=each.is_routine,
         )
-        table += f"| {' | '.join([each.kind, loadings, *floors, marks])} |\n"
+        table += f"| {' | '.join([each.kind, loadings, ', '.join(each.comparisons), marks])} |\n"
     return table
 
 
@@ -62,7 +56,7 @@ def test_documented_table_matches_the_declarations(page, format_table):
 def test_documented_multiples_are_the_fitted_ones():
     text = (DOCS / "window-tests.md").read_text()
     rows = re.findall(r"^\| `(\w+)` \|.*\| ([\d.]+) \|$", text, re.MULTILINE)
-    assert {name: float(value) for name, value in rows} == MARGINS.multiples
+    assert {name: float(value) for name, value in rows} == MARGINS
 
 
 def test_every_statistic_is_documented():

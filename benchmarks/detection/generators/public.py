@@ -4,7 +4,7 @@ from benchmarks.quality.consortia import read_public_tables
 from fedspectra.simulation.partition import Partition, PartitionSettings
 
 BANK_COUNT = 20
-PUBLIC_GRAPHS = ("amlsim_fanin", "tolokers", "pubmed", "coauthor_cs", "actor")
+PUBLIC_GRAPHS = ("amlsim_fanin", "tolokers", "pubmed", "actor")
 
 
 def partition_public(data_directory, name, seed, snapshot_count):

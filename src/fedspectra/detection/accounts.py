@@ -15,6 +15,7 @@ from fedspectra.protocol.base import Message
 from fedspectra.protocol.signature import ACCOUNT_NAMES, FaultKind, Signature
 
 SPREAD_MULTIPLE = 4
+RARE_CLASS_ODDS = -2
 RELEASE_LEVEL = 0.5
 """A value below this level ends an alarm, and becomes the bank's baseline."""
 
@@ -107,8 +108,8 @@ class AccountDetector:
         }
         # A feature can be empty at a healthy bank.
         self._references.pop("constant_features", None)
-        # Banks with unlike classes also differ in how well these can be separated.
-        if spreads[ACCOUNT_NAMES.index("label_odds")] > 0:
+        # Fraud is about as separable at every bank. Common classes, such as topics, are not.
+        if centers[ACCOUNT_NAMES.index("label_odds")] > RARE_CLASS_ODDS:
             self._references.pop("label_separation", None)
 
     def assess_bank(

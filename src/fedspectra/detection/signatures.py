@@ -16,9 +16,8 @@ class SignatureDetector:
     """Tests signatures against `banks`, the records of the parent version."""
 
     def __init__(self, banks: Collection[BankState], threshold_factor: float) -> None:
-        self._windows = WindowDetector(
-            [bank.window for bank in banks], MARGINS.scale_thresholds(threshold_factor)
-        )
+        margins = {name: threshold_factor * multiple for name, multiple in MARGINS.items()}
+        self._windows = WindowDetector([bank.window for bank in banks], margins)
         self._accounts = AccountDetector([bank.accounts.latest for bank in banks])
 
     def assess_banks(

@@ -58,7 +58,7 @@ _SAMPLED_NAMES = (
 """Statistics with a standard error that falls with `sampled_rows`."""
 ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "binary_features")
 STATISTIC_NAMES = (
-    *("degree_laplacian", "accounts", "relative_volume", "degree_cap", "flat_hubs"),
+    *("degree_laplacian", "accounts", "relative_volume", "flat_hubs"),
     *("silent_senders", "silent_sender_excess", "silent_ids", "foreign_rows"),
     *("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts"),
     *_SAMPLED_NAMES,
@@ -78,7 +78,7 @@ _KNOWN_NAMES = frozenset((*SIGNATURE_NAMES, UNREPAIRED_SHARE))
 _ACCEPTED_NAMES = _KNOWN_NAMES.union(
     ("volume", "growth", "internal_share", "inbound_share", "repeat_depth", "repeat_volume"),
     ("silenced_senders", "silent_receiver_excess", "isolated_accounts", "time_coverage"),
-    ("sender_activity", "receiver_activity", "time_span", "time_resolution"),
+    ("sender_activity", "receiver_activity", "time_span", "time_resolution", "degree_cap"),
 )
 """With the statistics that only release 0.1 reports, without their prefixes and suffixes."""
 

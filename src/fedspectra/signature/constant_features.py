@@ -6,7 +6,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature.sampling import choose_accounts
 
-SAMPLE_VALUE_COUNT = 1 << 20
+SAMPLE_VALUE_COUNT = 1 << 18
 MIN_SAMPLE_SIZE = 1024
 MIN_VARYING_COUNT = 20
 """A feature that differs at fewer sampled accounts counts as partly constant, so that a rare

@@ -16,8 +16,6 @@ EXACT_ROW_COUNT = 1 << 24
 SPACED_ROW_COUNT = 1 << 19
 MIN_CAP = 3
 FLAT_NODE_COUNT = 16
-USUAL_SPREAD = 1.0
-"""In Poisson deviations, the least by which the largest degrees differ without a cap."""
 _CHUNK_SIZE = 1 << 19
 
 
@@ -50,7 +48,7 @@ def compute_degree_laplacian(graph: Graph) -> float:
 
 
 def measure_caps(graph: Graph) -> Signature:
-    """Return the strongest traces of a limit on the in-, out- or total degree."""
+    """Return the strongest trace of a limit on the in-, out- or total degree."""
 
     def select_own_largest(start: int, stop: int) -> list[NDArray[np.uint32]]:
         nodes = graph.account_nodes[start:stop]
@@ -60,19 +58,14 @@ def measure_caps(graph: Graph) -> Signature:
     degree_sequences = [graph.out_degree, graph.in_degree]
     chunks = run_in_parallel(select_own_largest, graph.account_count, chunk_size=_CHUNK_SIZE)
     degree_sequences += map(np.concatenate, zip(*chunks, strict=True))
-    capped_count, flatness = 0, 0.0
+    flatness = 0.0
     for degrees in map(_select_largest, degree_sequences):
         largest = int(degrees.max(initial=0))
-        if largest < MIN_CAP:
-            continue
-        shortfalls = np.sort(largest - degrees)
-        tie_count, next_count = np.diff(shortfalls.searchsorted([0, 1, 2])).tolist()
-        capped_count = max(capped_count, (tie_count - next_count - 2) * largest)
-        # Capped nodes lose other rows too, so they may differ, but by less than chance.
-        if len(shortfalls) >= FLAT_NODE_COUNT:
-            spread = (int(shortfalls[FLAT_NODE_COUNT - 1]) + 0.5) / math.sqrt(largest)
-            flatness = max(flatness, 1 - spread / USUAL_SPREAD)
-    return {"degree_cap": capped_count / graph.transfer_count, "flat_hubs": flatness}
+        # Capped nodes lose other rows too, so they may differ, but by less than a Poisson error.
+        if largest >= MIN_CAP and len(degrees) >= FLAT_NODE_COUNT:
+            shortfall = largest - int(np.sort(degrees)[-FLAT_NODE_COUNT])
+            flatness = max(flatness, 1 - (shortfall + 0.5) / math.sqrt(largest))
+    return {"flat_hubs": flatness}
 
 
 def _select_largest(degrees: NDArray[Any]) -> NDArray[Any]:

@@ -32,21 +32,21 @@ def measure_silence(graph: Graph) -> Signature:
     codes = recover_codes(graph.node_keys[nodes])
     scores = {"silent_senders": -math.log1p(-np.count_nonzero(sent == 0) / (len(nodes) + 1))}
     silent_shares = []
-    for name, degrees, reverse_degrees in (
-        ("silent_sender_excess", sent, received),
-        ("silent_receiver_excess", received, sent),
-    ):
+    for degrees, reverse_degrees in ((sent, received), (received, sent)):
         silent_shares += [_measure_classes(codes % modulus, degrees > 0) for modulus in MODULI]
         # Dormant accounts are silent in both directions, and often have their own range of ids.
         used = np.flatnonzero(reverse_degrees)
         if len(used) * ACTIVE_SHARE < MIN_ACCOUNT_COUNT:
             continue
-        degrees, ranks = degrees[used], np.argsort(np.argsort(codes[used]))
+        ranks = np.argsort(np.argsort(codes[used]))
         silent_shares += [
-            _measure_classes(ranks * count // len(used), degrees > 0) for count in RANGE_COUNTS
+            _measure_classes(ranks * count // len(used), degrees[used] > 0)
+            for count in RANGE_COUNTS
         ]
-        is_active = _predict_active(degrees, reverse_degrees[used], signals[used])
-        scores[name], scores[name + ERROR_SUFFIX] = _estimate_excess(degrees[is_active])
+    if len(used := np.flatnonzero(received)) * ACTIVE_SHARE >= MIN_ACCOUNT_COUNT:
+        is_active = _predict_active(sent[used], received[used], signals[used])
+        excess, error = _estimate_excess(sent[used][is_active])
+        scores |= {"silent_sender_excess": excess, "silent_sender_excess" + ERROR_SUFFIX: error}
     return scores | {"silent_ids": -math.log1p(-min(max(silent_shares), 0.99))}
 
 

@@ -14,7 +14,7 @@ from fedspectra.detection.accumulation import MIN_DIP_TRUST
 from fedspectra.detection.incidents import Finding
 from fedspectra.detection.state import BankState
 from fedspectra.detection.window.hypotheses import TESTS
-from fedspectra.detection.window.margins import MARGINS, Margins
+from fedspectra.detection.window.margins import Margins
 from fedspectra.detection.window.matrices import NAMES
 from fedspectra.detection.window.record import (
     HISTORY_LENGTH,
@@ -38,7 +38,7 @@ MAIN_FAULT_SHARE = 0.75
 class WindowDetector:
     """Tests windows against the banks whose `records` the parent version has."""
 
-    def __init__(self, records: Collection[WindowRecord], margins: Margins = MARGINS) -> None:
+    def __init__(self, records: Collection[WindowRecord], margins: Margins) -> None:
         self._reference, self._margins = Reference(records), margins
 
     def assess_banks(
@@ -134,11 +134,9 @@ def _create_finding(record: WindowRecord, levels: Float64Array, sizes: Float64Ar
     """Return the finding of the bank of `record`, given the level and the size of each test."""
     index = levels.argmax()
     level, alarm_level = max(float(levels[index]), 0.0), _get_alarm_level(record)
-    if level >= 1:
-        is_main = (
-            (KINDS[:, 0] != "drop") & (levels >= 1) & (sizes >= MAIN_FAULT_SHARE * sizes[index])
-        )
-        index = (levels * is_main).argmax() if is_main.any() else index
+    is_main = (KINDS[:, 0] != "drop") & (levels >= RELEASE_LEVEL)
+    is_main &= sizes >= MAIN_FAULT_SHARE * sizes[index]
+    index = (levels * is_main).argmax() if is_main.any() else index
     hypothesis, size = TESTS[index].hypothesis, max(float(sizes[index]), 0.0)
     rate = -math.expm1(-size) if hypothesis.kind == "drop" else math.expm1(min(size, 1.0))
     return Finding(

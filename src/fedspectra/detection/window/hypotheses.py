@@ -28,8 +28,9 @@ class Hypothesis:
     """Whether it compares two windows, and so cannot tell a fault from the fix of another."""
     is_skewed: bool = False
     """Whether healthy banks have a long upper tail of sizes, which a few banks cannot show."""
-    covers_streams: bool = True
-    """False if time slots test for it. They can tell a bank's routine copies and gaps from it."""
+    is_routine: bool = False
+    """Whether a few healthy banks routinely look like it. It then needs a larger size against the
+    other banks, and a stream is not tested for it: time slots compare a bank with its own past."""
 
     @property
     def name(self) -> str:
@@ -37,14 +38,10 @@ class Hypothesis:
 
 
 class WindowTest(NamedTuple):
-    """One hypothesis under one comparison. Tests with equal names share a floor."""
+    """One hypothesis under one comparison."""
 
     hypothesis: Hypothesis
     comparison: Comparison
-
-    @property
-    def name(self) -> str:
-        return f"{self.hypothesis.name} {self.comparison}"
 
 
 _DILUTED_AFFINITIES: dict[str, float] = {
@@ -60,16 +57,9 @@ HYPOTHESES = (
     Hypothesis("duplicate", "Rows repeat an earlier row, with its id.", {"repeated_ids": 1}),
     Hypothesis(
         "duplicate",
-        "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
-        {"identical_rows": 1},
-        is_seasonal=True,
-        covers_streams=False,
-    ),
-    Hypothesis(
-        "duplicate",
         "Rows repeat the accounts and the amount of a row shortly before them.",
         {"near_copies": 1, "identical_rows": 0},
-        covers_streams=False,
+        is_routine=True,
     ),
     Hypothesis(
         "duplicate",
@@ -77,14 +67,14 @@ HYPOTHESES = (
         {"equal_amounts": 1, "near_copies": 1, "far_copies": 1},
         _BOTH,
         is_seasonal=True,
-        covers_streams=False,
+        is_routine=True,
     ),
     Hypothesis(
         "duplicate",
         "Too many rows occur exactly twice.",
         {"double_pairs": 0.7},
         is_seasonal=True,
-        covers_streams=False,
+        is_routine=True,
     ),
     Hypothesis(
         "phantom",
@@ -108,9 +98,7 @@ HYPOTHESES = (
         _BOTH,
         is_skewed=True,
     ),
-    Hypothesis(
-        "phantom", "Rows involve none of the bank's accounts.", {"foreign_rows": 0.2}, _BOTH
-    ),
+    Hypothesis("phantom", "Rows involve none of the bank's accounts.", {"foreign_rows": 0.2}),
     Hypothesis(
         "phantom",
         "New pairs have appeared in a time range that the previous window covered.",
@@ -156,22 +144,19 @@ HYPOTHESES = (
         {"silent_sender_excess": 1.2},
         is_skewed=True,
     ),
-    Hypothesis("drop", "A range or a shard of account ids has no rows.", {"silent_ids": 1}),
-    Hypothesis("drop", "The busiest accounts have the same number of rows.", {"degree_cap": 0.6}),
+    Hypothesis(
+        "drop", "A range or a shard of account ids has no rows.", {"silent_ids": 1}, is_routine=True
+    ),
     Hypothesis("drop", "The busiest accounts differ by less than chance.", {"flat_hubs": 4}),
     Hypothesis(
-        "drop",
-        "A time range that should be busy has no rows.",
-        {"time_gaps": 1},
-        _BOTH,
-        covers_streams=False,
+        "drop", "A time range that should be busy has no rows.", {"time_gaps": 1}, is_routine=True
     ),
     Hypothesis(
         "drop",
         "Numbers are missing from the sequence of ids.",
         {"id_gaps": 1},
         _BOTH,
-        covers_streams=False,
+        is_routine=True,
     ),
 )
 TESTS = tuple(

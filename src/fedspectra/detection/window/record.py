@@ -14,7 +14,7 @@ VOLUME = "relative_volume"
 
 Delivery = Literal["unknown", "exports", "stream", "append"]
 """How a bank delivers its rows: as full windows, or as appends with or without time slots.
-A first window can begin any of them."""
+A first window, or one that corrects appends, can begin any of them."""
 
 
 class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -57,14 +57,13 @@ def add_window(record: WindowRecord, contribution: Contribution, version: int) -
     scores, history = contribution.scores, record.history
     if record.is_outdated and contribution.release:
         history = ()  # The upgraded bank has read its files again, possibly with other values.
-    delivery = record.delivery
+    delivery: Delivery = "exports"
     has_appends = contribution.evidence.keys() & {STREAM_SOURCE, APPEND_SOURCE}
     # Release 0.1 never reports `VOLUME`. A stream has no evidence until its baseline is fitted.
     if VOLUME not in scores and (contribution.release or has_appends):
         delivery, history = "append" if APPEND_SOURCE in contribution.evidence else "stream", ()
-    elif record.latest:
-        # One full window after appends may be a corrected export, which more appends follow.
-        delivery = "unknown" if record.is_appending else "exports"
+    elif "identical_rows" in scores and (record.is_appending or not record.latest):
+        delivery = "unknown"  # Its rows have timestamps, so a stream can follow.
     origins = {each.get("volume_origin") for each in (scores, record.latest) if VOLUME in each}
     if len(origins) > 1:
         # The bank has lost its state, so the volume is taken to be unchanged.

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedspectra.arrays import Float64Array
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.detection.window.hypotheses import TESTS
 from fedspectra.detection.window.margins import Margins
 from fedspectra.detection.window.matrices import MIN_BANK_COUNT, NAMES, replace_absent
@@ -20,7 +20,7 @@ _IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
 _IS_SEASONAL = np.array([[test.hypothesis.is_seasonal] for test in TESTS])
 _IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
 _IS_SKEWED = np.array([[test.hypothesis.is_skewed] for test in TESTS])
-_COVERS_STREAMS = np.array([[test.hypothesis.covers_streams] for test in TESTS])
+_IS_ROUTINE = np.array([[test.hypothesis.is_routine] for test in TESTS])
 _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
 
 
@@ -38,17 +38,14 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
     estimate = Estimate(*map(replace_absent, reference.estimate_faults(windows)))
     previous_kinds = np.array([record.previous_kind or "" for record in windows.records])
     is_early = (previous_kinds != KINDS) & list(map(reference.is_early, windows.records))
-    terms = compute_terms(reference, windows, estimate)
-    terms["unreported_event"] = estimate.standard_error * (_IS_SEASONAL & is_early)
-    variances = np.square([[margins.floors[test.name]] for test in TESTS])
-    for name, multiple in margins.multiples.items():
-        variances = variances + np.square(multiple * terms[name])
+    terms = compute_terms(reference, windows, estimate, is_early)
+    variances = sum(np.square(multiple * terms[name]) for name, multiple in margins.items())
     thresholds, sizes = np.sqrt(variances), estimate.size
 
     # Until the other banks have reported, a lower volume can be a holiday.
     sizes[_IS_VOLUME & is_early] = 0
     may_stream = [record.delivery in ("unknown", "stream") for record in windows.records]
-    sizes[~_COVERS_STREAMS & may_stream] = 0
+    sizes[_IS_ROUTINE & may_stream] = 0
     # How many pairs recur varies with the calendar, which only the other banks can show.
     sizes[(_IS_SEASONAL & _IS_DIFFERENCE & (reference.bank_counts < MIN_BANK_COUNT)).ravel()] = 0
     # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.
@@ -61,20 +58,23 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
 
 
 def compute_terms(
-    reference: Reference, windows: Windows, estimate: Estimate
+    reference: Reference, windows: Windows, estimate: Estimate, is_early: BoolArray
 ) -> dict[str, Float64Array]:
-    """Return, by name, what can move a test's size without a fault."""
+    """Return, by name, what can move a test's size without a fault. Shapes are (test, bank).
+
+    `is_early` is true where `reference` cannot yet show an event that is common to all banks.
+    """
     changes = replace_absent(reference.compute_residuals(windows)["history"])
-    errors, compares_past = estimate.standard_error, _IS_HISTORY | _IS_DIFFERENCE
-    unexplained_growth = np.maximum(changes[NAMES.index("relative_volume")] - estimate.size, 0)
+    errors, ones = estimate.standard_error, np.ones_like(estimate.size)
     reference_errors = errors / np.sqrt(np.maximum(reference.bank_counts, 8))
     return {
+        "floor": ones,
+        "routine_floor": ones * (~_IS_HISTORY & _IS_ROUTINE),
+        "error": errors,
         "consortium_error": errors * (~_IS_HISTORY & (KINDS != "duplicate")),
-        "duplicate_error": errors * (~_IS_HISTORY & (KINDS == "duplicate")),
-        "history_error": errors * _IS_HISTORY,
         "few_banks": reference_errors,
         "skewness": reference_errors * (~_IS_HISTORY & _IS_SKEWED),
-        "merger": np.abs(changes[NAMES.index("accounts")]) * compares_past,
-        "growth": unexplained_growth * (compares_past | _IS_SEASONAL),
+        "unreported_event": errors * (_IS_SEASONAL & is_early),
+        "merger": np.abs(changes[NAMES.index("accounts")]) * (_IS_HISTORY | _IS_DIFFERENCE),
         "own_variation": estimate.own_variation * _IS_HISTORY,
     }

@@ -88,25 +88,25 @@ class Reference:
             is_early = (
                 np.array([window.previous_kind != test.kind for window in windows]) & is_first
             )
-            is_duplicate = test.kind == "duplicate" and not is_history
             is_skewed = "skewed" in test.marks and not is_history
-            is_marked = "seasonal" in test.marks or "difference" in test.marks
             terms = {
-                "duplicate_error" if is_duplicate else f"{test.comparison}_error": error,
+                "floor": 1,
+                "routine_floor": "routine" in test.marks and not is_history,
+                "error": error,
+                "consortium_error": error * (test.kind != "duplicate" and not is_history),
                 "few_banks": error / math.sqrt(max(n, 8)),
                 "skewness": error / math.sqrt(max(n, 8)) * is_skewed,
                 "unreported_event": error * is_early * ("seasonal" in test.marks),
                 "merger": changes[:, ACCOUNTS] * (is_history or "difference" in test.marks),
-                "growth": np.maximum(changes[:, VOLUME] - size, 0) * (is_history or is_marked),
                 "own_variation": own * is_history,
             }
             squares = sum((MULTIPLES[name] * value) ** 2 for name, value in terms.items())
-            thresholds[index] = factor * np.sqrt(test.floor**2 + squares)
+            thresholds[index] = factor * np.sqrt(squares)
             if "relative_volume" in test.loadings:
                 size = size * ~is_early
             if "seasonal" in test.marks and "difference" in test.marks:
                 size = size * (n >= 5)
-            if "no streams" in test.marks:
+            if "routine" in test.marks:
                 size = size * [window.delivery in ("exports", "append") for window in windows]
             if "difference" in test.marks:
                 size = size * [window.previous_kind in (None, test.kind) for window in windows]

@@ -22,7 +22,6 @@ class Test(NamedTuple):
     kind: str
     loadings: dict[str, float]
     comparison: str
-    floor: float
     marks: str
 
 
@@ -42,9 +41,8 @@ STATISTICS = {
     for name in names.split(",")
 }
 TESTS = [
-    Test(kind, _parse_loadings(loadings), comparison, float(floor), marks)
-    for kind, loadings, *floors, marks in _read_table("window-tests.md", "Kind")
-    for comparison, floor in zip(("consortium", "history"), floors, strict=True)
-    if floor
+    Test(kind, _parse_loadings(loadings), comparison, marks)
+    for kind, loadings, comparisons, marks in _read_table("window-tests.md", "Kind")
+    for comparison in comparisons.split(", ")
 ]
 MULTIPLES = {name: float(multiple) for name, _, multiple in _read_table("window-tests.md", "Term")}

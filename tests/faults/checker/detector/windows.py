@@ -57,7 +57,8 @@ class Window:
             self.delivery = "append" if "append" in sources else "stream"
             self.history = []
         else:
-            self.delivery = "exports" if old and self.delivery not in APPENDING else "unknown"
+            is_export = (old and self.delivery not in APPENDING) or "identical_rows" not in scores
+            self.delivery = "exports" if is_export else "unknown"
         has_volumes = "relative_volume" in scores.keys() & old.keys()
         if has_volumes and scores.get("volume_origin") != old.get("volume_origin"):
             for each in self.history:
@@ -82,7 +83,7 @@ class Window:
         candidates = [
             index
             for index, test in enumerate(TESTS)
-            if test.kind != "drop" and levels[index] >= 1 and sizes[index] >= 0.75 * sizes[best]
+            if test.kind != "drop" and levels[index] >= 0.7 and sizes[index] >= 0.75 * sizes[best]
         ]
         best = max(candidates, key=levels.__getitem__, default=best)
         limit = 1 if self.delivery == "exports" else 1.5
@@ -128,8 +129,8 @@ class Accounts:
             level = 0.5
             if name in scores:
                 pairs = [(self.baseline.get(name, math.nan), 0)]
-                is_uneven = name == "label_separation" and references["label_odds"][1] > 0
-                if name != "constant_features" and name not in self.accepted and not is_uneven:
+                is_common = name == "label_separation" and references["label_odds"][0] > -2
+                if name != "constant_features" and name not in self.accepted and not is_common:
                     center, spread = references[name]
                     pairs.append((center, max(spread, 0.6 * (name == "label_odds"))))
                 levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
