@@ -38,7 +38,7 @@ PRIOR = {
 }
 """The starting point, where a number stays unless the generators say otherwise."""
 PRIOR_WEIGHT = 1.5e-3
-FALSE_FLAG_COST = 6
+FALSE_FLAG_COST = 8
 SETTINGS = {(2, None): (1, 1), (1, None): (0.5, 0.7), (2, SMALL_BANK_COUNT): (0.4, 0.5)}
 """By rounds per snapshot and banks per consortium: the weights of recall and of false flags."""
 

@@ -15,7 +15,7 @@ SCORES = {
     "degree_laplacian": 123.456789,
     "accounts": 9.0,
     "volume": 2.345,
-    "sender_activity.contrast.error": 0.02,
+    "silent_receiver_excess.error": 0.02,
     "sampled_rows": 20_000,
     "reciprocity.error": 0.1,
     "new.growth": -7.654,

@@ -42,7 +42,7 @@ ERROR_SUFFIX = ".error"
 UNREPAIRED_SHARE = "unrepaired_share"
 """In `repaired_scores`: the share of the faulty rows that the bank's repair does not correct."""
 
-CONTRASTED_NAMES = ("feature_affinity", "reciprocity")
+CONTRASTED_NAMES = ("feature_affinity", "reciprocity", "sender_activity", "receiver_activity")
 AFFINITY_NAMES = (
     *CONTRASTED_NAMES,
     "pair_recurrence",
@@ -78,7 +78,7 @@ _KNOWN_NAMES = frozenset((*SIGNATURE_NAMES, UNREPAIRED_SHARE))
 _ACCEPTED_NAMES = _KNOWN_NAMES.union(
     ("volume", "growth", "internal_share", "inbound_share", "repeat_depth", "repeat_volume"),
     ("silenced_senders", "silent_receiver_excess", "isolated_accounts", "time_coverage"),
-    ("sender_activity", "receiver_activity", "time_span", "time_resolution", "degree_cap"),
+    ("time_span", "time_resolution", "degree_cap"),
 )
 """With the statistics that only release 0.1 reports, without their prefixes and suffixes."""
 

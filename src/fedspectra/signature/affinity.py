@@ -7,7 +7,9 @@ A phantom row follows that null model, so a share p of phantoms multiplies each 
 import numpy as np
 
 from fedspectra.arrays import Float64Array
-from fedspectra.signature.sampling import Sample, WeightedSample
+from fedspectra.signature.sampling import Sample, WeightedSample, choose_accounts
+
+NULL_ACCOUNT_COUNT = 1 << 17
 
 
 def score_structure(sample: WeightedSample) -> dict[str, Float64Array]:
@@ -26,7 +28,22 @@ def score_structure(sample: WeightedSample) -> dict[str, Float64Array]:
         "pair_collision": (multiplicity - 1 - other_popularity) / other_count,
         "reciprocity": sample.is_reciprocated - expected_reverse / (1 + expected_reverse),
         "foreign_rows": score_foreign_rows(sample),
-    }
+    } | _score_activity(sample)
+
+
+def _score_activity(sample: Sample) -> dict[str, Float64Array]:
+    """Score own endpoints by their rows with other partners, less a uniform account's score."""
+    graph, scores = sample.graph, {}
+    accounts = choose_accounts(graph, NULL_ACCOUNT_COUNT)
+    for name, nodes, is_own, degrees in (
+        ("sender_activity", sample.transfers.src, sample.has_own_src, graph.out_degree),
+        ("receiver_activity", sample.transfers.dst, sample.has_own_dst, graph.in_degree),
+    ):
+        if (null_counts := degrees[accounts]).any():
+            counts, scale = degrees[nodes] - sample.multiplicity, null_counts.mean()
+            expected = np.mean(null_counts / (null_counts + scale))
+            scores[name] = np.where(is_own, counts / (counts + scale) - expected, np.nan)
+    return scores
 
 
 def score_foreign_rows(sample: Sample) -> Float64Array:

@@ -57,6 +57,12 @@ HYPOTHESES = (
     Hypothesis("duplicate", "Rows repeat an earlier row, with its id.", {"repeated_ids": 1}),
     Hypothesis(
         "duplicate",
+        "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
+        {"identical_rows": 1},
+        is_routine=True,
+    ),
+    Hypothesis(
+        "duplicate",
         "Rows repeat the accounts and the amount of a row shortly before them.",
         {"near_copies": 1, "identical_rows": 0},
         is_routine=True,
@@ -87,15 +93,22 @@ HYPOTHESES = (
     Hypothesis(
         "phantom",
         "Rows join accounts that were picked at random.",
-        {"account_affinity": -0.7, "partner_affinity": -0.6, **_DILUTED_AFFINITIES},
+        {
+            "account_affinity": -0.7,
+            "partner_affinity": -0.6,
+            "sender_activity": -2,
+            "sender_activity.contrast": -1,
+            "receiver_activity": -2,
+            "receiver_activity.contrast": -1,
+            **_DILUTED_AFFINITIES,
+        },
+        _BOTH,
         is_seasonal=True,
-        is_skewed=True,
     ),
     Hypothesis(
         "phantom",
         "Rows join accounts that were picked at random.",
         {"account_affinity": -1},
-        _BOTH,
         is_skewed=True,
     ),
     Hypothesis("phantom", "Rows involve none of the bank's accounts.", {"foreign_rows": 0.2}),
@@ -149,7 +162,11 @@ HYPOTHESES = (
     ),
     Hypothesis("drop", "The busiest accounts differ by less than chance.", {"flat_hubs": 4}),
     Hypothesis(
-        "drop", "A time range that should be busy has no rows.", {"time_gaps": 1}, is_routine=True
+        "drop",
+        "A time range that should be busy has no rows.",
+        {"time_gaps": 1},
+        _BOTH,
+        is_routine=True,
     ),
     Hypothesis(
         "drop",

@@ -5,13 +5,13 @@ Margins = dict[str, float]
 that raises an alarm."""
 
 MARGINS: Margins = {
-    "floor": 0.014,
+    "floor": 0.016,
     "routine_floor": 0.03,
-    "error": 3.6,
-    "consortium_error": 4.8,
-    "few_banks": 23.0,
-    "skewness": 37.0,
-    "unreported_event": 10.0,
-    "merger": 1.2,
-    "own_variation": 1.8,
+    "error": 4.3,
+    "consortium_error": 4.1,
+    "few_banks": 22.0,
+    "skewness": 54.0,
+    "unreported_event": 12.0,
+    "merger": 1.6,
+    "own_variation": 2.1,
 }

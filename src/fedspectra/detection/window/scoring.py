@@ -22,6 +22,7 @@ _IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
 _IS_SKEWED = np.array([[test.hypothesis.is_skewed] for test in TESTS])
 _IS_ROUTINE = np.array([[test.hypothesis.is_routine] for test in TESTS])
 _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
+_MOVES_WITH_MERGER = _IS_HISTORY | (_IS_DIFFERENCE & (KINDS != "drop"))
 
 
 class WindowScores(NamedTuple):
@@ -66,15 +67,15 @@ def compute_terms(
     """
     changes = replace_absent(reference.compute_residuals(windows)["history"])
     errors, ones = estimate.standard_error, np.ones_like(estimate.size)
-    reference_errors = errors / np.sqrt(np.maximum(reference.bank_counts, 8))
+    reference_errors = errors * ~_IS_HISTORY / np.sqrt(np.maximum(reference.bank_counts, 8))
     return {
         "floor": ones,
         "routine_floor": ones * (~_IS_HISTORY & _IS_ROUTINE),
         "error": errors,
         "consortium_error": errors * (~_IS_HISTORY & (KINDS != "duplicate")),
         "few_banks": reference_errors,
-        "skewness": reference_errors * (~_IS_HISTORY & _IS_SKEWED),
+        "skewness": reference_errors * _IS_SKEWED,
         "unreported_event": errors * (_IS_SEASONAL & is_early),
-        "merger": np.abs(changes[NAMES.index("accounts")]) * (_IS_HISTORY | _IS_DIFFERENCE),
+        "merger": np.abs(changes[NAMES.index("accounts")]) * _MOVES_WITH_MERGER,
         "own_variation": estimate.own_variation * _IS_HISTORY,
     }

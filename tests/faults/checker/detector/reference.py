@@ -89,19 +89,20 @@ class Reference:
                 np.array([window.previous_kind != test.kind for window in windows]) & is_first
             )
             is_skewed = "skewed" in test.marks and not is_history
+            has_new_pairs = "difference" in test.marks and test.kind == "phantom"
             terms = {
                 "floor": 1,
                 "routine_floor": "routine" in test.marks and not is_history,
                 "error": error,
                 "consortium_error": error * (test.kind != "duplicate" and not is_history),
-                "few_banks": error / math.sqrt(max(n, 8)),
+                "few_banks": error / math.sqrt(max(n, 8)) * (not is_history),
                 "skewness": error / math.sqrt(max(n, 8)) * is_skewed,
                 "unreported_event": error * is_early * ("seasonal" in test.marks),
-                "merger": changes[:, ACCOUNTS] * (is_history or "difference" in test.marks),
+                "merger": changes[:, ACCOUNTS] * (is_history or has_new_pairs),
                 "own_variation": own * is_history,
             }
             squares = sum((MULTIPLES[name] * value) ** 2 for name, value in terms.items())
-            thresholds[index] = factor * np.sqrt(squares)
+            thresholds[index] = np.maximum(factor * np.sqrt(squares), 1e-12)
             if "relative_volume" in test.loadings:
                 size = size * ~is_early
             if "seasonal" in test.marks and "difference" in test.marks:
