@@ -39,5 +39,6 @@ detector state are scaled to 400 banks. Each cell has one blob compressed alone,
 - **An empty replica takes a peer's incident index.** Rebuilding it reads every manifest, during which the
   dashboard's pages wait. That is the likely reason why the dashboard's benchmark with a year of versions timed out.
 
-A first property test required a pack to be refused exactly when a blob was unreadable. It failed once, and
-now requires only that an accepted pack returns every blob: two frames can hold the same blob.
+The property test that flips bits failed once. The wrong guess was that its assertion was too strict. The cause
+was a flipped compression method, for which `zipfile` raises `zlib.error`, and which would have stopped a replica.
+After that fix, every single-bit flip of a small pack passed the original assertion.

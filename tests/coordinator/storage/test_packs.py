@@ -163,4 +163,4 @@ async def test_damaged_or_incomplete_pack_is_refused_and_never_returns_other_byt
         packs = PackDirectory(path.parent)
         blobs = {digest: blob for digest in expected if (blob := packs.read_blob(digest))}
         assert blobs.items() <= expected.items()
-        assert blobs == expected or not is_intact_pack(path.name, bytes(content))
+        assert is_intact_pack(path.name, bytes(content)) == (blobs == expected)

@@ -6,7 +6,9 @@ A pack is a ZIP archive. Its member `index` is a `PackIndex` as MessagePack. The
 
 import contextlib
 import io
+import lzma
 import zipfile
+import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import IO, Literal, NamedTuple
@@ -124,9 +126,11 @@ def _open_archive(file: IO[bytes]) -> Iterator[zipfile.ZipFile]:
     try:
         with zipfile.ZipFile(file) as archive:
             yield archive
-    # A damaged offset, name or flag makes `zipfile` raise one of the built-in errors.
+    # A damaged offset, name, flag or compression method makes `zipfile` raise other errors too.
     except (
         zipfile.BadZipFile,
+        lzma.LZMAError,
+        zlib.error,
         zstandard.ZstdError,
         msgspec.DecodeError,
         EOFError,
