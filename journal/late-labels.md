@@ -143,3 +143,12 @@ a model just as much, so it was not built.
 From small banks the federation is no slower than pooled training, but neither reaches 50% in most seeds.
 The static differences are within the intervals, except on PubMed. There the new intercept costs 0.2
 points, and the detector now flags one of the ten clients (two other seeds).
+
+## Further checks
+
+`python -m benchmarks.quality.late_labels` at 02a6057, with the set-up of docs/labels.md:
+
+- With six closed, undated fraud accounts per active one, the AUPRC is 1.00 (0.99 to 1.01) times that without.
+- With static labels, the validation AUPRC is 0.68 against a true 0.67 over 24 seeds; one run is off by 0.12.
+- Three replicas and six client processes, which are killed after every snapshot and lose their graph stores
+  once, reach 0.52 where the same three seeds give 0.53 in one process.

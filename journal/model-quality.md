@@ -3,7 +3,7 @@
 The full comparisons of the first release, with static labels and banks cut by Louvain communities.
 Figures are means of five seeds with 95% intervals, after 40 rounds. Every federated method is adapted
 to the bank. They have not been repeated since the weights became square roots; docs/model.md has the
-current figures.
+current figures. The code of the robust rules, the GCNs and local training is only in that commit.
 
 ## Clean data
 

@@ -57,6 +57,10 @@ In a share of its rounds, a bank adds 0.3 copies of random other transfers per s
 Every bank pays the loss on clean data and only about 5% of them get the gain, so the share is a
 quarter.
 
+The phantoms now come from the simulation that [repair](repair-streams.md) uses. On 4 banks of amlsim and
+two seeds, the AUPRC with 30% uniform phantoms is 67.5 and 64.6 without them, and 79.5 and 70.5 with them.
+On clean data it is 82.6 and 77.7 without, and 82.6 and 77.3 with them.
+
 ## Looking for a case that poisons FedAvg
 
 I expected a large corrupted bank to hurt the others. With 34% of the accounts of amlsim and every
