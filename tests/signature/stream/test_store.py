@@ -77,6 +77,12 @@ def test_restart_of_a_large_bank_does_not_suspend_its_dead_feed(bank, monkeypatc
     bank.stream._scan.result()
 
 
+def test_large_bank_scores_its_first_append_at_once_without_background_scans(bank, monkeypatch):
+    monkeypatch.setattr(store, "MAX_SAMPLE_ROW_COUNT", 1000)
+    monkeypatch.setattr(StreamStore, "scans_in_background", False)
+    assert bank.append_part(1).intervals[-1].snapshot == 2
+
+
 def test_restart_repeats_the_report_and_continues_with_the_same_scores(bank, tmp_path):
     report = bank.append_part(1)
     bank.restart()

@@ -36,6 +36,9 @@ class StreamStore:
     meanwhile are scored with the first snapshot after it.
     """
 
+    scans_in_background = True
+    """False makes the ingest wait for each pass, in a process whose parts arrive within seconds."""
+
     def __init__(self, directory: Path) -> None:
         self._files = LogFiles(directory)
         self._log: StreamLog | None = None
@@ -172,7 +175,7 @@ class StreamStore:
                 return
             self._monitor, self._graph = monitor, snapshot
 
-        if stop <= max_inline_row_count:
+        if stop <= max_inline_row_count or not self.scans_in_background:
             scan_rows()
         else:
             self._scan = self._executor.submit(use_background_pool()(scan_rows))

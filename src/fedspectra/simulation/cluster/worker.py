@@ -20,6 +20,7 @@ from fedspectra.kernels.threads import set_thread_count
 from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.signature.stream.store import StreamStore
 from fedspectra.simulation.cluster.feed import Feed
 from fedspectra.tables import BankSource
 
@@ -130,6 +131,8 @@ def run_banks(
     os.environ["POLARS_MAX_THREADS"] = str(thread_count)
     pyarrow.set_cpu_count(thread_count)
     set_thread_count(thread_count)
+    # A simulated round stands for 5 minutes, within which a real bank fits its baseline.
+    StreamStore.scans_in_background = False
     clients = [SimulatedClient(plan) for plan in plans]
     # Closing the event loop waits for the ingests and repairs that are still running.
     model_versions = uvloop.run(_train_clients(clients, final_version_path))
