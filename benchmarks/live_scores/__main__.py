@@ -12,7 +12,7 @@ def main() -> None:
     parser.add_argument("--quick", action="store_true", help="400,000 accounts and 8 parts")
     parser.add_argument("--suite", choices=["day", "peer"], default="day")
     parser.add_argument("--accounts", type=int, default=4_000_000)
-    parser.add_argument("--parts", type=int, default=24, help="0 only writes the window")
+    parser.add_argument("--parts", type=int, default=24, help="0 only sets up, on all cores")
     parser.add_argument(
         "--directory", type=Path, help="day: keep the bank here; a later call adds to its figures"
     )
@@ -22,8 +22,8 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.quick:
         arguments.accounts, arguments.parts = 400_000, 8
-    # Polars and Numba read their thread counts when they are imported.
-    limit_cores()
+    if arguments.parts:
+        limit_cores()  # Polars and Numba read their thread counts when they are imported.
     from benchmarks.live_scores.comparison import compare_with_peer
     from benchmarks.live_scores.day import measure_day
     from benchmarks.live_scores.feed import PartFeed
@@ -32,10 +32,10 @@ def main() -> None:
         feed = PartFeed(arguments.directory or Path(name, "bank"), arguments.accounts)
         if not feed.dataset.directory.exists():
             run_measured("-m", "fedspectra.simulation.prepare")
-            feed.dataset.write_window()
+            feed.dataset.write_window(thread_count=16)
         measure_suite = measure_day if arguments.suite == "day" else compare_with_peer
         with limit_memory(arguments.memory_gib):
-            print_result(measure_suite(feed, arguments.parts) if arguments.parts else {})
+            print_result(measure_suite(feed, arguments.parts))
 
 
 if __name__ == "__main__":

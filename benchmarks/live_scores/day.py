@@ -32,6 +32,9 @@ def measure_day(feed: PartFeed, part_count: int) -> dict:
     ):
         is_new_round = pl.col("stage").str.ends_with("round") & (pl.col("at") > launched_at)
         bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)))
+        bank.wait_until(lambda: _read_position(bank) >= SHARD_COUNT)  # The first pass is unpaced.
+        if part_count == 0:
+            return {"peak_anonymous_gib": bank.peak_anonymous_gib}
         started_at, start_position, prediction = time.monotonic(), _read_position(bank), None
         for index in range(first_index, first_index + part_count):
             time.sleep(_PAUSE_SECONDS)
@@ -58,7 +61,8 @@ def _read_position(bank: RunningBank) -> int:
 
 
 def _summarize_durations(durations: pl.DataFrame) -> dict[str, list[float]]:
-    """Summarize each stage, and also the parts and the rounds that did not overlap `predict`."""
+    """Summarize each stage since the first part, and the parts and rounds without `predict`."""
+    durations = durations.filter(pl.col("at") >= pl.col("at").filter(stage="part").min())
     for start, length in durations.filter(stage="predict_all").select("at", "seconds").rows():
         is_apart = (pl.col("at") > start + length) | (pl.col("at") + pl.col("seconds") < start)
         apart = durations.filter(is_apart, pl.col("stage").is_in(["part", "round"]))

@@ -4,8 +4,9 @@ import logging
 import shutil
 import threading
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from fedspectra.client.derived_data import DerivedData, DerivedStores
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.learning.examples import ExampleSettings
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
@@ -162,11 +164,16 @@ class ScoredGraphs:
         )
         if previous and previous.snapshot_id == snapshot.snapshot_id:
             return
-        derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
         base = self.current.repair if self.current and previous else None
-        repair = extend_repair(base, snapshot) if base else Repair(snapshot)
-        self._unscored = repair.graph, derived
-        record = self._score_snapshot(snapshot)
+
+        def derive_data() -> tuple[Repair, DerivedData]:
+            derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
+            repair = extend_repair(base, snapshot) if base else Repair(snapshot)
+            self._unscored = repair.graph, derived
+            return repair, derived
+
+        results: list[Any] = run_concurrently(derive_data, partial(self._score_snapshot, snapshot))
+        (repair, derived), record = results
         with self._lock:
             if base and self.current and self.current.repair is not base:  # Fitted meanwhile.
                 repair = self.current.repair

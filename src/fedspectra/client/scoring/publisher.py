@@ -36,6 +36,8 @@ _MAX_PASS_SECONDS = 2400
 _MAX_SWEEP_DELAY = 60.0
 """A sweep that is this many seconds behind its rate no longer yields to new snapshots."""
 _MIN_FILE_INTERVAL = 1.0
+_MAX_TABLE_NODE_COUNT = 1 << 24
+"""A partner table of over 1 GiB would displace the graph store from the page cache."""
 
 
 class ScorePublisher:
@@ -102,7 +104,11 @@ class ScorePublisher:
         graph, derived = self._inputs
         self._correction_time = get_correction_time(self._state_directory)
         scorer = AccountScorer(
-            graph, model_version, derived.examples, self._state_directory, has_partner_table=True
+            graph,
+            model_version,
+            derived.examples,
+            self._state_directory,
+            has_partner_table=graph.node_count <= _MAX_TABLE_NODE_COUNT,
         )
         nodes = sort_distinct(self._changes.find_changed_nodes(graph))
         self._publish_nodes(scorer, nodes)
