@@ -109,7 +109,7 @@ def test_compare_prints_both_models(files, run_predict, config_path, capsys):
     scores.compare_with_own_model(config_path, alert_count=50)
 
     output = capsys.readouterr().out
-    assert all(text in output for text in ("Shared (version 7)", "Trained alone", "the top 50"))
+    assert all(text in output for text in ("Shared (version 7)", "Trained alone", "top 50"))
 
 
 def test_predict_warns_of_a_part_that_was_set_aside_earlier(files, run_predict, caplog):

@@ -89,13 +89,13 @@ def test_derived_stores_see_every_snapshot_in_order_after_a_crash(
     files.append_part()
     graphs.store.ingest(replace(files.source, features=files.policy.model.feature_names))
     files.append_part()
-    calls, record_snapshot = [], DerivedStores.record_snapshot
+    calls, record_examples = [], DerivedStores.record_examples
 
     def record_call(self, snapshot, previous, model_version):
         calls.append((snapshot.snapshot, previous and previous.snapshot))
-        return record_snapshot(self, snapshot, previous, model_version)
+        return record_examples(self, snapshot, previous, model_version)
 
-    monkeypatch.setattr(DerivedStores, "record_snapshot", record_call)
+    monkeypatch.setattr(DerivedStores, "record_examples", record_call)
     files.ingest_into(ScoredGraphs(tmp_path))
 
     assert calls == [(1, None), (2, 1), (3, 2)]

@@ -51,10 +51,11 @@ def format_comparison(comparison: Comparison) -> str:
     rows = [
         ("95% intervals", f"Shared (version {comparison.model_version})", "Trained alone", "Gain"),
         format_row("AUPRC", comparison.auprc),
-        format_row(f"Precision of the top {comparison.alert_count:,}", comparison.precision),
+        format_row(f"Precision of the bank's top {comparison.alert_count:,}", comparison.precision),
     ]
     return (
         f"{comparison.fraud_count:,} of {comparison.account_count:,} held-out accounts {subject}."
+        "\nThey are a random tenth of the bank, and give these estimates for all of it."
         f"\n\n{_format_table(rows)}"
     )
 

@@ -36,10 +36,10 @@ class DerivedStores:
         self._example_settings = example_settings
         self._timeline: Timeline | None = None
 
-    def record_snapshot(
+    def record_examples(
         self, snapshot: Graph, previous: Graph | None, model_version: ModelVersion
-    ) -> DerivedData:
-        """Add `snapshot`, which has no overlay, to the stores before it is published.
+    ) -> Examples:
+        """Add `snapshot`, which has no overlay, to the example store before it is published.
 
         The owner of the state directory calls this for every snapshot in order, and again for the
         current snapshot after each start, so it must be idempotent.
@@ -49,14 +49,17 @@ class DerivedStores:
                 None for the first snapshot of a graph store, and for a repeated call.
             model_version: The latest version that the bank has received.
         """
+        settings = self._example_settings
+        return record_examples(self._examples, snapshot, previous, model_version, settings)
+
+    def record_snapshot(
+        self, snapshot: Graph, examples: Examples, model_version: ModelVersion
+    ) -> DerivedData:
+        """Add `snapshot` to the other stores, after `record_examples` and under the same rules."""
         incidents = model_version.entry.incidents if model_version.entry else None
-        return DerivedData(
-            stream=self._stream.record_snapshot(snapshot, incidents),
-            timeline=self._update_timeline(snapshot),
-            examples=record_examples(
-                self._examples, snapshot, previous, model_version, self._example_settings
-            ),
-        )
+        stream = self._stream.record_snapshot(snapshot, incidents)
+        self._timeline = build_timeline(snapshot, self._timeline)
+        return DerivedData(stream=stream, examples=examples, timeline=self._timeline)
 
     def load_snapshot(self, snapshot: Graph) -> DerivedData:
         """Return what was recorded for `snapshot`, or empty values, without writing.
@@ -67,7 +70,3 @@ class DerivedStores:
             stream=self._stream.load_report(snapshot),
             examples=self._examples.load_examples(),
         )
-
-    def _update_timeline(self, snapshot: Graph) -> Timeline | None:
-        self._timeline = timeline = build_timeline(snapshot, self._timeline)
-        return timeline

@@ -75,7 +75,7 @@ class ScoredGraphs:
     ) -> None:
         self.store = GraphStore(state_directory / _STORE_NAME)
         self.current: ScoredGraph | None = None
-        self._unscored: tuple[Graph, DerivedData] | None = None
+        self._unscored: tuple[Graph, Examples] | None = None
         self._record_path = state_directory / _RECORD_NAME
         self._record: _Record | None = None
         self._lock = threading.Lock()
@@ -124,7 +124,8 @@ class ScoredGraphs:
         """
         if self.current and not self._is_current_recorded and not self.current.graph.is_outdated:
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
-            derived = self._derived_stores.record_snapshot(snapshot, None, model_version)
+            examples = self._derived_stores.record_examples(snapshot, None, model_version)
+            derived = self._derived_stores.record_snapshot(snapshot, examples, model_version)
             with self._lock:
                 self.current = ScoredGraph(self.current.repair, self.current.report, derived)
         self._is_current_recorded = True
@@ -139,10 +140,10 @@ class ScoredGraphs:
             check_reportable(latest.account_count)
         self._publish_snapshot(latest, model_version)
 
-    def get_newest(self) -> tuple[Graph, DerivedData] | None:
-        """Return the graph that is current, or that will be once its signatures are computed."""
+    def get_newest(self) -> tuple[Graph, Examples | None] | None:
+        """Return the graph and examples that are current, or will be after their signatures."""
         unscored, current = self._unscored, self.current
-        return unscored or ((current.graph, current.derived) if current else None)
+        return unscored or ((current.graph, current.derived.examples) if current else None)
 
     def pin_current(self) -> ScoredGraph:
         """Return `current` for a round, and keep its snapshot until the round has been decided."""
@@ -167,10 +168,10 @@ class ScoredGraphs:
         base = self.current.repair if self.current and previous else None
 
         def derive_data() -> tuple[Repair, DerivedData]:
-            derived = self._derived_stores.record_snapshot(snapshot, previous, model_version)
+            examples = self._derived_stores.record_examples(snapshot, previous, model_version)
             repair = extend_repair(base, snapshot) if base else Repair(snapshot)
-            self._unscored = repair.graph, derived
-            return repair, derived
+            self._unscored = repair.graph, examples
+            return repair, self._derived_stores.record_snapshot(snapshot, examples, model_version)
 
         results: list[Any] = run_concurrently(derive_data, partial(self._score_snapshot, snapshot))
         (repair, derived), record = results

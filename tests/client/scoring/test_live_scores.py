@@ -1,10 +1,12 @@
 import dataclasses
+import threading
 
 import pytest
 
 from fedspectra.client.bank import Client
 from fedspectra.client.model_cache import load_model_version
 from fedspectra.client.prediction import score_accounts
+from fedspectra.signature.stream.store import StreamStore
 from tests.client.scoring.published import has_scores, read_latest_scores
 from tests.polling import wait_until
 
@@ -47,6 +49,31 @@ async def test_parts_are_scored_between_rounds_and_after_a_restart_without_a_coo
     await run_rounds(run_first_client, first)
     files.append_part()
     await run_rounds(run_second_client, second)
+
+
+async def test_scores_do_not_wait_for_the_signature(files, create_client, run_rounds, monkeypatch):
+    client, release, record_snapshot = (
+        create_client(),
+        threading.Event(),
+        StreamStore.record_snapshot,
+    )
+
+    async def script(run_round):
+        await run_round(files.create_version(4))
+        await wait_for_scores(client, files, 4)
+        earlier = read_latest_scores(client.config.scores_directory)
+        monkeypatch.setattr(
+            StreamStore, "record_snapshot", lambda *each: release.wait() and record_snapshot(*each)
+        )
+        files.append_part()
+        try:
+            await wait_until(lambda: not has_scores(client.config.scores_directory, earlier))
+            assert client.graphs.current.graph.snapshot == 1
+        finally:
+            release.set()
+        await wait_for_scores(client, files, 4)
+
+    await run_rounds(script, client)
 
 
 async def test_unwritable_output_is_reported_and_retried_while_rounds_continue(

@@ -12,7 +12,6 @@ import polars as pl
 
 from fedspectra.arrays import UInt32Array
 from fedspectra.client.correction import get_correction_time
-from fedspectra.client.derived_data import DerivedData
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.changes import ChangeTracker
 from fedspectra.client.scoring.directory import SHARD_COUNT, ScoreDirectory
@@ -20,6 +19,7 @@ from fedspectra.client.scoring.neighbors import NeighborQueue
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.client.scoring.sweep import list_sweep_batches
 from fedspectra.graph.version import Graph
+from fedspectra.learning.examples import Examples
 from fedspectra.learning.inputs.sampling import sort_distinct
 from fedspectra.learning.labels import AccountRows
 from fedspectra.protocol.update import ModelVersion
@@ -55,7 +55,7 @@ class ScorePublisher:
         # The previous process may have scored a snapshot that it had not made current yet.
         latest = graphs.store.get_latest()
         self._min_snapshot = latest.snapshot if latest else 0
-        self._inputs: tuple[Graph, DerivedData] | None = None
+        self._inputs: tuple[Graph, Examples | None] | None = None
         self._scorer: AccountScorer | None = None
         self._remaining_shard_count = 0
         self._sweep_due_at = self._neighbors_due_at = time.monotonic()
@@ -101,12 +101,12 @@ class ScorePublisher:
     def _publish_changes(self, model_version: ModelVersion) -> None:
         self._scorer, self._inputs = None, self._graphs.get_newest()  # Frees the partner table.
         assert self._inputs is not None
-        graph, derived = self._inputs
+        graph, examples = self._inputs
         self._correction_time = get_correction_time(self._state_directory)
         scorer = AccountScorer(
             graph,
             model_version,
-            derived.examples,
+            examples,
             self._state_directory,
             has_partner_table=graph.node_count <= _MAX_TABLE_NODE_COUNT,
         )
