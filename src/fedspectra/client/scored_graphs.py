@@ -15,7 +15,7 @@ from fedspectra.client.derived_data import DerivedData, DerivedStores
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_concurrently
-from fedspectra.learning.examples import ExampleSettings
+from fedspectra.learning.examples import Examples, ExampleSettings
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
 from fedspectra.protocol.manifest import Contributor
