@@ -40,11 +40,12 @@ def add_days(state: PairState, reports: Sequence[Report]) -> None:
         state.has_unscored_days[bank] = True
 
     banks = np.flatnonzero(state.has_unscored_days).tolist()
+    mirrors = np.stack([each.T[banks, ::-1] for each in ring.counts], axis=1)
     for _ in range(2):  # The second pass leaves out the faulty banks that the first has found.
         was_excluded = state.has_daily_fault | state.is_flagged
-        for bank in banks:
-            own = ring.get_own(ring.periods, bank)
-            state.daily_sums[:, :, bank] = _compare_days(state, bank, ring.periods, own)
+        for index, bank in enumerate(banks):
+            own, mirror = decode_counts(ring.counts[:, bank]), decode_counts(mirrors[index])
+            state.daily_sums[:, :, bank] = _compare_days(state, own, mirror)
         fit_limits(state)
         for bank in banks:
             _record_fault(state, bank)
@@ -59,7 +60,9 @@ def assess_days(state: PairState, report: Report) -> DailyFault | None:
     bank, is_stream = report.bank, report.late_share is not None or state.is_stream[report.bank]
     if report.days and not is_stream:
         days, own = report.days.periods, decode_counts(report.days.all_channels)
-        daily = _select_days(state, days, _compare_days(state, bank, days, own))
+        mirror = state.days.get_mirror(days, bank)
+        mirror[~state.days.has_periods(days)] = np.nan
+        daily = _select_days(state, days, _compare_days(state, own, mirror))
         return find_fault(state, bank, daily) if daily else None
     # On a stream, the counterparties complete a new day in the same round.
     if report.days or not state.has_unscored_days[bank]:
@@ -83,13 +86,11 @@ def mark_scored_days(state: PairState, reports: Sequence[Report]) -> None:
             state.is_stream[report.bank] = report.late_share is not None
 
 
-def _compare_days(state: PairState, bank: int, days: Int64Array, own: Float32Array) -> Float32Array:
-    """Compare `own` [day, direction, counterparty] of `bank` with the others' stored `days`.
+def _compare_days(state: PairState, own: Float32Array, mirror: Float32Array) -> Float32Array:
+    """Compare a bank's `own` counts [day, direction, counterparty] with the counterparties'.
 
     Return the terms of `PairState.daily_sums` by [term, day, direction].
     """
-    mirror = state.days.get_mirror(days, bank)
-    mirror[~state.days.has_periods(days)] = np.nan
     sizes = np.fmax((own + mirror) / 2, 0)
     differences = 2 * (np.fmin(own, 2 * sizes) - sizes)  # 0 if either side is NaN.
     pair_sizes = sizes.sum(axis=(0, 1)) * ~(state.is_flagged | state.has_daily_fault)

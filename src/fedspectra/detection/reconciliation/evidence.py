@@ -43,16 +43,19 @@ def create_slot_interval(
         return None
     published, strongest = {}, DRIFT
     for name, each in scores.items():
-        deviation, length, effect, latest_deviation, error = (float(array[bank]) for array in each)
+        deviation, error = each.deviations.item(bank), each.latest_errors.item(bank)
         if deviation > (SUSPECT_DEVIATION if state.is_flagged[bank] else DRIFT):
-            published[name] = _create_score(deviation, min(error, MAX_ERROR), effect)
+            published[name] = _create_score(
+                deviation, min(error, MAX_ERROR), each.effects.item(bank)
+            )
             if deviation > strongest:
-                strongest, slot_count = deviation, int(length)
+                strongest, slot_count = deviation, each.slot_counts.item(bank)
         elif error > MAX_ERROR:
             continue
         elif state.is_flagged[bank]:
             # Windows overlap, so only single slots add up to evidence that a fault has ended.
-            published[name] = _create_score(min(latest_deviation, DRIFT), error, 0.0)
+            deviation = min(each.latest_deviations.item(bank), DRIFT)
+            published[name] = _create_score(deviation, error, 0.0)
         else:
             # The errors and the noise of a healthy bank would show its row count.
             is_imprecise = name == "missing_rows" and error > MAX_AGREEMENT_ERROR

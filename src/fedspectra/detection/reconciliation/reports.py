@@ -42,12 +42,16 @@ class Report(NamedTuple):
 def decode_report(state: PairState, bank: int, sent: BankTotals) -> Report:
     """Return `sent` of `bank`. A member that they lack, such as a new one, is unknown."""
     snapshot, totals = sent
-    columns = _find_columns(totals.member_keys, state.member_keys.tobytes())
+    member_keys = state.member_keys.tobytes()
 
     def decode_layer(content: bytes) -> NDArray[np.float16]:
         counts = np.frombuffer(content, "<f2").reshape(-1, 2, len(totals.member_keys) // 4)
-        counts = counts.take(columns, axis=2)
-        counts[:, :, [bank, *np.flatnonzero(columns < 0)]] = np.nan
+        if totals.member_keys == member_keys:
+            counts = counts.copy()
+        else:
+            columns = _find_columns(totals.member_keys, member_keys)
+            counts = np.where(columns < 0, np.float16("nan"), counts.take(columns, axis=2))
+        counts[:, :, bank] = np.nan
         return counts
 
     def decode_series(series: Series | None, elapsed_share: float = 1.0) -> Counts | None:

@@ -58,7 +58,8 @@ def score_counts(slots: RecentSlots) -> dict[str, SlotScores]:
     extra = slots.effects - deficits - slots.common_effects.clip(0)
     extra -= EXTRA_POSTING_TOLERANCE * postings + DIRECT_DEBIT_TOLERANCE * postings[..., [DEBIT]]
     one_sided = missing - ONE_SIDED_POSTING_TOLERANCE * postings[..., ::-1]
-    one_sided -= ONE_SIDED_TOLERANCE * slots.mismatches.max(axis=1, keepdims=True).clip(max=1)
+    mismatches = np.maximum(slots.mismatches, slots.dispersions / 2).max(axis=1, keepdims=True)
+    one_sided -= ONE_SIDED_TOLERANCE * mismatches.clip(max=1)
     one_sided -= slots.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficits
     one_sided[_find_files(slots, FILE_EFFECT)] = 0
     scatter_error = SCATTER_ERROR_PER_DISPERSION * slots.dispersions.clip(
