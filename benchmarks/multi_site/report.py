@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+import polars as pl
 
 from benchmarks.multi_site.history import CLOCK_TOLERANCE
 from fedspectra.simulation.dataset import read_snapshot_truth
@@ -64,7 +65,7 @@ def _compute_percentiles(values: Sequence[float]) -> dict[str, float]:
     return {f"p{rank}": round(float(np.percentile(values, rank)), 3) for rank in (50, 99)}
 
 
-def _count_detections(manifests: list[dict], dataset: Path) -> dict[str, int]:
+def _count_detections(manifests: list[dict], dataset: Path) -> dict[str, object]:
     """Count banks: those flagged in a corrupted snapshot, and healthy ones ever flagged."""
     truth = read_snapshot_truth(dataset)
     corrupted = set(truth.drop_nulls("fault_mode").select("bank_id", "snapshot").rows())
@@ -75,9 +76,19 @@ def _count_detections(manifests: list[dict], dataset: Path) -> dict[str, int]:
         for entry in manifest["contributors"]
         if entry["flagged"]
     }
+    first_flags = dict(sorted(flagged & corrupted, reverse=True))
+    faults = (
+        truth.drop_nulls("fault_mode")
+        .group_by("bank_id", "fault_mode")
+        .agg(pl.max("fault_rate").round(2), pl.min("snapshot"))
+        .sort("fault_mode", "fault_rate")
+    )
     return {
         "corrupted": len(corrupted_banks),
-        "caught": len({bank_id for bank_id, _ in flagged & corrupted}),
+        "caught": len(first_flags),
+        "faults": [
+            row | {"flagged_snapshot": first_flags.get(row["bank_id"])} for row in faults.to_dicts()
+        ],
         "healthy": truth["bank_id"].n_unique() - len(corrupted_banks),
         "healthy_flagged": len({bank_id for bank_id, _ in flagged} - corrupted_banks),
     }

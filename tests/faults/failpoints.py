@@ -31,6 +31,10 @@ COMMIT_STEPS = {
     "commit_version": _COORDINATOR + "storage.metadata:MetadataStore.commit_version",
     "delete_segments": _COORDINATOR + "storage.disk:DiskStore.delete_segments",
 }
+PACK_STEPS = {
+    "write_pack": _COORDINATOR + "storage.disk:DiskStore.write_pack",
+    "delete_packed_blobs": _COORDINATOR + "storage.disk:DiskStore.delete_packed_blobs",
+}
 OPERATOR_STEPS = {
     "publish_configuration": _COORDINATOR + "storage.metadata:MetadataStore.publish_configuration",
 }

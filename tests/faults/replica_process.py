@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import json
 import logging
+import os
 import random
 import sys
 from pathlib import Path
@@ -14,10 +15,12 @@ import uvloop
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdUnavailableError
 from fedspectra.coordinator.server import run_replica
+from fedspectra.coordinator.storage import packing
 from tests.faults.failpoints import (
     ACCEPT_STEPS,
     COMMIT_STEPS,
     OPERATOR_STEPS,
+    PACK_STEPS,
     Failpoints,
     replace_function,
 )
@@ -105,9 +108,11 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
 
     if proxy_directory.exists():
         config = dataclasses.replace(config, get_endpoint=get_proxy_endpoint)
+    if version_count := os.environ.get("PACK_VERSION_COUNT"):
+        packing.MAX_PACK_VERSION_COUNT = packing.UNPACKED_VERSION_COUNT = int(version_count)
     if seeded_bug:
         replace_function(*SEEDED_BUGS[seeded_bug])
-    failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS | OPERATOR_STEPS)
+    failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS | OPERATOR_STEPS | PACK_STEPS)
     serve_commands(
         {
             "arm_failpoint": failpoints.arm_failpoint,

@@ -1,6 +1,5 @@
 """Upgrades of the replicas of a consortium that the released commit created and ran."""
 
-from tests.faults import checker
 from tests.faults.observer import wait_until
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.upgrade.releases import (
@@ -14,11 +13,8 @@ from tests.upgrade.releases import (
 
 
 async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migration(
-    tmp_path, released_tree, monkeypatch
+    tmp_path, released_tree
 ):
-    # The checker knows only the current rules, so each release's `verify` checks the weights.
-    checks = set(checker.PROMISES["auditable_and_private"]) - {checker.check_weights}
-    monkeypatch.setitem(checker.PROMISES, "auditable_and_private", checks)
     async with run_released_cluster(tmp_path, released_tree) as cluster:
         await start_released_load(cluster, released_tree)
         first, second, last = cluster.replicas

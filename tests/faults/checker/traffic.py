@@ -88,7 +88,11 @@ def check_traffic(record: Record) -> Iterator[str]:
     """An accepted update has the documented schema and sizes. Other requests are empty."""
     shapes = {name: each.shape for name, each in record.read_tensors(record.genesis.model).items()}
     accepted = set()
-    configurations = {each.reply for each in record.exchanges if each.path == "/v1/configuration"}
+    configurations = {
+        each.reply
+        for each in record.exchanges
+        if (each.path, each.request, each.status) == ("/v1/configuration", None, 200)
+    }
     for exchange in record.exchanges:
         if exchange.path == "/v1/updates":
             accepted.update([exchange.request] * (exchange.status == 200))

@@ -17,10 +17,14 @@ def find_size_cap(sizes: list[float], max_size_share: float) -> float:
 
 
 class WeightModel:
-    """Replays the manifests in order, from version 1."""
+    """Replays the manifests in order, from version 1.
+
+    The checker lacks the detector of release 0.1, so after such a version trust is as published.
+    """
 
     def __init__(self) -> None:
         self._detector = Detector()
+        self._has_released_versions = False
         self._norms: dict[str, float] = {}
 
     def compute_weights(self, manifest: dict) -> list[dict[str, float]]:
@@ -30,17 +34,25 @@ class WeightModel:
             self._norms.pop(client, None)
         norms = {entry["client_id"]: entry["update_norm"] for entry in entries}
         positive = [n for n in (norms if manifest["version"] == 1 else self._norms).values() if n]
-        bound = (
-            settings["clip_multiple"] * statistics.median_low(positive) if positive else math.inf
-        )
+        is_released = "absent_account_counts" not in manifest
+        self._has_released_versions |= is_released
+        compute_median = statistics.median if is_released else statistics.median_low
+        bound = settings["clip_multiple"] * compute_median(positive) if positive else math.inf
         self._norms |= norms
-        counts = [entry["account_count"] for entry in entries] + manifest["absent_account_counts"]
-        cap = find_size_cap([count**0.5 for count in counts], settings["max_size_share"])
-        results, masses = self._detector.assess_round(manifest), []
-        for entry, result in zip(entries, results, strict=True):
+        sizes = [entry["account_count"] for entry in entries]
+        if not is_released:
+            counts = sizes + manifest["absent_account_counts"]
+            cap = find_size_cap([count**0.5 for count in counts], settings["max_size_share"])
+            sizes = [min(count**0.5, cap) for count in sizes]
+        if self._has_released_versions:
+            results = [{"trust": entry["trust"]} for entry in entries]
+        else:
+            results = self._detector.assess_round(manifest)
+        masses = []
+        for entry, size, result in zip(entries, sizes, results, strict=True):
             discount = 1 / math.sqrt(max(manifest["version"] - entry["base_version"], 1))
             clip_factor = bound / entry["update_norm"] if entry["update_norm"] > bound else 1
             result.update(staleness_discount=discount, clip_factor=clip_factor)
-            masses.append(min(entry["account_count"] ** 0.5, cap) * result["trust"] * discount)
+            masses.append(size * result["trust"] * discount)
         total = math.fsum(masses)
         return [each | {"weight": mass / total} for each, mass in zip(results, masses, strict=True)]

@@ -1,0 +1,33 @@
+"""Faults while replicas move old versions into packs, which have four versions here."""
+
+from random import Random
+
+from tests.faults.cluster import ClusterSettings, run_cluster, verify_versions
+from tests.faults.injection.catalog import inject_fault
+from tests.faults.injection.crashes import reach_failpoint
+from tests.faults.load import Workload
+
+
+async def test_promises_hold_through_crashes_in_packing_and_damaged_packs(tmp_path, monkeypatch):
+    monkeypatch.setenv("PACK_VERSION_COUNT", "4")
+    random = Random(0)
+    async with run_cluster(tmp_path, ClusterSettings()) as cluster:
+        await cluster.start_load(Workload(is_stream=True))
+        for step, moment, call_count in (
+            ("write_pack", "before", 1),
+            ("write_pack", "after", 1),
+            ("delete_packed_blobs", "after", 3),
+        ):
+            failpoint = {"step": step, "moment": moment, "call_count": call_count}
+            replica = random.choice(cluster.replicas)
+            await reach_failpoint(cluster, replica, **failpoint, action="crash")
+            await inject_fault(cluster, "kill_all_replicas", random)
+        await replica.kill()
+        assert any(replica.data_directory.glob("packs/*"))
+        replica.flip_bits("packs/*", 200, random)
+        await cluster.recover_replicas()
+        # A restore from one disk shows that it has the old versions, which peers would else supply.
+        for name in ("roll_back_disk", "roll_back_model", "wipe_then_destroy", "restore_survivor"):
+            await inject_fault(cluster, name, random)
+        await verify_versions(tmp_path)
+        assert await cluster.check_promises() == []
