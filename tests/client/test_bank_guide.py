@@ -1,6 +1,7 @@
-"""Runs the commands of docs/bank-guide.md against a real coordinator."""
+"""Runs the commands of docs/bank-guide.md and docs/scores.md against a real coordinator."""
 
 import polars as pl
+from polars.testing import assert_frame_equal
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.learning import create_initial_parameters
@@ -33,9 +34,11 @@ def test_commands_take_a_bank_from_its_files_to_scores(tmp_path):
     replica, metrics = allocate_local_addresses(2)
     create_consortium(tmp_path, files.policy, parameters, [replica], {"alpine": 400})
     (tmp_path / "banks" / "alpine").rename(tmp_path / "kit")
+    guide = read_code_blocks("bank-guide.md", "sh").replace("9464", str(metrics.port))
     script = (
+        f"ACCOUNT={files.accounts['account_id'][0]:022}\n"
         "fedspectra coordinator replicas/replica-1 &\n"
-        + read_code_blocks("bank-guide.md", "sh").replace("9464", str(metrics.port))
+        + guide.replace("kill $client", read_code_blocks("scores.md", "sh") + "kill $client")
         + "wait $client || fedspectra predict bank.toml --output stopped.parquet\n"
     )
 
@@ -47,8 +50,7 @@ def test_commands_take_a_bank_from_its_files_to_scores(tmp_path):
     assert scores["account_id"].to_list() == [f"{id:022}" for id in files.accounts["account_id"]]
     assert scores["score"].is_between(0, 1).all()
     assert scores.columns == ["account_id", "score", "model_version", "scored_at"]
-    for other in (
-        pl.read_csv(tmp_path / "scores.csv", schema=scores.schema),
-        pl.read_parquet(tmp_path / "stopped.parquet"),
-    ):
-        assert other.drop("scored_at").equals(scores.drop("scored_at"))
+    assert pl.read_parquet(tmp_path / "stopped.parquet")[:, :3].equals(scores[:, :3])
+    chosen = pl.read_csv(tmp_path / "chosen.csv", schema=scores.schema)
+    assert_frame_equal(chosen[:, :3], scores[:1, :3])
+    assert f"Account {scores['account_id'][0]} has score {scores['score'][0]:.4g}" in output
