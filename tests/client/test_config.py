@@ -49,3 +49,11 @@ def test_nothing_is_written_among_the_input_tables(tmp_path):
     path.write_text('state_directory = "/data/transfers/state"\n' + INPUT_SECTION)
     with pytest.raises(ConfigurationError, match="input table /data/transfers"):
         load_client_config(path)
+
+
+@pytest.mark.parametrize("directory", ["in", "state", "/data/transfers/scores"])
+def test_scores_need_a_directory_of_their_own(tmp_path, directory):
+    (path := tmp_path / "bank.toml").write_text(f'{INPUT_SECTION}[output]\nscores = "{directory}"')
+
+    with pytest.raises(ConfigurationError, match=r"output\.scores"):
+        load_client_config(path)

@@ -11,7 +11,7 @@ from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.tables import BankSource
-from tests.client.scoring.published import has_scores
+from tests.client.scoring.published import has_scores, read_latest_scores
 from tests.file_limits import limit_file_size
 from tests.learning.small_banks import MODEL, create_frames
 
@@ -99,6 +99,21 @@ def test_new_updated_and_relabelled_accounts_come_first(bank):
     label = bank.accounts[8].select("account_id", label=1 - pl.col("label"))
     bank.deliver_part("labels", label)
     assert bank.publish_once()[0]["account_id"].to_list() == [8]
+
+
+def test_first_text_id_does_not_break_the_query(bank):
+    bank.deliver_part("accounts", bank.accounts[0].with_columns(account_id=pl.lit("new")))
+    bank.publish_once()
+
+    latest = read_latest_scores(bank.output_directory)
+    assert sorted(latest["account_id"]) == sorted(["new", *map(str, range(ACCOUNT_COUNT))])
+
+
+def test_part_without_own_accounts_changes_no_id(bank):
+    bank.deliver_transfer(100_000, 100_001)
+    bank.publish_until_idle()
+
+    assert has_scores(bank.output_directory, bank.predict_scores())
 
 
 def test_part_that_was_ingested_but_not_scored_comes_first_after_a_restart(bank):
