@@ -19,7 +19,7 @@ _HOLD_PERIODS = (15.0, 120.0, 1200.0)
 _RELAPSE_ROUND_COUNT = 5
 """A delay within so many rounds after a hold period is the same fault. A later one is new."""
 _SLOW_DISK_PERIOD = 10.0
-_DRAIN_PERIOD = 4.0
+_DRAIN_PERIOD = 0.5
 
 
 class SlownessTracker:
