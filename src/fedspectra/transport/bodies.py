@@ -7,6 +7,8 @@ from aiohttp import StreamReader
 from fedspectra.protocol.base import Buffer
 
 _CHUNK_BYTES = 256 << 10
+_READ_BYTES = 1 << 20
+"""A connection delivers at most twice this much per iteration of the event loop."""
 
 
 def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
@@ -20,6 +22,7 @@ def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
 
 async def read_chunks(stream: StreamReader) -> list[bytes]:
     """Return a body in the pieces in which it arrived. aiohttp's `read` would copy it twice."""
+    stream.set_read_chunk_size(_READ_BYTES)
     chunks = []
     while not stream.at_eof():  # `iter_chunks` never ends on an empty body.
         chunks.append((await stream.readchunk())[0])

@@ -17,8 +17,8 @@ _IDLE_TIMEOUT = 3600.0
 _HANDSHAKE_TIMEOUT = 20.0
 _CONNECTION_BACKLOG = 4096
 _SHUTDOWN_TIMEOUT = 1.0
-_READ_BUFFER_BYTES = 1 << 20
-"""A connection delivers at most twice this much per iteration of the event loop."""
+_READ_BUFFER_BYTES = 64 << 10
+"""Until a handler reads a body, TCP flow control holds back what exceeds twice this size."""
 
 
 async def serve_requests(

@@ -18,7 +18,7 @@ MIN_TRANSFER_COUNT = 2
 """So many transfers may be in progress, whatever the limit."""
 
 _MIN_LIMIT = 64 << 10
-_FIXED_LIMIT = 64 << 20
+_FIXED_LIMIT = 256 << 20
 _TRANSFER_TIMEOUT = 10.0
 _IDLE_PERIOD = 1.0
 _FAST_GAIN = 1.0
