@@ -5,7 +5,7 @@ stopped, so that no peer gets a TCP reset, and are killed only after the measure
 delay is the longest of the next rounds minus the median round before the loss; the longest,
 because a commit that was already in flight would hide the delay.
 
-It also times the first commit after a total outage from which four of five replicas return.
+It also times the recovery from a total outage after which four of five replicas return.
 """
 
 import argparse
@@ -90,9 +90,9 @@ async def measure_losses(directory: Path, replica_count: int, count: int, random
     return {"samples": samples, "retrainings": retraining_count, "violations": len(violations)}
 
 
-async def measure_restarts(directory: Path, count: int, random: Random) -> list[float]:
-    """Return the seconds from starting four of five killed replicas to their first commit."""
-    start_times = []
+async def measure_restarts(directory: Path, count: int, random: Random) -> dict:
+    """Return the seconds from starting four of five killed replicas to readiness and a commit."""
+    start_times, ready_seconds = [], []
     async with run_cluster(directory, ClusterSettings(replica_count=5)) as cluster:
         await cluster.start_load(Workload())
         for _ in range(count):
@@ -100,13 +100,19 @@ async def measure_restarts(directory: Path, count: int, random: Random) -> list[
             await kill_all(cluster.replicas)
             await asyncio.sleep(OUTAGE_DURATION)
             start_times.append(time.monotonic())
-            for replica in random.sample(cluster.replicas, 4):
+            for replica in (replicas := random.sample(cluster.replicas, 4)):
                 await replica.start()
+            for replica in replicas:
+                await cluster.wait_until_ready(replica)
+            ready_seconds.append(round(time.monotonic() - start_times[-1], 1))
             await cluster.wait_for_commits(ROUNDS_AFTER_LOSS)
             await cluster.recover_replicas()
         assert not await cluster.check_promises()
     commit_times = cluster.record.list_commit_times()
-    return [round(commit_times[bisect.bisect(commit_times, at)] - at, 1) for at in start_times]
+    commit_seconds = [
+        round(commit_times[bisect.bisect(commit_times, at)] - at, 1) for at in start_times
+    ]
+    return {"ready": ready_seconds, "first_commit": commit_seconds}
 
 
 def main() -> None:
