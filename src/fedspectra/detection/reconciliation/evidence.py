@@ -38,10 +38,10 @@ def create_slot_interval(
         return None
     end = int(state.comparable_slots[bank])
     own_end = end + int(state.clock_offsets[bank])
-    weight = slot_count = min(end - int(state.scored_slots[bank]), MAX_WEIGHT)
+    weight = min(end - int(state.scored_slots[bank]), MAX_WEIGHT)
     if weight <= 0 or own_end > report.slots.periods[-1] + 1:
         return None
-    published, strongest = {}, DRIFT
+    published = {}
     for name, each in scores.items():
         deviation, error = each.deviations.item(bank), each.latest_errors.item(bank)
         if deviation > (SUSPECT_DEVIATION if state.is_flagged[bank] else DRIFT):
