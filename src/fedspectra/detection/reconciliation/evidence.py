@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedspectra.detection.reconciliation.daily_faults import CLOSING_LEVEL
 from fedspectra.detection.reconciliation.days import assess_days
@@ -45,11 +46,8 @@ def create_slot_interval(
     for name, each in scores.items():
         deviation, error = each.deviations.item(bank), each.latest_errors.item(bank)
         if deviation > (SUSPECT_DEVIATION if state.is_flagged[bank] else DRIFT):
-            published[name] = _create_score(
-                deviation, min(error, MAX_ERROR), each.effects.item(bank)
-            )
-            if deviation > strongest:
-                strongest, slot_count = deviation, each.slot_counts.item(bank)
+            score = _create_score(deviation, min(error, MAX_ERROR), each.effects.item(bank))
+            published[name] = replace(score, age=max(each.slot_counts.item(bank) - weight, 0))
         elif error > MAX_ERROR:
             continue
         elif state.is_flagged[bank]:
@@ -64,7 +62,7 @@ def create_slot_interval(
     return Interval(
         token=str(own_end * SLOT_SECONDS),
         snapshot=report.snapshot,
-        start_time=(own_end - slot_count) * SLOT_SECONDS,
+        start_time=(own_end - weight) * SLOT_SECONDS,
         end_time=own_end * SLOT_SECONDS,
         weight=float(weight),
         scores=published,
