@@ -25,7 +25,7 @@ def run_job(options: Namespace, job: tuple[str, int]) -> pl.DataFrame:
         records = [
             measure_case(bank, version, case) | {"seed": seed, "bank": index}
             for index, bank in enumerate(banks)
-            for case in list_cases(bank, index, faults)
+            for case in list_cases(bank, index, seed, faults)
         ]
     else:
         source = create_source(dataset, seed, 4 if options.quick else 6, options.data)

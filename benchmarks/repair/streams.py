@@ -20,8 +20,7 @@ from benchmarks.quality.late_labels.tuning_ledger import LedgerSettings, generat
 from benchmarks.repair.delivery import LAST_DAY, Case, build_window, deliver_parts
 from benchmarks.repair.faults import KINDS_BY_FAULT
 from fedspectra.client.averaging import average_parameters
-from fedspectra.client.correction import correct_parameters
-from fedspectra.client.examples import exclude_incidents
+from fedspectra.client.correction import add_correction
 from fedspectra.graph.transfers import Overlay
 from fedspectra.learning import adapt_parameters, predict_scores
 from fedspectra.protocol.policy import Policy
@@ -63,10 +62,15 @@ def train_model(banks: list[BankTimeline], case: Case, seed: int) -> ModelVersio
     return ModelVersion(1024, Policy(model=consortium.model), parameters, None)
 
 
-def list_cases(bank: BankTimeline, index: int, faults: Sequence[str] | None) -> Iterator[Case]:
-    """Yield the cases of the bank at `index`. Among `faults`, "none" is a mistaken flag."""
+def list_cases(
+    bank: BankTimeline, index: int, seed: int, faults: Sequence[str] | None
+) -> Iterator[Case]:
+    """Yield the cases of the bank at `index`. Among `faults`, "none" is a mistaken flag.
+
+    By default a bank gets every second fault, so that two consecutive seeds cover them all.
+    """
     day_count, rate = _DURATIONS_AND_RATES[index]
-    for fault in faults or [*KINDS_BY_FAULT, "none"]:
+    for fault in faults or [*KINDS_BY_FAULT, "none"][(index + seed) % 2 :: 2]:
         if fault == "none":
             for kind, days in (
                 ("duplicate", day_count),
@@ -90,20 +94,13 @@ def measure_case(bank: BankTimeline, version: ModelVersion, case: Case) -> dict:
     with deliver_parts(bank, version, case) as (graphs, version, state_directory, is_injected):
         repair, examples = graphs.current.repair, graphs.current.derived.examples
         graph, snapshot = repair.graph, graphs.store.open_version(repair.graph.snapshot_id)
-        usable_examples = exclude_incidents(examples, version)
-        flagged, corrected = (
-            adapt_parameters(graph, parameters, model, training, usable_examples)
-            for parameters in (version.parameters, correct_parameters(version, state_directory))
-        )
-        adapted = flagged
-        if case.fault == "none":  # A mistaken flag also costs the examples that are then skipped.
-            adapted = adapt_parameters(graph, version.parameters, model, training, examples)
+        adapted = adapt_parameters(graph, version.parameters, model, training, examples)
         scored = {
             "clean": (build_window(bank, Case())[0], adapted),
             "before": (snapshot, adapted),
             "oracle": (snapshot.with_overlay(Overlay(np.flatnonzero(is_injected))), adapted),
-            "overlay": (graph, flagged),
-            "after": (graph, corrected),
+            "overlay": (graph, adapted),
+            "after": (graph, add_correction(adapted, version, state_directory)),
         }
         is_hidden_injected = is_injected[graph.overlay.removed_rows if graph.overlay else []]
         auprcs = {

@@ -3,7 +3,7 @@ from dataclasses import replace
 import pytest
 from msgspec.structs import replace as replace_fields
 
-from fedspectra.client.correction import CorrectionFitter, correct_parameters, get_correction_time
+from fedspectra.client.correction import CorrectionFitter, add_correction, get_correction_time
 from fedspectra.client.prediction import score_accounts
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.publisher import ScorePublisher
@@ -78,7 +78,7 @@ def test_correction_is_ignored_if_damaged_or_for_other_parameters(files, graphs,
     CorrectionFitter(state_directory).update_correction(graphs.current, version)
     other = replace(version, parameters=create_initial_parameters(files.policy.model, seed=1))
 
-    assert correct_parameters(version, state_directory) is not version.parameters
-    assert correct_parameters(other, state_directory) is other.parameters
+    assert add_correction(version.parameters, version, state_directory) is not version.parameters
+    assert add_correction(other.parameters, other, state_directory) is other.parameters
     (state_directory / "correction.safetensors").write_bytes(b"damaged")
-    assert correct_parameters(version, state_directory) is version.parameters
+    assert add_correction(version.parameters, version, state_directory) is version.parameters

@@ -74,25 +74,26 @@ class CorrectionFitter:
         )
 
 
-def correct_parameters(model_version: ModelVersion, state_directory: Path | None) -> Tensors:
-    """Return the parameters that the scores of `model_version` start from.
+def add_correction(
+    adapted: Tensors, model_version: ModelVersion, state_directory: Path | None
+) -> Tensors:
+    """Return the `adapted` parameters of `model_version`, plus the correction in `state_directory`.
 
-    They include the correction in `state_directory`, unless that was fitted to very different
-    parameters, as after a rollback.
+    A correction that was fitted to very different parameters, as before a rollback, is ignored.
     """
     shared = _get_shared_parameters(model_version)
     try:
         stored = state_directory and decode_tensors((state_directory / _FILE_NAME).read_bytes())
     except (FileNotFoundError, ProtocolError):  # The client's next fit replaces a damaged file.
-        return shared
+        return adapted
     shapes = {name: (2, *values.shape) for name, values in shared.items()}
     if not stored or {name: values.shape for name, values in stored.items()} != shapes:
-        return shared
+        return adapted
     distance = np.linalg.norm([np.linalg.norm(stored[name][0] - shared[name]) for name in shared])
     norm = np.linalg.norm([np.linalg.norm(values) for values in shared.values()])
     if distance > _MAX_RELATIVE_DISTANCE * norm:
-        return shared
-    return {name: values + stored[name][1] for name, values in shared.items()}
+        return adapted
+    return {name: values + stored[name][1] for name, values in adapted.items()}
 
 
 def get_correction_time(state_directory: Path) -> int:

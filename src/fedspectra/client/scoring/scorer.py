@@ -7,8 +7,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
-from fedspectra.client.correction import correct_parameters
-from fedspectra.client.examples import exclude_incidents
+from fedspectra.client.correction import add_correction
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.learning import adapt_parameters
@@ -42,11 +41,13 @@ class AccountScorer:
     ) -> None:
         self.graph, self.model_version = graph, model_version
         model, training = model_version.policy.model, model_version.policy.training
-        self.examples = examples = exclude_incidents(examples, model_version)
-        shared = correct_parameters(model_version, state_directory)
+        # Unlike an update, this uses an incident's examples too: they have the newest fraud.
+        self.examples = examples
+        shared = model_version.averaged_parameters or model_version.parameters
 
         def adapt_model() -> None:
-            self.parameters = adapt_parameters(graph, shared, model, training, examples)
+            adapted = adapt_parameters(graph, shared, model, training, examples)
+            self.parameters = add_correction(adapted, model_version, state_directory)
 
         def create_predictor() -> None:
             self.predictor = Predictor(graph, shared, model, examples, state_directory)
