@@ -27,7 +27,7 @@ The constants (4%, 10%, 0.1 T, 0.5 T, 3 s) were derived from the targets, and no
 
 ## Results
 
-`python -m benchmarks.stragglers` measures the rule; docs/fault-testing.md has its figures. With
+`python -m benchmarks.stragglers` measures the rule; docs/performance.md has its figures. With
 1,000 real banks on 120 cores, 20 of them stragglers, rounds had 977 to 995 contributors after
 the first, and no update was refused as stale. With 400 banks the median was 393.5.
 
@@ -36,3 +36,14 @@ the first, and no update was refused as stale. With 400 banks the median was 393
 Waiting for a rejected bank in the very next round would let a dead bank cost a whole deadline.
 The round waits only after two rejections in a row, and only in the last round that can still take
 the bank's next update, which is the shortest wait that helps.
+
+## A simulated straggler that never counted
+
+With real clients, a straggler had no update counted after round 1. Four banks of 200,000 accounts
+reproduced that, and the coordinator had refused nothing. The second round's 4 s of one-time work, probably
+kernel compilation, had been multiplied by ten, and the run's 47 rounds of 0.3 s ended during that sleep.
+The sleep now follows the shorter of the last two rounds; that bank then counted in all 30 rounds.
+
+With 1M accounts it counted in rounds 1, 9 and 23. The rounds after the last snapshot had no ingest, took
+0.2 s, and made its next update stale. Those rounds now run at the straggler's pace, and it counted in
+rounds 1, 7, 21, 30 and 34.

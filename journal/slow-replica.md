@@ -41,7 +41,31 @@ healthy rounds took 3.2 to 3.9 s in the median and 3.4 to 7.6 s at most.
 The target was a slowest round at most 3 s above a healthy one. Against each run's healthy median,
 loss and delay meet it; the disk (3.4 s), the CPU (3.9 s) and the narrow link (7.7 s) miss it.
 
+## With windows
+
+The bandwidth statistic is now the time for which the link has been full (congestion.md). Healthy
+medians were 3.2 to 3.8 s.
+
+| Change | Fault | Slowest round before | After |
+|---|---|---|---|
+| Resume between rounds, refuse each bank anew in each slow period, and a window for segments (c5faa80) | Aggregator at 30 Mbit/s | 10.6 | 6.3 |
+| Move the leadership after 0.5 s instead of 4 s (552dff3) | Leader with 30% loss | 10.3, also aggregating | 6.2 |
+| The same | Leader with 300 ms of delay | 8.3 | 5.1 |
+
+In the 10.6 s round, the hold period ended just before a commit. The replica became the aggregator, and
+fetched 41 MB of segments. Its banks were then served as having "returned", after a refusal 20 s earlier.
+
+With the fault on the aggregator alone, the slowest rounds were 5.2 s (20 IOPS), 3.8 s (CPU), 4.9 s (loss)
+and 6.2 s (delay). On a replica with neither role they were 5.2 s (20 IOPS) and 6.2 s (loss). All are
+within 3 s of their healthy median, the lossy leader exactly so. A lossy replica with both roles was not
+run again. The rate had also done better on these machines than in the table above: 6.1 s (disk), 5.4 s
+(CPU) and 6.2 s (bandwidth). One run per fault therefore says little about the worst case.
+
+The soak found that three pauses or partitions within 20 minutes counted as relapses, and kept a healthy
+replica out for 20 minutes. Only a delay within five rounds of the return is now a relapse.
+
 ## A lost site
 
 The seal waited for a quiet period as long as the round so far, and each straggler restarted it:
-34 s. Counting only punctual banks gave 7.3, 6.5, 6.8 and 6.9 s in the four runs.
+34 s. Counting only punctual banks gave 7.3, 6.5, 6.8 and 6.9 s in the four runs, and 9.8 s in a
+later one, where the lost site had the aggregator.
