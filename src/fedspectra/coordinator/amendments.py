@@ -4,11 +4,12 @@ from collections.abc import Callable
 
 import msgspec
 
-from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator import audit
 from fedspectra.coordinator.genesis import create_empty_seal
 from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
 from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.operator import AuditRecord
 from fedspectra.protocol.policy import Policy, list_policy_changes
 
 MIN_QUORUM_PERCENT = 60
@@ -28,26 +29,34 @@ def check_policy_change(current: Policy, new: Policy) -> None:
 
 async def publish_amendment(
     replica: Replica,
-    create_audit_entry: Callable[[int], Put],
+    operation_id: str,
+    create_record: Callable[[str], AuditRecord],
     *,
     model: bytes | None = None,
     policy: Policy | None = None,
 ) -> int:
     """Publish a version without contributors that has `model` or `policy`; return its number.
 
-    If the latest version already is such a version, or has `policy`, that one is returned. The open
+    `create_record` returns the audit record for a subject. If `operation_id` was applied before, or
+    the latest version already is such a version or has `policy`, nothing is published. The open
     round keeps its accepted updates, which then count as one version staler.
     """
     metadata, store, chain = replica.metadata, replica.store, replica.chain
+    gateway = replica.member.gateway
     while True:
         await metadata.changed.wait_until(lambda: replica.state.head.seal is None)
         basis = metadata.view
         parent = basis.state.head
         await chain.wait_for_version(parent.header.version)
         latest = chain.latest
+        # Another replica may apply a retry at any time. If it does so later, `basis` is outdated.
+        if (records := await audit.find_operation(gateway, operation_id)) is not None:
+            return int(records[0].subject.split()[1]) if records else latest.header.version
         if policy == latest.policy or (
             latest.header.origin == "rollback" and model == latest.model
         ):
+            # Otherwise a delayed copy of this request could undo a later change.
+            await audit.record_operation(gateway, operation_id)
             return latest.header.version
         # The momentum belongs to the model that a rollback replaces.
         optimizer_digest = None if model else parent.header.optimizer_state_digest
@@ -66,7 +75,10 @@ async def publish_amendment(
         head = msgspec.structs.replace(
             parent, header=publication.header, header_digest=publication.header_digest
         )
-        await metadata.commit_version(basis, head, [create_audit_entry(content.version)])
+        entry = audit.create_audit_entry(
+            operation_id, [create_record(f"version {content.version}")]
+        )
+        await metadata.commit_version(basis, head, [entry])
         await chain.wait_for_version(replica.state.version)
         if chain.find_header_digest(content.version) == publication.header_digest:
             return content.version

@@ -41,17 +41,17 @@ def create_audit_entry(operation_id: str, records: Sequence[AuditRecord]) -> Put
     return Put(_AUDIT_PREFIX + operation_id, msgspec.json.encode(records))
 
 
-async def append_audit_record(gateway: EtcdGateway, operation_id: str, record: AuditRecord) -> None:
-    """Add `record` unless the log already has `operation_id`."""
-    entry = create_audit_entry(operation_id, [record])
+async def record_operation(gateway: EtcdGateway, operation_id: str, *records: AuditRecord) -> None:
+    """Mark `operation_id` as applied and add its `records`, unless the log already has it."""
+    entry = create_audit_entry(operation_id, records)
     await gateway.transact([Compare(entry.key, "version", "==", 0)], [entry])
 
 
-async def find_audit_record(gateway: EtcdGateway, operation_id: str) -> AuditRecord | None:
-    """Return the record of `operation_id`, or None if that operation has not been applied."""
+async def find_operation(gateway: EtcdGateway, operation_id: str) -> tuple[AuditRecord, ...] | None:
+    """Return the records of `operation_id`, or None if that operation has not been applied."""
     await gateway.write_barrier()
-    records = _decode_records((await gateway.read_range(_AUDIT_PREFIX + operation_id)).items)
-    return records[0] if records else None
+    items = (await gateway.read_range(_AUDIT_PREFIX + operation_id)).items
+    return _decode_records(items) if items else None
 
 
 async def read_audit_log(gateway: EtcdGateway, first_revision: int = 0) -> tuple[AuditRecord, ...]:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.audit import append_audit_record, read_audit_log
+from fedspectra.coordinator.audit import read_audit_log, record_operation
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
@@ -82,7 +82,7 @@ class RevocationMirror:
                 subject=saved[key_digest],
                 detail=detail,
             )
-            await append_audit_record(self._gateway, f"revoked-{key_digest}", record)
+            await record_operation(self._gateway, f"revoked-{key_digest}", record)
             logger.warning("revoked %s of %s again after a restore", detail, record.subject)
 
     async def run(self) -> None:

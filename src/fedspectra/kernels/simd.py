@@ -276,7 +276,6 @@ store = _define_function(lambda *_: types.none, _generate_store)
 """`store(array, index, vector[, count])` writes all lanes, or the first `count`."""
 to_float = _define_function(partial(_promote, dtype=_FLOAT), lambda call: call.convert_argument(0))
 to_integer = _define_function(partial(_promote, dtype=_INT), lambda call: call.convert_argument(0))
-view_as_float = _define_function(partial(_promote, dtype=_FLOAT), _generate_bitcast)
 view_as_integer = _define_function(partial(_promote, dtype=_INT), _generate_bitcast)
 where = _define_function(
     lambda mask, *options: _promote(mask, *options),

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Literal
 
 from msgspec import Meta
 
@@ -24,7 +24,6 @@ FaultKind = Literal[
     "labels",
     "features",
 ]
-FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 ROW_FAULT_KINDS: tuple[FaultKind, ...] = ("duplicate", "phantom", "drop")
 """The kinds that add or remove rows. Repair handles only these, and 6a1ceb8 decodes only these."""
 

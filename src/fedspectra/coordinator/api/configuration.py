@@ -41,7 +41,7 @@ async def put_configuration(context: ApiContext, request: Request) -> Response:
     sequence = store.verify_signature(change.signed).sequence
     gateway = context.replica.member.gateway
     # A change of the keys restarts etcd, so the reply must not wait for another request to it.
-    while store.signed != change.signed and not await audit.find_audit_record(
+    while store.signed != change.signed and not await audit.find_operation(
         gateway, change.operation_id
     ):
         await metadata.changed.wait_until(lambda: metadata.view.state.head.seal is None)

@@ -26,5 +26,5 @@ async def post_acknowledgement(context: ApiContext, request: Request) -> Respons
             "not_found", f"there is no incident {incident_id!r}. `fedspectra incidents` lists them."
         )
     record = create_audit_record(request, "acknowledge", incident_id, acknowledgement.note)
-    await audit.append_audit_record(replica.member.gateway, acknowledgement.operation_id, record)
+    await audit.record_operation(replica.member.gateway, acknowledgement.operation_id, record)
     return create_json_response(record)

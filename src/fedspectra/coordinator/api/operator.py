@@ -2,7 +2,6 @@
 
 import logging
 import time
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 from cryptography import x509
@@ -16,7 +15,6 @@ from fedspectra.coordinator.enrollment import (
     find_revoked_keys,
     validate_enrollment,
 )
-from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.pki.identity import get_identity
 from fedspectra.protocol.base import compute_digest
@@ -50,7 +48,7 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.path_parameters["client_id"]
     change = decode_message(await request.read_body(), EnrollmentChange)
     new = change.enrollment
-    if await audit.find_audit_record(replica.member.gateway, change.operation_id):
+    if await audit.find_operation(replica.member.gateway, change.operation_id):
         return create_json_response(new)
     revoked_keys = find_revoked_keys(await audit.read_audit_log(replica.member.gateway))
 
@@ -76,8 +74,10 @@ async def post_rollback(context: ApiContext, request: Request) -> Response:
     await replica.synchronize()
     model = await replica.chain.read_model(rollback.source_version)
     detail = f"the model of version {rollback.source_version}"
-    publish = partial(publish_amendment, replica, model=model)
-    return await _publish_once(context, request, rollback.operation_id, "rollback", detail, publish)
+    create_record = partial(create_audit_record, request, "rollback", detail=detail)
+    version = await publish_amendment(replica, rollback.operation_id, create_record, model=model)
+    _log_record(create_record(f"version {version}"))
+    return create_json_response(version)
 
 
 @ROUTES.add_route("PUT", "/v1/policy", "operator")
@@ -87,29 +87,11 @@ async def put_policy(context: ApiContext, request: Request) -> Response:
     await replica.synchronize()
     check_policy_change(replica.chain.latest.policy, change.policy)
     detail = ", ".join(list_policy_changes(replica.chain.latest.policy, change.policy))
-    publish = partial(publish_amendment, replica, policy=change.policy)
-    return await _publish_once(context, request, change.operation_id, "set-policy", detail, publish)
-
-
-async def _publish_once(
-    context: ApiContext,
-    request: Request,
-    operation_id: str,
-    action: AuditAction,
-    detail: str,
-    publish: Callable[[Callable[[int], Put]], Awaitable[int]],
-) -> Response:
-    """Reply with the version that `publish` commits, or that an earlier attempt committed."""
-    if record := await audit.find_audit_record(context.replica.member.gateway, operation_id):
-        return create_json_response(int(record.subject.removeprefix("version ")))
-
-    def create_record(version: int) -> AuditRecord:
-        return create_audit_record(request, action, f"version {version}", detail)
-
-    version = await publish(
-        lambda number: audit.create_audit_entry(operation_id, [create_record(number)])
+    create_record = partial(create_audit_record, request, "set-policy", detail=detail)
+    version = await publish_amendment(
+        replica, change.operation_id, create_record, policy=change.policy
     )
-    _log_record(create_record(version))
+    _log_record(create_record(f"version {version}"))
     return create_json_response(version)
 
 
@@ -124,7 +106,7 @@ async def post_renewal(context: ApiContext, request: Request) -> Response:
     detail = f"{identity.role} certificate valid until {certificate.not_valid_after_utc:%Y-%m-%d}"
     record = create_audit_record(request, "renew", identity.name, detail)
     gateway = context.replica.member.gateway
-    await audit.append_audit_record(gateway, report.operation_id, record)
+    await audit.record_operation(gateway, report.operation_id, record)
     _log_record(record)
     return create_json_response(record)
 
@@ -134,7 +116,7 @@ async def post_observer_revocation(context: ApiContext, request: Request) -> Res
     validate_name(name := request.path_parameters["name"])
     record = create_audit_record(request, "revoke-observer", name, "every kit of this name")
     operation_id = compute_digest(f"{record.action} {name}".encode())[:32]
-    await audit.append_audit_record(context.replica.member.gateway, operation_id, record)
+    await audit.record_operation(context.replica.member.gateway, operation_id, record)
     _log_record(record)
     return create_json_response(record)
 
