@@ -32,7 +32,7 @@ def parse_arguments():
     parser.add_argument("families", nargs="*", help=f"default: {', '.join(FAMILIES)}")
     parser.add_argument("--quick", action="store_true", help="40 banks and one seed")
     parser.add_argument("--data", type=Path, help="directory of the public graphs")
-    parser.add_argument("--seed", type=int, default=9500, help="the first seed")
+    parser.add_argument("--seed", type=int, default=9700, help="the first seed")
     parser.add_argument("--banks", type=int, default=200)
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--processes", type=int, default=min(len(os.sched_getaffinity(0)), 8))

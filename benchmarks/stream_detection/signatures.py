@@ -18,16 +18,13 @@ SIGNATURE_PERIOD = SLOTS_PER_DAY // 2
 def iter_signature_fields(feed: Feed, first_time: float) -> Iterator[dict]:
     """Yield each step's signature as fields of a `Contribution`.
 
-    The window starts at `first_time` in step 0, and slides.
+    The window starts at `first_time` in step 0, and slides. It has the accounts of the last step.
     """
     accounts = feed.account_ids.to_frame("account_id") if feed.accounts is None else feed.accounts
     for step, stop in enumerate(feed.list_part_stops()):
         if step % SIGNATURE_PERIOD == 0:
             is_kept = pl.col("timestamp") >= first_time + step * SLOT_SECONDS
-            graph = build_graph(
-                accounts.head(feed.account_counts[step]) if feed.account_counts else accounts,
-                feed.transfers.head(stop).filter(is_kept).drop("step"),
-            )
+            graph = build_graph(accounts, feed.transfers.head(stop).filter(is_kept).drop("step"))
             origin = None if step else create_volume_origin(graph)
             scores = compute_signature(graph, volume_origin=origin)
             fields = {"scores": scores, "snapshot_id": str(step), "release": RELEASE}

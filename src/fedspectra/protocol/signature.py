@@ -58,7 +58,7 @@ _SAMPLED_NAMES = (
 ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "binary_features")
 STATISTIC_NAMES = (
     *("degree_laplacian", "accounts", "relative_volume", "flat_hubs"),
-    *("silent_senders", "silent_sender_excess", "silent_ids", "foreign_rows"),
+    *("silent_sender_excess", "silent_ids", "foreign_rows"),
     *("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts"),
     *_SAMPLED_NAMES,
     *("time_gaps", "id_gaps", "lost_rows", "late_rows", "pair_retention", "pair_persistence"),
@@ -77,7 +77,7 @@ _KNOWN_NAMES = frozenset((*SIGNATURE_NAMES, UNREPAIRED_SHARE))
 _ACCEPTED_NAMES = _KNOWN_NAMES.union(
     ("volume", "growth", "internal_share", "inbound_share", "repeat_depth", "repeat_volume"),
     ("silenced_senders", "silent_receiver_excess", "isolated_accounts", "time_coverage"),
-    ("time_span", "time_resolution", "degree_cap"),
+    ("time_span", "time_resolution", "degree_cap", "silent_senders"),
 )
 """With the statistics that only release 0.1 reports, without their prefixes and suffixes."""
 

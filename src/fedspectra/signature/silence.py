@@ -30,7 +30,7 @@ def measure_silence(graph: Graph) -> Signature:
     account_rows = graph.account_rows[nodes]
     signals = SignalReader(graph, account_rows).read_signals(account_rows)
     codes = recover_codes(graph.node_keys[nodes])
-    scores = {"silent_senders": -math.log1p(-np.count_nonzero(sent == 0) / (len(nodes) + 1))}
+    scores: Signature = {}
     silent_shares = []
     for degrees, reverse_degrees in ((sent, received), (received, sent)):
         silent_shares += [_measure_classes(codes % modulus, degrees > 0) for modulus in MODULI]

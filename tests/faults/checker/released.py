@@ -5,7 +5,7 @@ import math
 RETIRED_NAMES = {
     *("volume", "internal_share", "inbound_share", "repeat_depth", "repeat_volume", "time_span"),
     *("time_resolution", "silenced_senders", "silent_receiver_excess", "isolated_accounts"),
-    *("degree_cap", "time_coverage", "new"),
+    *("degree_cap", "silent_senders", "time_coverage", "new"),
 }
 COPY_NAMES = {"identical_rows", "near_copies", "far_copies", "equal_amounts"}
 

@@ -59,6 +59,7 @@ HYPOTHESES = (
         "duplicate",
         "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
         {"identical_rows": 1},
+        is_seasonal=True,
         is_routine=True,
     ),
     Hypothesis(
@@ -146,13 +147,6 @@ HYPOTHESES = (
     ),
     Hypothesis(
         "drop",
-        "More accounts than before send nothing.",
-        {"silent_senders": 1.2},
-        ("history",),
-        is_seasonal=True,
-    ),
-    Hypothesis(
-        "drop",
         "Accounts that should be among the busiest send nothing.",
         {"silent_sender_excess": 1.2},
         is_skewed=True,
@@ -160,7 +154,12 @@ HYPOTHESES = (
     Hypothesis(
         "drop", "A range or a shard of account ids has no rows.", {"silent_ids": 1}, is_routine=True
     ),
-    Hypothesis("drop", "The busiest accounts differ by less than chance.", {"flat_hubs": 4}),
+    Hypothesis(
+        "drop",
+        "The busiest accounts differ by less than chance.",
+        {"flat_hubs": 4},
+        is_routine=True,
+    ),
     Hypothesis(
         "drop",
         "A time range that should be busy has no rows.",

@@ -5,13 +5,13 @@ Margins = dict[str, float]
 that raises an alarm."""
 
 MARGINS: Margins = {
-    "floor": 0.016,
+    "floor": 0.014,
     "routine_floor": 0.03,
-    "error": 4.3,
-    "consortium_error": 4.1,
-    "few_banks": 22.0,
-    "skewness": 54.0,
-    "unreported_event": 12.0,
+    "error": 4.0,
+    "consortium_error": 4.3,
+    "few_banks": 24.0,
+    "skewness": 52.0,
+    "unreported_event": 11.0,
     "merger": 1.6,
-    "own_variation": 2.1,
+    "own_variation": 1.8,
 }
