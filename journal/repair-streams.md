@@ -4,12 +4,12 @@
 
 On appends, the released repair recovered 0% of the loss from phantoms and drops, and every append
 discarded it. The targets were 95% for duplicates, 60% for phantoms, 50% for drops, and 30% for phantoms and
-mixtures without a clean history. **Only duplicates come close**; [docs/repair.md](../docs/repair.md) has the
-results. A healthy bank loses nothing, against a limit of 0.002.
+mixtures without a clean history. This entry is about hiding rows. [repair-correction.md](repair-correction.md)
+is about what remains after that, and compares the results with the targets.
 
 ## Designs that did not work
 
-`python -m benchmarks.alternatives.stream_repair`: 2 seeds of 4 banks with 30,000 accounts, late labels, a
+`python -m benchmarks.alternatives.stream_repair` at 02a6057: 2 seeds of 4 banks with 30,000 accounts, late labels, a
 fault of 40% in the last 7 of 28 days, no ids or bank codes. Each design knows the true kind, rate and onset,
 and its row probabilities come from trees trained on the true phantoms (AUROC 0.89 to 0.94 in a prototype).
 The clean AUPRC is 0.509.
@@ -35,7 +35,7 @@ The clean AUPRC is 0.509.
   implies the ones that it never saw. A wrong join is a drop too: hiding exactly its rows gains nothing.
 - **Phantoms without a trace resemble victims' payments.** The best design recovers 29% of one fault and
   harms the other two. Weights would also need a column per row and a weighted sampler.
-- **The fine-tuned model stands for a model with the diagnosis as an input,** which was not built. A prototype
+- **The fine-tuned model stands for a model with the diagnosis as an input.** A prototype
   with six banks and more examples gained 0.000 to 0.010, at most 18% of the loss.
 - Reconciliation names counterparties and hours, but no row. It is only used in the report of missing rows.
 
@@ -75,7 +75,6 @@ hidden. Duplicates were then measured again on seeds 203 to 205; the other fault
 
 ## Cost
 
-- A fit is repeated when the incident has grown by half, so all fits together read each row about three times.
 - An append is judged through the index of its senders. The overlay's own index was first built anew for each
   append, which took 0.68 s at 30M rows on one thread. Updating it takes 0.03 s at 60M rows, and the whole
   extension 0.07 s of a round of 1.8 s. Copying, hashing and writing the hidden rows still costs 4 bytes per
@@ -84,11 +83,41 @@ hidden. Duplicates were then measured again on seeds 203 to 205; the other fault
   alternately: duplicates 4.6, 4.8, 4.5 s before and 7.3, 6.8, 7.2 s after; phantoms against a trusted export
   11.0, 12.9, 11.5 s and 16.0, 16.7, 15.4 s. That is the price of the smaller code; 1c54b07 has the faster one.
   It was not measured at 40M accounts.
-- The package went from 2,470 lines to 1,800, with streams and the report of missing rows. Another 140 lines of
-  row hashing moved to `graph`.
 - A first run of 288 appends at 40M accounts in 32 GiB (f0450c6) did not finish within 15 minutes, including the
   generation of its data, and left no output.
-- **The target of 10 s for the slowest round is missed.** A second run (4c764ce) delivered 168 of the appends at
-  once and timed the other 120 rounds: 2.0 s at the median, but 10.2, 10.9 and 16.6 s alone, and 59.9 s once beside
-  `predict`. They were not profiled. A store of 24 GB and 8.4 GiB of anonymous memory fill 32 GiB, so the likely
-  cause is that background work evicts the store from the page cache.
+- A second run (4c764ce) delivered 168 of the appends at once and timed the other 120 rounds: 2.0 s at the
+  median, but 10.2, 10.9 and 16.6 s alone, and 59.9 s once beside `predict`, against a target of 10 s.
+
+## The slow rounds
+
+My guess was that background work evicts the store from the page cache. A profile showed a lock first:
+publishing a refit built the overlay's index from the whole row index, while it held the lock that an ingest
+needs. These are seconds on one thread of a busy machine, at 4M accounts after 280 appends with 30% copies,
+one run before and two after:
+
+| Step of a refit | Before | After | Change |
+|---|---|---|---|
+| Publishing, under the lock | 2.1 | Under 0.7 | The index is built before, and only for the endpoints of rows that changed |
+| Judging the rows | 4.9 | 1.2 | A sample is judged, and rows only up to where it last disagrees with the current repair |
+| Writing the report | 5.1 | 4.6 to 4.9 | None. It holds no lock, and gets at most 5% of the time |
+
+An append still copies, hashes and writes all hidden rows, and copies the index's offsets. For arrays of the
+size of a 40M bank's, that takes 0.4 s after a day with 30% copies, and 1.8 s after a week. I left it: an
+overlay in segments would need its own compaction and garbage collection.
+
+## Why duplicates were not at 100%
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The measurement. Each graph was adapted separately | The AUPRC of one clean graph varied by 0.02 with the examples, and duplicates cost 0.005 | A case's graphs share their adapted parameters |
+| A fault that began with the first append was taken to span the history, so it had no baseline and was never fitted again | 3% of the copies stayed | The rows show whether the history differs |
+| A class with 97% copies lost a random 97% of its rows | Some copies stayed, and other ones after each refit | The whole class is hidden |
+
+## Other findings
+
+- A job that numbered its rows in order, at a bank with random ids, made rows without a defect look far too
+  many: 8,120 true rows were hidden, and the AUPRC fell from 0.356 to 0.305. The expected count of such rows now
+  follows that of the recurring pairs.
+- In a live consortium, the report listed all 4,447 copies and one true row, but only 14 of the 4,423 rows of a
+  leaked load test. It now lists groups from 25% of phantoms in place of 50%.
+- Hidden rows restored the trust of a bank with swapped columns. Only duplicates and phantoms count as repaired.
