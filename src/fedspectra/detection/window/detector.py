@@ -40,6 +40,9 @@ class WindowDetector:
 
     def __init__(self, records: Collection[WindowRecord], margins: Margins) -> None:
         self._reference, self._margins = Reference(records), margins
+        # This needs no contribution, so it need not wait for one. The list keeps the ids valid.
+        self._exported = [record for record in records if not record.is_appending]
+        self._archived = self._archive_windows(self._exported)
 
     def assess_banks(
         self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
@@ -47,9 +50,13 @@ class WindowDetector:
         """Add each of `contributions` to the `window` of its bank, and return the findings."""
         pairs = list(zip(banks, contributions, strict=True))
         changed = [(bank, each) for bank, each in pairs if has_new_window(bank.window, each)]
-        self._archive_windows([bank for bank, _ in changed if not bank.window.is_appending])
+        exported = [bank.window for bank, _ in changed if not bank.window.is_appending]
+        archived = self._archived | self._archive_windows(
+            [record for record in exported if id(record) not in self._archived]
+        )
         for bank, contribution in changed:
-            bank.window = add_window(bank.window, contribution, version)
+            record = bank.window if bank.window.is_appending else archived[id(bank.window)]
+            bank.window = add_window(record, contribution, version)
         for bank, contribution in pairs:
             if self._is_export(bank.window, contribution, version):
                 bank.window = replace(bank.window, delivery="exports")
@@ -91,18 +98,20 @@ class WindowDetector:
             and not self._reference.is_streaming
         )
 
-    def _archive_windows(self, banks: Sequence[BankState]) -> None:
-        """Test the latest windows of `banks` for the last time, now that the others' are known."""
-        records = [bank.window for bank in banks]
-        for bank, record, finding in zip(
-            banks, records, self._create_findings(records), strict=True
-        ):
+    def _archive_windows(self, records: Sequence[WindowRecord]) -> dict[int, WindowRecord]:
+        """Test the latest windows of `records` for the last time, now that the others' are known.
+
+        Return the successor of each record, by the record's `id`.
+        """
+        archived = {}
+        for record, finding in zip(records, self._create_findings(records), strict=True):
             history = record.history
             is_healthy = finding.level * _get_alarm_level(record) < RELEASE_LEVEL
             if is_healthy or not (history or finding.is_alarmed):
                 history = (*history[1 - HISTORY_LENGTH :], self._remove_shift(record.latest))
             kind = finding.kind if finding.is_alarmed else None
-            bank.window = replace(record, history=history, previous_kind=kind)
+            archived[id(record)] = replace(record, history=history, previous_kind=kind)
+        return archived
 
     def _create_findings(self, records: Sequence[WindowRecord]) -> list[Finding]:
         if not records:
