@@ -37,6 +37,8 @@ _MIN_BENIGN_SHARES = np.array([0.015, 0.02, 0.015])
 _SILENCE_PROBABILITIES = np.triu(np.exp(-OVERDUE_ROW_COUNT * HORIZONS / HORIZONS[:, None]))
 """`[i, j]`: the probability that a slice first expected within horizon i is silent throughout j."""
 _BLOCK_SLOT_COUNT = 48
+_MAX_SIZE = 150
+"""More slices add no evidence, because they do not stop independently."""
 _MIN_DEVIATION = 2.0
 """The largest of many tests is always positive, so a smaller deviation counts as 0."""
 
@@ -78,7 +80,11 @@ def measure_silent_shares(
     divergences = shares * np.log(shares / usual) + (1 - shares) * np.log(
         (1 - shares) / (1 - usual)
     )
-    ratios, slots, moments = sizes * np.abs(divergences), np.arange(len(sizes)), {}
+    ratios, slots, moments = (
+        np.minimum(sizes, _MAX_SIZE) * abs(divergences),
+        np.arange(len(sizes)),
+        {},
+    )
     for index, name in enumerate(_GROUP_SETS):
         sets, horizons = np.divmod(
             ratios[:, index].reshape(len(slots), -1).argmax(1), len(HORIZONS)

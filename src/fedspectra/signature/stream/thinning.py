@@ -23,9 +23,11 @@ _EARLIER_SLOT_COUNT = 4 * _REFERENCE_SLOT_COUNT
 _KEPT_SLOT_COUNT = _EARLIER_SLOT_COUNT + _FALL_SLOT_COUNTS[-1]
 _LEVEL_ERROR = 0.05
 """The usual relative change of a bank's volume within half an hour, beyond sampling noise."""
-_MIN_THRESHOLD, _HISTORY_MARGIN = 5.5, 2.5
+_MIN_THRESHOLD, _HISTORY_MARGIN = 5.0, 2.0
 _MAX_LEVEL = 1.2
-"""A fall from above this multiple of the calendar is the end of a surge."""
+"""A fall to this multiple of the calendar is the end of a surge."""
+_MAX_SPREAD = 1.3
+"""So is a fall from this multiple of a recent level."""
 _EMPTY_SHARE = 0.15
 _PENDING_DELIVERY_COUNT = 4
 """A fall that has opened no incident after this many deliveries is forgotten."""
@@ -58,7 +60,8 @@ class Thinning(msgspec.Struct):
         all_slots = np.ascontiguousarray(np.concatenate([self.slots, slots]))
         self.slots, falls = all_slots[-_KEPT_SLOT_COUNT:], _find_falls(all_slots)
         if self.threshold == math.inf:
-            self.threshold = max(_MIN_THRESHOLD, _HISTORY_MARGIN * float(falls[:, 0].max()))
+            threshold = _MIN_THRESHOLD * _fit_dispersion(slots[:, :_CLASS_COUNT].sum(axis=1))
+            self.threshold = max(threshold, _HISTORY_MARGIN * float(falls[:, 0].max()))
         moments = np.zeros((len(slots), 4))
         for slot, (deviation, level, lost_share, first_deviation, age) in enumerate(falls):
             count, expected = (
@@ -90,6 +93,13 @@ def tabulate_slots(counts: Float64Array, edges: Float64Array, calendar: Calendar
     return np.vstack([counts, usual_counts * np.diff(edges) / SLOT_SECONDS, is_busy & is_level]).T
 
 
+def _fit_dispersion(counts: Float64Array) -> float:
+    """Return the factor, at least 1, by which `counts` vary more in 15 minutes than is assumed."""
+    changes = 2 * np.abs(np.sqrt(counts[3:]) - np.sqrt(counts[:-3]))
+    deviations = changes / np.sqrt(2 + 2 * _LEVEL_ERROR**2 * counts[3:])
+    return max(float(np.quantile(np.append(deviations, 0), 0.68)), 1.0)
+
+
 @compile_kernel
 def _find_falls(slots: Float64Array) -> Float64Array:
     """Return, per slot after the kept ones, `_measure_fall` of the clearest fall that lasts until
@@ -111,31 +121,25 @@ def _find_falls(slots: Float64Array) -> Float64Array:
 def _measure_fall(slots: Float64Array) -> tuple[float, float, float]:
     """Return the deviation, the earlier level and the lost share of a fall after the reference.
 
-    The reference is the last hour of the first `_EARLIER_SLOT_COUNT` `slots`. Each third of it, and
-    each hour before it, must be higher than each third of the remaining slots.
+    The reference is the last hour of the first `_EARLIER_SLOT_COUNT` `slots`. It must be level,
+    and each third of it higher than each third of the remaining slots.
     """
     before = slots[_EARLIER_SLOT_COUNT - _REFERENCE_SLOT_COUNT : _EARLIER_SLOT_COUNT]
     after = slots[_EARLIER_SLOT_COUNT:]
     if not after[0, -1] or not slots[-len(before) - len(after) :, _CLASS_COUNT].all():
         return -1.0, 0.0, 0.0
-    level, new_level, size = np.inf, 0.0, max(len(after) // 3, 1)
-    for start in range(0, len(before), len(before) // 3):
-        level = min(level, _compute_level(before[start : start + len(before) // 3]))
-    for start in range(0, len(after), size):
-        new_level = max(new_level, _compute_level(after[start : start + size]))
-    for start in range(len(after)):
-        if (
-            not 0 < level <= _MAX_LEVEL
-            or _compute_level(after[start : start + 1]) < _EMPTY_SHARE * level
-        ):
-            return -1.0, 0.0, 0.0
+    levels, new_level = _compute_levels(before, 3), _compute_levels(after, min(len(after), 3)).max()
+    level = min(levels.min(), _MAX_LEVEL)
+    is_empty = _compute_levels(after, len(after)).min() <= _EMPTY_SHARE * level
+    noise = 2 / math.sqrt(before[:, :_CLASS_COUNT].sum() / 3 + 1)
+    if is_empty or levels.max() >= (_MAX_SPREAD + noise) * levels.min():
+        return -1.0, 0.0, 0.0
     # A rise of the calendar that does not take place, as on a holiday, is no fall.
     seasonal_count, length_ratio = after[:, _CLASS_COUNT].sum(), len(after) / len(before)
     growth = seasonal_count / before[:, _CLASS_COUNT].sum() / length_ratio
     kept_share = new_level / level * max(growth, 1.0)
-    for start in range(0, _EARLIER_SLOT_COUNT, len(before)):
-        hourly_level = _compute_level(slots[start : start + len(before)])
-        kept_share = max(kept_share, new_level / (_MAX_LEVEL * hourly_level + 1e-9))
+    lower_level = np.sort(_compute_levels(slots[:_EARLIER_SLOT_COUNT], 8))[2]
+    kept_share = max(kept_share, new_level / ((_MAX_SPREAD + noise) * lower_level + 1e-9))
     for column in range(_CLASS_COUNT):
         usual_count = before[:, column].sum() * length_ratio * min(growth, 1.0) + 1
         lower_count = after[:, column].sum() - 1.5 * math.sqrt(usual_count)
@@ -145,6 +149,11 @@ def _measure_fall(slots: Float64Array) -> tuple[float, float, float]:
 
 
 @compile_kernel
-def _compute_level(slots: Float64Array) -> float:
-    """Return the rows of `slots` over those that the calendar predicts."""
-    return float(slots[:, :_CLASS_COUNT].sum() / (slots[:, _CLASS_COUNT].sum() + 1e-9))
+def _compute_levels(slots: Float64Array, block_count: int) -> Float64Array:
+    """Return the rows over those that the calendar predicts, in equal blocks of `slots`."""
+    counts, seasonal_counts = np.zeros(block_count), np.full(block_count, 1e-9)
+    for index, slot in enumerate(slots):
+        counts[index * block_count // len(slots)] += slot[:_CLASS_COUNT].sum()
+        seasonal_counts[index * block_count // len(slots)] += slot[_CLASS_COUNT]
+    counts /= seasonal_counts
+    return counts
