@@ -6,7 +6,11 @@ from pathlib import Path
 
 from fedspectra.detection.reconciliation import records
 from fedspectra.detection.reconciliation.reconciler import Reconciler
-from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
+from fedspectra.detection.reconciliation.statistics import (
+    DRIFT,
+    RECONCILIATION_SOURCES,
+    SUSPECT_DEVIATION,
+)
 from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import Score
@@ -86,10 +90,12 @@ def _list_scores(contribution: Contribution) -> dict[str, Score]:
 
 def _are_close(published: Score | None, expected: Score | None) -> bool:
     """Allow one step of each rounding, because another CPU can differ in the last bit."""
+    if published is None or expected is None:
+        return False
+    if SUSPECT_DEVIATION in (deviations := (published.deviation, expected.deviation)):
+        return max(deviations) < DRIFT + 0.11  # Below `DRIFT`, it is the only step above 0.
     return (
-        published is not None
-        and expected is not None
-        and abs(published.deviation - expected.deviation) < 0.11
+        abs(published.deviation - expected.deviation) < 0.11
         and math.isclose(published.standard_error, expected.standard_error, rel_tol=0.51)
         and (
             math.isclose(published.rate, expected.rate, rel_tol=0.2, abs_tol=0.001)

@@ -25,6 +25,7 @@ PRIOR_ROW_COUNT = 50.0
 """A pair with this many rows is halfway between its own ratio and that of its two banks."""
 MIN_ROW_COUNT = 100
 MAX_RATIO = 4.0
+"""One period's ratio counts up to this multiple of the pair's usual one."""
 WARM_UP_SLOT_COUNT = 24
 ROUTINE_QUANTILE = 0.95
 

@@ -15,7 +15,9 @@ REFERENCE_DEVIATION = 3.0
 MIN_REFERENCE_ERROR = 0.005
 ITERATION_COUNT = 6
 SILENT_ROW_COUNT = 3.5
+"""A counterparty with more `PairState.silent_rows` toward a bank is no reference for it."""
 MAX_SCATTER_TERM = 5.0
+"""The largest squared deviation that one pair adds to its bank's scatter."""
 CHANCE_ROW_COUNT = 1.0
 CHANCE_DEVIATION = 1.3
 """A difference beyond this many standard errors and `CHANCE_ROW_COUNT` widens its bank's error."""

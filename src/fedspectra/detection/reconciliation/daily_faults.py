@@ -23,6 +23,7 @@ MAX_LIMIT = 0.3
 LIMIT_PER_SQUARED_DISPERSION = 100.0
 SPREAD_FACTOR = 5.0
 CHANGE_DEVIATION = 4.0
+"""The standard errors by which the latest days must differ from earlier ones in both directions."""
 MIN_CHANGE_DAYS = 7
 """Over a week, the transfers in flight at its two ends nearly cancel."""
 MIN_EARLIER_DAYS = 2

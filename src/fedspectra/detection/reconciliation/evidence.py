@@ -23,6 +23,7 @@ from fedspectra.protocol.totals import DAY_SECONDS
 MAX_ERROR = 4.0
 """A slot with a larger standard error has no score."""
 MAX_WEIGHT = 3
+"""One score counts for at most this many new slots."""
 DEVIATIONS_PER_LEVEL = 12.0
 """With this slope, a daily alarm opens at a level of 1 and closes at `CLOSING_LEVEL`."""
 

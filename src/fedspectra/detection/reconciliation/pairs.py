@@ -17,6 +17,7 @@ PAIR_ERROR = 0.005
 PAIR_ERROR_PER_DISPERSION = 0.15
 """With `PAIR_ERROR`, the standard deviation of a very large pair's effect. It bounds its weight."""
 MAX_PAIR_SURGE = 2.5
+"""A pair's rows beyond this multiple of its usual share are a file."""
 MAX_UNMATCHED = 1.75
 """A pair does not reconcile if its counts normally differ by more: a factor of about 5."""
 SIGNS = np.array([1, -1], np.float32)
@@ -57,7 +58,8 @@ def scale_pairs(state: PairState, counts: Float32Array, elapsed_shares: Float32A
 def sum_counterparties(values: Float32Array, weights: Float32Array) -> Float32Array:
     """Sum `values` [payer, payee] by [bank, direction], with the counterparties' `weights`."""
     payers, payees = weights.T.astype(np.float32, order="C")
-    return np.column_stack([values @ payees, payers @ values])
+    # Unlike a matrix product, this starts no threads that would compete with the round.
+    return np.column_stack([np.einsum("ij,j", values, payees), np.einsum("i,ij", payers, values)])
 
 
 def compute_weighted_median(values: Float32Array, weights: Float32Array) -> Float32Array:

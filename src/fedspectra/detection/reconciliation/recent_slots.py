@@ -21,9 +21,11 @@ BURST_EFFECT = 0.55
 SETTLING_SLOT_COUNT = 4
 """After a batch of debits, its credits may arrive for this long."""
 PAUSE_BALANCE = 0.5
+"""A bank has paused if its debits have less than this part of their usual share of its rows."""
 MAX_PROMPT_MISMATCH = 0.05
 """Above this, counterparties book earlier transfers while a bank sends none."""
 SCATTER_PER_CHANGED_ROW = 0.03
+"""A change in the mix of rails moves large pairs by unequal amounts."""
 MAX_DISPERSION = 1.2
 """Above this, a bank's booking times are unrelated to its counterparties'."""
 

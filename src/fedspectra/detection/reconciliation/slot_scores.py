@@ -17,15 +17,18 @@ from fedspectra.detection.reconciliation.windows import (
 from fedspectra.protocol.totals import CREDIT, DEBIT
 
 MIN_ERROR = 0.0015
+"""This and the next four give the part of a standard error that all slots have in common."""
 ERROR_PER_DISPERSION = 0.018
 SCATTER_ERROR_PER_DISPERSION = 0.1
 ERROR_PER_INHERITED_DEFICIT = 0.15
 """The share of an unexported product changes during the day."""
 ERROR_PER_DISPERSION_VARIANCE = 0.4
+"""A small bank's dispersion takes hours to learn."""
 POSTING_TOLERANCE = 0.3
 """Per share of the banks that post a batch. Others do too, with batches too small to be found."""
 EXTRA_POSTING_TOLERANCE = 0.8
 DIRECT_DEBIT_TOLERANCE = 0.3
+"""Per share of the banks that post debits, which can come with credits."""
 ONE_SIDED_TOLERANCE = 0.6
 """Per unit of mismatch. A change in a bank's mix of rails moves one direction this much."""
 ONE_SIDED_POSTING_TOLERANCE = 1.0
@@ -34,6 +37,7 @@ HOLIDAY_FACTOR = 4.0
 FILE_EFFECT = 0.65
 USUAL_AGES = slice(6, 24)
 CHANCE_SILENT_ROWS = 6.0
+"""A pair's silence is evidence beyond this many expected rows."""
 
 
 def score_slots(state: PairState) -> dict[str, SlotScores]:

@@ -24,8 +24,10 @@ MIN_INSTANT_SHARE = 0.1
 REFIT_SLOT_COUNT = 6
 DISPERSION_DECAY = 0.98
 COMMON_GAIN = 0.1
+"""The share of the median bank's scatter that each slot adds to all dispersions."""
 SUSPECT_WEIGHT = 0.2
 POSTING_EFFECT = 0.3
+"""A bank with a larger, significant excess counts as posting a batch."""
 EXTRAPOLATION_ERROR = 0.2
 """The standard error of an effect, per share of the slot that has not elapsed."""
 

@@ -73,7 +73,7 @@ def score_windows(
         (means * np.sqrt(weights)).min(axis=2) + WEAKER_DIRECTION_MARGIN,
     )
     if volume_changes is None:
-        deviations -= MAX_SUPPORT / 2
+        deviations -= MAX_SUPPORT / 2  # Nothing else can contradict this statistic.
     else:
         (changes, change_variances), expected = volume_changes, scale * means.clip(0, 2)
         log_likelihoods = (expected * (changes - expected / 2) / change_variances).sum(axis=2)
