@@ -16,6 +16,8 @@ from fedspectra.detection.reconciliation.state import (
 )
 from fedspectra.protocol.totals import CREDIT, DEBIT
 
+MIN_SLOT_COUNT = 10
+"""Fewer slots cannot show that a batch posting has begun."""
 BURST_EFFECT = 0.55
 """A larger excess is a batch posting, or a fault that the bank's own table shows."""
 SETTLING_SLOT_COUNT = 4
@@ -60,7 +62,9 @@ def collect_slots(state: PairState) -> RecentSlots:
     index = slots % WINDOW_RING_LENGTH, np.arange(slots.shape[1])
     is_stored = slots >= state.current_slot + LEAD_SLOTS - WINDOW_RING_LENGTH
     is_stored &= state.has_baseline & (state.fitted_lags != NEVER) & (state.jump_slots == 0)
+    is_stored &= (state.volumes[..., DEBIT] >= 0).sum(axis=0) >= MIN_SLOT_COUNT
     is_known = is_stored[..., None] & (state.dispersions < MAX_DISPERSION)
+    is_known &= state.mismatches < MAX_DISPERSION
     timing = state.dispersions + np.median(state.dispersions)
     collected = RecentSlots(
         effects=state.effects[COUNT][index],

@@ -18,9 +18,9 @@ from fedspectra.protocol.totals import CREDIT, DEBIT
 
 MIN_ERROR = 0.0015
 """This and the next four give the part of a standard error that all slots have in common."""
-ERROR_PER_DISPERSION = 0.018
+ERROR_PER_DISPERSION = 0.024
 SCATTER_ERROR_PER_DISPERSION = 0.1
-ERROR_PER_INHERITED_DEFICIT = 0.15
+ERROR_PER_INHERITED_DEFICIT = 0.2
 """The share of an unexported product changes during the day."""
 ERROR_PER_DISPERSION_VARIANCE = 0.4
 """A small bank's dispersion takes hours to learn."""

@@ -8,7 +8,7 @@ SLOT_SOURCE = "reconciliation"
 DAILY_SOURCE = "daily_reconciliation"
 RECONCILIATION_SOURCES = (SLOT_SOURCE, DAILY_SOURCE)
 MAX_DEVIATION = 9.0
-DRIFT = 4.7
+DRIFT = 4.8
 """Successive windows and spans of days overlap, so only a significant score adds evidence."""
 SUSPECT_DEVIATION = 3.0
 MAX_AGREEMENT_ERROR = 0.25
@@ -26,7 +26,7 @@ _EXTRA_ADVICE = (
 _declare_slot_statistic = partial(
     Statistic,
     source=SLOT_SOURCE,
-    threshold=0.5,
+    threshold=0.2,
     drift=DRIFT,
     max_deviation=MAX_DEVIATION,
     closing_slots=2.5,

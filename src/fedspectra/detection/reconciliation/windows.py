@@ -7,15 +7,16 @@ import numpy as np
 from fedspectra.arrays import Float32Array, Int64Array
 from fedspectra.detection.reconciliation.recent_slots import BURST_EFFECT
 
-MAX_SLOT_DEVIATION = 1.6
-WEAKER_DIRECTION_MARGIN = 2.3
-"""Business often moves one direction, so two count at most this much more than the weaker one."""
+MAX_SLOT_DEVIATION = 1.9
+WEAKER_DIRECTION_MARGINS = (2.4, 1.4)
+"""Business often moves one direction, so two count at most this much more than the weaker one: in
+the shortest window, and in the longest."""
 MIN_RECOVERY_SLOT_COUNT = 4
 REFERENCE_SLOT_COUNT = 8
 VOLUME_DRIFT = 0.04
 """By this much a healthy bank's logarithmic volume moves from one slot to the next."""
 SUPPORT_PER_LOG_LIKELIHOOD = 0.23
-MAX_SUPPORT = 0.6
+MAX_SUPPORT = 0.7
 MAX_CONTRADICTION = 3.0
 """By this much the bank's own volume can lower a deviation, and by `MAX_SUPPORT` raise it."""
 
@@ -68,9 +69,10 @@ def score_windows(
     means = (sums - largest + second) / precisions
 
     weights = 1 / (1 / precisions + lasting_errors**2)
+    margins = np.linspace(*WEAKER_DIRECTION_MARGINS, len(values), dtype=np.float32)
     deviations = np.minimum(
         (means * weights).sum(axis=2) / np.sqrt(weights.sum(axis=2)),
-        (means * np.sqrt(weights)).min(axis=2) + WEAKER_DIRECTION_MARGIN,
+        (means * np.sqrt(weights)).min(axis=2) + margins[:, None],
     )
     if volume_changes is None:
         deviations -= MAX_SUPPORT / 2  # Nothing else can contradict this statistic.
