@@ -30,8 +30,10 @@ class BankSystems:
     def read_scores(self) -> pl.DataFrame:
         """Run the query of docs/scores.md."""
         while True:
+            paths = {path for _ in range(2) for path in self.directory.glob("scores/*.parquet")}
             with contextlib.suppress(FileNotFoundError):
-                scores = pl.read_parquet(self.directory / "scores" / "*.parquet")
+                frames = [pl.read_parquet(path.read_bytes()) for path in paths]
+                scores = pl.concat(frames, how="vertical_relaxed")
                 return scores.sort("scored_at").unique("account_id", keep="last")
 
     def check_scores(self) -> Iterator[str]:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import signal
-from random import Random
 
 import pytest
 
