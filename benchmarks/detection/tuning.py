@@ -27,7 +27,7 @@ SOURCES = (
 )
 PRIOR = {
     "floor": 0.02,
-    "routine_floor": 0.03,
+    "routine_size": 1.0,
     "error": 4.0,
     "consortium_error": 4.0,
     "few_banks": 20.0,
@@ -114,7 +114,7 @@ def fit_margins(margins, sizes, terms, weights):
         optimizer.zero_grad()
         (PRIOR_WEIGHT * (logarithms - prior).square().sum() - gain).backward()
         # Generated banks have fewer routine copies and gaps than real ones.
-        logarithms.grad[[*PRIOR].index("routine_floor")] = 0
+        logarithms.grad[[*PRIOR].index("routine_size")] = 0
         optimizer.step()
     values = [float(f"{each:.2g}") for each in logarithms.exp().tolist()]
     return dict(zip(PRIOR, values, strict=True))

@@ -94,6 +94,14 @@ def test_inseparable_labels_are_a_fault_from_the_start_only_for_a_rare_class(lab
     assert list_flagged(Consortium().run_round(contributions)) == expected
 
 
+def test_banks_with_many_sparse_features_are_not_compared_by_their_number():
+    contributions = [
+        create_contribution(str(count), {"degree_laplacian": 1, "binary_features": count})
+        for count in (15, 20, 25, 30, 40, 130)
+    ]
+    assert list_flagged(Consortium().run_round(contributions)) == []
+
+
 def test_bank_that_labels_only_its_fraud_cases_is_healthy(run_round):
     assert list_flagged(run_round(pl.when(LABEL == 1).then(LABEL))) == []
 

@@ -38,9 +38,9 @@ def format_hypotheses():
             seasonal=each.is_seasonal,
             difference=each.is_difference,
             skewed=each.is_skewed,
-            routine=each.is_routine,
         )
-        table += f"| {' | '.join([each.kind, loadings, ', '.join(each.comparisons), marks])} |\n"
+        comparisons, size = ", ".join(each.comparisons), each.routine_size or ""
+        table += f"| {each.kind} | {loadings} | {comparisons} | {size} | {marks} |\n"
     return table
 
 

@@ -108,6 +108,9 @@ class AccountDetector:
         }
         # A feature can be empty at a healthy bank.
         self._references.pop("constant_features", None)
+        # With many sparse features, healthy banks differ by far more than a fault.
+        if spreads[ACCOUNT_NAMES.index("binary_features")] >= 1:
+            self._references.pop("binary_features")
         # Fraud is about as separable at every bank. Common classes, such as topics, are not.
         if centers[ACCOUNT_NAMES.index("label_odds")] > RARE_CLASS_ODDS:
             self._references.pop("label_separation", None)

@@ -28,9 +28,9 @@ class Hypothesis:
     """Whether it compares two windows, and so cannot tell a fault from the fix of another."""
     is_skewed: bool = False
     """Whether healthy banks have a long upper tail of sizes, which a few banks cannot show."""
-    is_routine: bool = False
-    """Whether a few healthy banks routinely look like it. It then needs a larger size against the
-    other banks, and a stream is not tested for it: time slots compare a bank with its own past."""
+    routine_size: float = 0.0
+    """A size that a few healthy banks always have, which their history can show but the other banks
+    cannot. If it is positive, a stream is left to its time slots."""
 
     @property
     def name(self) -> str:
@@ -60,13 +60,13 @@ HYPOTHESES = (
         "Rows repeat the accounts, the amount and the timestamp of an earlier row.",
         {"identical_rows": 1},
         is_seasonal=True,
-        is_routine=True,
+        routine_size=0.03,
     ),
     Hypothesis(
         "duplicate",
         "Rows repeat the accounts and the amount of a row shortly before them.",
         {"near_copies": 1, "identical_rows": 0},
-        is_routine=True,
+        routine_size=0.03,
     ),
     Hypothesis(
         "duplicate",
@@ -74,14 +74,14 @@ HYPOTHESES = (
         {"equal_amounts": 1, "near_copies": 1, "far_copies": 1},
         _BOTH,
         is_seasonal=True,
-        is_routine=True,
+        routine_size=0.03,
     ),
     Hypothesis(
         "duplicate",
         "Too many rows occur exactly twice.",
         {"double_pairs": 0.7},
         is_seasonal=True,
-        is_routine=True,
+        routine_size=0.03,
     ),
     Hypothesis(
         "phantom",
@@ -152,27 +152,30 @@ HYPOTHESES = (
         is_skewed=True,
     ),
     Hypothesis(
-        "drop", "A range or a shard of account ids has no rows.", {"silent_ids": 1}, is_routine=True
+        "drop",
+        "A range or a shard of account ids has no rows.",
+        {"silent_ids": 1},
+        routine_size=0.15,
     ),
     Hypothesis(
         "drop",
         "The busiest accounts differ by less than chance.",
         {"flat_hubs": 4},
-        is_routine=True,
+        routine_size=0.03,
     ),
     Hypothesis(
         "drop",
         "A time range that should be busy has no rows.",
         {"time_gaps": 1},
         _BOTH,
-        is_routine=True,
+        routine_size=0.03,
     ),
     Hypothesis(
         "drop",
         "Numbers are missing from the sequence of ids.",
         {"id_gaps": 1},
         _BOTH,
-        is_routine=True,
+        routine_size=0.03,
     ),
 )
 TESTS = tuple(

@@ -6,10 +6,10 @@ that raises an alarm."""
 
 MARGINS: Margins = {
     "floor": 0.014,
-    "routine_floor": 0.03,
+    "routine_size": 1.0,
     "error": 4.0,
     "consortium_error": 4.3,
-    "few_banks": 24.0,
+    "few_banks": 25.0,
     "skewness": 52.0,
     "unreported_event": 11.0,
     "merger": 1.6,

@@ -20,7 +20,7 @@ _IS_HISTORY = np.array([[test.comparison == "history"] for test in TESTS])
 _IS_SEASONAL = np.array([[test.hypothesis.is_seasonal] for test in TESTS])
 _IS_DIFFERENCE = np.array([[test.hypothesis.is_difference] for test in TESTS])
 _IS_SKEWED = np.array([[test.hypothesis.is_skewed] for test in TESTS])
-_IS_ROUTINE = np.array([[test.hypothesis.is_routine] for test in TESTS])
+_ROUTINE_SIZES = np.array([[test.hypothesis.routine_size] for test in TESTS])
 _IS_VOLUME = np.array([[test.hypothesis.name == "relative_volume"] for test in TESTS])
 _MOVES_WITH_MERGER = _IS_HISTORY | (_IS_DIFFERENCE & (KINDS != "drop"))
 
@@ -46,7 +46,7 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
     # Until the other banks have reported, a lower volume can be a holiday.
     sizes[_IS_VOLUME & is_early] = 0
     may_stream = [record.delivery in ("unknown", "stream") for record in windows.records]
-    sizes[_IS_ROUTINE & may_stream] = 0
+    sizes[(_ROUTINE_SIZES > 0) & may_stream] = 0
     # How many pairs recur varies with the calendar, which only the other banks can show.
     sizes[(_IS_SEASONAL & _IS_DIFFERENCE & (reference.bank_counts < MIN_BANK_COUNT)).ravel()] = 0
     # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.
@@ -70,7 +70,7 @@ def compute_terms(
     reference_errors = errors * ~_IS_HISTORY / np.sqrt(np.maximum(reference.bank_counts, 8))
     return {
         "floor": ones,
-        "routine_floor": ones * (~_IS_HISTORY & _IS_ROUTINE),
+        "routine_size": ones * ~_IS_HISTORY * _ROUTINE_SIZES,
         "error": errors,
         "consortium_error": errors * (~_IS_HISTORY & (KINDS != "duplicate")),
         "few_banks": reference_errors,

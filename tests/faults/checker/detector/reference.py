@@ -92,7 +92,7 @@ class Reference:
             has_new_pairs = "difference" in test.marks and test.kind == "phantom"
             terms = {
                 "floor": 1,
-                "routine_floor": "routine" in test.marks and not is_history,
+                "routine_size": test.routine_size * (not is_history),
                 "error": error,
                 "consortium_error": error * (test.kind != "duplicate" and not is_history),
                 "few_banks": error / math.sqrt(max(n, 8)) * (not is_history),
@@ -107,7 +107,7 @@ class Reference:
                 size = size * ~is_early
             if "seasonal" in test.marks and "difference" in test.marks:
                 size = size * (n >= 5)
-            if "routine" in test.marks:
+            if test.routine_size:
                 size = size * [window.delivery in ("exports", "append") for window in windows]
             if "difference" in test.marks:
                 size = size * [window.previous_kind in (None, test.kind) for window in windows]

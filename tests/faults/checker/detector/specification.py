@@ -22,6 +22,7 @@ class Test(NamedTuple):
     kind: str
     loadings: dict[str, float]
     comparison: str
+    routine_size: float
     marks: str
 
 
@@ -41,8 +42,8 @@ STATISTICS = {
     for name in names.split(",")
 }
 TESTS = [
-    Test(kind, _parse_loadings(loadings), comparison, marks)
-    for kind, loadings, comparisons, marks in _read_table("window-tests.md", "Kind")
+    Test(kind, _parse_loadings(loadings), comparison, float(size or 0), marks)
+    for kind, loadings, comparisons, size, marks in _read_table("window-tests.md", "Kind")
     for comparison in comparisons.split(", ")
 ]
 MULTIPLES = {name: float(multiple) for name, _, multiple in _read_table("window-tests.md", "Term")}

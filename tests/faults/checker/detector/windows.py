@@ -130,7 +130,10 @@ class Accounts:
             if name in scores:
                 pairs = [(self.baseline.get(name, math.nan), 0)]
                 is_common = name == "label_separation" and references["label_odds"][0] > -2
-                if name != "constant_features" and name not in self.accepted and not is_common:
+                is_sparse = name == "binary_features" and references[name][1] >= 1
+                if name not in {"constant_features", *self.accepted} and not (
+                    is_common or is_sparse
+                ):
                     center, spread = references[name]
                     pairs.append((center, max(spread, 0.6 * (name == "label_odds"))))
                 levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
