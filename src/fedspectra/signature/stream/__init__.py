@@ -5,6 +5,7 @@
     profile          what is fitted to the window's rows: calendar, panel, novelty, amounts
     summaries        rows to sums per slot and statistic
     baseline         sums to deviations, with errors that a backtest on the history has widened
+    abstention       which deviations are no evidence
     monitor, store   the state from one delivery to the next, and its files
     report           deviations to the intervals of an update
 

@@ -8,10 +8,15 @@ import msgspec
 import numpy as np
 
 from fedspectra.arrays import Float64Array
-from fedspectra.detection.incidents import compute_faulty_share, get_open_incident
+from fedspectra.detection.incidents import get_open_incident
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.abstention import (
+    discard_unaffected_slots,
+    find_freeze_time,
+    list_unreliable_statistics,
+)
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, Baseline
 from fedspectra.signature.stream.page_limit import PageLimit
 from fedspectra.signature.stream.profile import Profile
@@ -30,16 +35,6 @@ PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 """Slots after which the profile is fitted again; sooner if that doubles the history."""
 _WARM_UP_SLOT_COUNT = 18
 _PARTIAL_SLOT_WEIGHT = 0.25
-_MAX_ACCOUNT_GROWTH = 1.03
-_PAIR_INDICES = [STATISTIC_INDICES[name] for name in ("new_pairs", "dormant_pairs")]
-_ACCOUNT_INDICES = [STATISTIC_INDICES[name] for name in ("dense_block", "silent_accounts")]
-_DELIVERY_INDICES = [
-    STATISTIC_INDICES[name]
-    for name in ("repeated_ids", "identical_rows", "near_copies", "time_gaps")
-]
-_CLEAR_DEVIATION = 5.0
-_MAX_FAULTY_LOOKBACK_SHARE = 0.03
-_MAX_SWAPPED_LOOKBACK_SHARE = 0.3
 
 
 class MonitorState(msgspec.Struct, kw_only=True):
@@ -129,7 +124,7 @@ class StreamMonitor:
         """Return the monitor of a stored `state` that has scored the rows before `stop`."""
         reader = RowReader(state.plan, graph)
         start = max(stop - 2 * state.plan.lookback * state.plan.stride, 0)
-        reader.read_rows(graph, start, stop, None, _find_freeze_time(incidents))
+        reader.read_rows(graph, start, stop, None, find_freeze_time(incidents))
         return cls(state, reader)
 
     def is_fit_due(self, window_start: float, incidents: Sequence[Incident]) -> bool:
@@ -149,7 +144,7 @@ class StreamMonitor:
     ) -> tuple[Interval, ...]:
         """Return the scores of the next delivery, the rows `start:stop` of `graph`."""
         state = self.state
-        frozen_at = _find_freeze_time(incidents)
+        frozen_at = find_freeze_time(incidents)
         if not (delivery := self._reader.read_rows(graph, start, stop, state.clock, frozen_at)):
             return ()
         self._update_baseline(incidents)
@@ -158,22 +153,18 @@ class StreamMonitor:
         alarms = incident.evidence if incident else {}
         moments = state.profile.measure_rows(sample, rows, alarms)
         summaries = create_summaries(rows, moments)
-        state.clock = rows.slots.clock
-        state.schedule.record_delivery(rows.slots.edges)
+        state.clock, edges = rows.slots.clock, rows.slots.edges
+        state.schedule.record_delivery(edges)
         state.recent.append(summaries)
         deviations = state.baseline.standardize(summaries, state.stratum_means)
-        unreliable = self._list_unreliable_statistics(graph, incidents)
+        growth, time = graph.account_count / max(state.account_count, 1), state.clock.time
+        lookback_start = time - SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot
+        unreliable = list_unreliable_statistics(growth, incidents, lookback_start, time)
         summaries["moments"][:, unreliable] = 0
         deviations.values[:, unreliable] *= 0
-        gap_deviations, edges = (
-            deviations.values[:, STATISTIC_INDICES["time_gaps"]],
-            rows.slots.edges,
-        )
+        gap_deviations = deviations.values[:, STATISTIC_INDICES["time_gaps"]]
         state.page_limit.weigh_gaps(gap_deviations, moments["time_gaps"].total, stop - start)
-        for index in _DELIVERY_INDICES if rows.slots.count > 1 else ():
-            # A defect of each delivery shows in only some of its slots. The others prove nothing.
-            if np.any((values := deviations.values[:, index]) >= _CLEAR_DEVIATION):
-                values[values < _CLEAR_DEVIATION / 2] = np.nan
+        discard_unaffected_slots(deviations.values)
         weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
         intervals = create_intervals(edges, deviations, weight, graph.snapshot, alarms)
         return merge_intervals(intervals, SLOTS_PER_DAY)
@@ -205,43 +196,12 @@ class StreamMonitor:
         state.baseline = Baseline.fit(state.history, state.profile.ceilings)
         state.excluded_periods = periods
 
-    def _list_unreliable_statistics(self, graph: Graph, incidents: Sequence[Incident]) -> list[int]:
-        """Return the statistics that compare new rows with rows that are no longer a reference."""
-        state = self.state
-        # The accounts that a merger brings have no history, so all their pairs look invented.
-        if graph.account_count > _MAX_ACCOUNT_GROWTH * state.account_count:
-            return _PAIR_INDICES + _ACCOUNT_INDICES
-        duration = SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot
-        distorting = [
-            each
-            for each in incidents
-            if each.kind in ("duplicate", "drop", "swapped")
-            or (each.kind == "phantom" and not each.is_open)
-        ]
-        share = compute_faulty_share(distorting, state.clock.time - duration, state.clock.time)
-        if share > _MAX_SWAPPED_LOOKBACK_SHARE:
-            return [*_PAIR_INDICES, STATISTIC_INDICES["reversed_pairs"]]
-        indices = _PAIR_INDICES if share > _MAX_FAULTY_LOOKBACK_SHARE else []
-        is_frozen = _find_freeze_time(incidents) < math.inf
-        return [*indices, STATISTIC_INDICES["dense_block"]] if is_frozen else indices
-
     def _is_partial_slot(self, edges: Float64Array, row_count: int) -> bool:
         """Return whether a delivery has less than half of a slot's duration and of its rows."""
         calendar = self.state.profile.calendar
         if calendar is None or edges[-1] - edges[0] >= SLOT_SECONDS / 2:
             return False
         return bool(row_count < calendar.predict_row_counts(edges)[0] / 2)
-
-
-def _find_freeze_time(incidents: Sequence[Incident]) -> float:
-    """Return the onset of the open incident if it is one of unknown pairs, or else infinity.
-
-    Its pairs must not become known, or a fixed wrong mapping of accounts would end the incident.
-    """
-    incident = get_open_incident(incidents)
-    if incident and incident.kind == "phantom" and "dense_block" not in incident.evidence:
-        return incident.started_at or math.inf
-    return math.inf
 
 
 def _list_periods(incidents: Sequence[Incident]) -> list[tuple[int | None, int | None]]:

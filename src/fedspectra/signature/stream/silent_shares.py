@@ -18,7 +18,7 @@ OVERDUE_ROW_COUNT = 3.0
 HORIZONS = 2 ** (np.arange(-6, 33) / 4)
 """The lengths of silence that are tested, in slots of the bank's mean exposure."""
 _BUSIER_OFFSET = 6
-"""The slices that are expected within a horizon so many places earlier are 3 times as busy."""
+"""Slices that are expected within the horizon of an index this much lower are 3 times as busy."""
 
 # A fault can select rows by the own account or the other one, or by the sender or the receiver.
 _GROUP_SETS = {
@@ -77,18 +77,13 @@ def measure_silent_shares(
     random_shares = np.diff(sizes, prepend=0) @ _SILENCE_PROBABILITIES / (sizes + 1)
     usual = benign_shares[:, None, None] + random_shares
     shares = np.maximum(shares, usual)
-    divergences = shares * np.log(shares / usual) + (1 - shares) * np.log(
-        (1 - shares) / (1 - usual)
-    )
-    ratios, slots, moments = (
-        np.minimum(sizes, _MAX_SIZE) * abs(divergences),
-        np.arange(len(sizes)),
-        {},
-    )
+    divergences = shares * np.log(shares / usual)
+    divergences += (1 - shares) * np.log((1 - shares) / (1 - usual))
+    ratios = np.minimum(sizes, _MAX_SIZE) * np.abs(divergences)
+    slots, moments = np.arange(len(sizes)), {}
     for index, name in enumerate(_GROUP_SETS):
-        sets, horizons = np.divmod(
-            ratios[:, index].reshape(len(slots), -1).argmax(1), len(HORIZONS)
-        )
+        test_indices = ratios[:, index].reshape(len(slots), -1).argmax(axis=1)
+        sets, horizons = np.divmod(test_indices, len(HORIZONS))
         clearest = slots, index, sets, horizons
         deviations = np.sqrt(2 * ratios[clearest])
         deviations *= deviations >= _MIN_DEVIATION
