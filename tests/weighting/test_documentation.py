@@ -12,7 +12,7 @@ from fedspectra.detection.window.margins import MARGINS
 from fedspectra.protocol.signature import CONTRAST_SUFFIX, ERROR_SUFFIX, SIGNATURE_NAMES
 
 DOCS = Path(__file__).parents[2] / "docs"
-NUMBER_FIELDS = ("threshold", "drift", "max_deviation", "closing_slots", "half_trust_level")
+NUMBER_FIELDS = ("threshold", "drift", "max_deviation", "closing_slots")
 
 
 def format_marks(**marks):

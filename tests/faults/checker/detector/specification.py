@@ -14,7 +14,6 @@ class Statistic(NamedTuple):
     drift: float
     max_deviation: float
     closing_slots: float
-    half_trust_level: float
     marks: str
 
 
