@@ -79,11 +79,12 @@ def iter_raft_steps(world: World) -> Iterator[Step]:
     electable = list(_iter_electable_replicas(world))
     # etcd applies a membership change only once it knows of the commit, as from a later entry.
     # The confirmation of a restore follows such entries, which the model omits.
-    unapplied = [
-        index
-        for index in _iter_electable_replicas(world, end=-1)
-        if (state := world.replicas[index].disk.state).replaced_term or not state.epoch
-    ]
+    confirmed = {
+        index: each.stop_etcd()
+        for index, each in enumerate(world.replicas)
+        if each.disk.state.epoch and not each.disk.state.replaced_term
+    }
+    unapplied = _iter_electable_replicas(world.replace_replicas(confirmed), end=-1)
     for index in {*electable, *unapplied}:
         disk = world.replicas[index].disk
         epoch = disk.state.epoch

@@ -192,7 +192,9 @@ def _iter_leader_rejoins(
             )
         elif isinstance(decision, Replace):
             result = _discard_data(result, index, leader, decision.state)
-            if not find_other_learner(members, str(index)):
+            # The peer has the latest configuration, because it has just committed a write.
+            may_join = replica.parts[-1] and world.get_configuration().leaving_name != str(index)
+            if may_join and not find_other_learner(members, str(index)):
                 majority = (
                     len(world.get_configuration(world.replicas[leader].disk.sequence).replicas) // 2
                     + 1
