@@ -9,11 +9,13 @@ from msgspec.structs import replace
 
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.membership import list_members
+from fedspectra.coordinator.replica_changes import advance_change
 from fedspectra.coordinator.storage.recovery import Recovery
 from fedspectra.operator import OperatorClient
 from fedspectra.operator.certificates import write_request
 from fedspectra.operator.replica_changes import add_replica, move_replica, remove_replica
 from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.configuration import Configuration
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.transport import ConnectionPool, failover
 from tests.coordinator.cluster import encode_update, run_cluster
@@ -88,6 +90,9 @@ async def test_accepted_update_outlives_the_removal_of_its_replicas(tmp_path, mo
         await cluster.stop_replicas(holders[2])
         manifest = await cluster.run_round(0, "b")
         assert [each.client_id for each in manifest.contributors] == ["a", "b"]
+        # A delayed request of an earlier phase, which lacks a current replica, removes nobody.
+        delayed = Configuration(sequence=1, replicas=(survivor.config.address,))
+        assert (await advance_change(survivor, delayed)).waiting_reason
         members = await list_members(survivor.member.gateway)
         assert {m.peer_url for m in members} == {r.peer_url for r in survivor.config.replicas}
 

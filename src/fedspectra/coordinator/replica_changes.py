@@ -27,6 +27,10 @@ async def advance_change(replica: Replica, configuration: Configuration) -> Chan
         reasons = [_describe_delay(name, reports.get(name)) for name in sorted(names)]
         return ChangeProgress(waiting_reason="; ".join(reasons))
     members = await membership.list_members(gateway)
+    await replica.metadata.write_barrier()
+    if replica.config.configuration.current.sequence != sequence:
+        # After a pause of this process, `members` may include those of later changes.
+        return ChangeProgress(waiting_reason="the configuration has changed")
     obsolete_urls = {each.peer_url for each in members} - configuration.remaining_peer_urls
     saved_count = sum(each.saved_sequence >= sequence for each in reports.values())
     # A replica whose disk is rolled back must hear of this change from the replicas that it knows.
