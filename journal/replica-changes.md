@@ -63,3 +63,24 @@ fix in `tests/faults/model/reverted_fixes.py`, for which the search finds a loss
   lacks the record now admits nobody. A single replica would meet that case with one empty disk, so it cannot grow.
 - Revoking a key restarts every etcd. A cancellation at that moment was lost in Python 3.11's task group, so the
   process ignored it, and a watch on the closed session raised `RuntimeError` and ended the replica.
+- The independent promise check paused a replica inside a phase, and resumed it after a later addition. It removed that
+  later member from etcd. A phase now reads the record again after it has listed the members.
+
+## On separate machines
+
+400 synthetic banks with a 64 KiB model, replicas with 2 cores in 3 sites 30 to 80 ms apart, etcd 3.4.23, one run. Three
+additions, two moves, three removals (two of dead replicas), `set-policy` and the three key replacements took the consortium
+from 3 replicas to 5 and back, on none of its first addresses. The checker found no violation in 131 rounds and 298,695 replies.
+The load ran in two parts, and the checker took the last final read.
+
+| During a change | Longest gap between commits (a round took about 2.7 s) |
+|---|---|
+| No fault, or a minority cut off for 10 to 12 s | 8.9 s |
+| All replicas without power for 3 to 6 s | 16.1 to 21.1 s |
+| `replace-replica-key` on one of 3, with another cut off for 5 s | 19.2 s, nearly all after the partition had healed |
+
+In the last case an etcd that had restarted without a leader served again only 9 s after the election. The likely cause is
+etcd's timeout for announcing itself, as in [safe-rejoin.md](safe-rejoin.md); it was not confirmed. An addition took 25 s,
+a move 25 s without a fault, and the two records of a removal were 2 s apart.
+
+conda-forge's newest etcd is 3.4.16, so none of this has run with 3.5.
