@@ -6,9 +6,9 @@ The first release judged windows with 55 tests on 99 reported numbers, and about
 repository could not regenerate. It accepted a lasting fault after 8 snapshots. Five banks with one defect
 became each other's nearest peers, and cleared each other. The target was the same accuracy with much less.
 
-**That target is missed.** There are now 26 tests on 46 numbers, and 34 fitted coefficients. On the
-held-out generator they catch 5 points fewer faults in the first snapshot. After [a second fit](#second-fit),
-their false flags are higher only within the sampling error.
+**That target is narrowly missed.** There are now 24 tests and 8 fitted coefficients. On three pairs of new
+seeds they catch 0 to 3 points fewer faults in the first snapshot. [The third fit](#third-fit) has the present figures;
+the sections before it describe earlier designs.
 
 ## What each part adds
 
@@ -130,16 +130,76 @@ to 4.1, and little of the gain in recall carried over to other seeds. Cells are 
 - Dropped time ranges from the first export are 28 of the 276 held-out misses. The first release tested for them,
   but a first export can start a stream, where that test is unsafe.
 
+## Streams
+
+The stream replay had omitted these tests. With them, healthy banks were flagged from their first round, for good:
+
+| Data | Flagged | Cause |
+|---|---|---|
+| Independent stream generator, seed 701 | 2 of 24 banks | `id_gaps`: counters that skip 3% and 6% of their ids |
+| Real traffic | 4 of 21 banks | `identical_rows`: invoice lines, at 5 to 6 times the threshold |
+| Payment rails, one seed of each workload | 0 of 230 banks | `double_pairs` reached 0.8 of the threshold |
+
+No threshold separates these from faults, but a bank's time slots do. So tests with a routine size skip streams. A first
+window with timestamps may begin one, so it gets them only once it has lasted a round. That costs 10 to 20 points of
+first-snapshot recall at one round per snapshot, and nothing at two. A large bank's first appends have no evidence, because it
+is still fitting, so a stream is recognized by the missing `relative_volume`.
+
+Afterwards, about 590 healthy bank-days of the independent generator (other seeds), real traffic and payment rails, without
+features, had no alarm. The highest level was 1.05 of the 1.5 needed. 49 days of `generate --append` had two alarms, at the banks whose
+accounts triple: the replay had given them their later accounts too early. Such steps now have no signature.
+
+A signature of 4M accounts and 60M rows takes 0.14 CPU seconds per round, and 0.68 with the window (medians of 4 warm runs on a
+shared machine). The window was described hourly, and is now described when 2% of its rows are new.
+
+## Third fit
+
+Cells are percent false flags / first-snapshot recall on recorded test results, without hysteresis: 400 held-out banks, then 500 or more of
+generators outside the fit. The fit now includes held-out seeds 9100 to 9103, and needs no generator from the Git history.
+
+| Change by itself | Held-out | Outside the fit | Taken |
+|---|---|---|---|
+| A floor per test, refitted | 0.00 / 64.1 | 0.17 / 71.3 | no |
+| One floor | 0.08 / 63.5 | 0.36 / 71.7 | no |
+| One floor, and one for routine copies and gaps | 0.08 / 64.1 | 0.17 / 71.3 | yes |
+| That, without `degree_cap` and two history tests | 0.08 / 63.5 | 0.17 / 71.3 | yes, but `time_gaps` returned |
+| That, without the `growth` term | 0.08 / 63.5 | 0.17 / 71.3 | yes |
+| That, without `merger` | 0.38 / 64.7 | 0.69 / 72.5 | no |
+| That, without `own_variation` | 0.08 / 63.8 | 0.31 / 71.1 | no |
+| That, without `unreported_event` | 0.08 / 62.1 | 0.14 / 70.5 | no |
+
+At equal false flags, over all data, these added points of recall in large and in 10-bank consortia: endpoint activity in the
+test for uniform phantoms, without `skewness` (0.6, 0.6); no `few_banks` in history tests (0.2, 1.0); no `merger` for lost rows
+(0.4, 0.4); a test of `identical_rows` alone (0.2, -0.1); all of them with two history tests (1.5, 2.3).
+
+- `pair_persistence` returned, in place of the rule that renamed `pair_retention`. On 8 public cuts the right kind rose from 84% to
+  89%, and recall from 71% to 76%.
+- `silent_senders` caught faults only in a snapshot's first round, and there flagged 31 of 400 healthy banks on seeds 9600 and 9601.
+- Each new set of public cuts had a bank that was flagged in every snapshot: by `label_separation` (0.75% false flags), then by
+  `binary_features` and `silent_ids` (1.59%). The first is now compared across banks only for a rare class, the second only where banks
+  agree, and the third needs 15%. The fit lowers the routine sizes if it may, because generated banks have few peculiarities, so they are fixed.
+
+Cells are first release / this design at the time, at two rounds per snapshot. Only the last two rows are of the final code, and
+informed no change.
+
+| Data | False | False in any round | First | Every | Right kind | First, one round |
+|---|---|---|---|---|---|---|
+| Held-out 9500, 9501 | 0.19 / 0.34 | 0.37 / 0.48 | 65.4 / 63.1 | 61.7 / 61.2 | 97 / 97 | 58 / 48 |
+| Held-out 9600, 9601 | 0.26 / 0.40 | 0.48 / 1.71 | 67.1 / 67.1 | 65.0 / 65.1 | 96 / 95 | 60 / 49 |
+| Public, from 9510 | 0.34 / 1.59 | 0.34 / 1.60 | 67.7 / 78.7 | 83.5 / 90.0 | 90 / 95 | 54 / 55 |
+| Held-out 9700, 9701 | 0.09 / 0.14 | 0.82 / 0.26 | 66.3 / 63.3 | 61.9 / 61.7 | 97 / 95 | 62 / 43 |
+| Public, from 9700 | 0.10 / 0.11 | 0.10 / 0.11 | 77.9 / 76.3 | 86.7 / 85.1 | 95 / 94 | 69 / 63 |
+
 ## Wrong guesses
 
 - **Seven generators are enough for the fit.** That fit had 0.60 / 68.4 on two earlier held-out generators,
-  where the first release, which was tuned on them, has 0.47 / 74.2. The fit now reads those two from the
+  where the first release, which was tuned on them, has 0.47 / 74.2. The second fit read those two from the
   Git history.
 - **A gap in time is a safe test.** `time_gaps` alarmed 45 of 922 healthy stream histories of about a week.
   It now needs a second full export, and no other test alarms one of them.
 - **A first export should need 1.5 times the threshold,** since it may start a stream. That lowered false
-  alarms in first windows from 11 to 5 of 6,482, and their recall by 5 to 10 points. Only later windows
-  of a stream need it now.
+  alarms in first windows from 11 to 5 of 6,482, and their recall by 5 to 10 points. It needs that only in its first
+  round now.
 - **`time_coverage` is stable.** It gave most false flags of the first held-out run, when an event moved
   it at some of the banks. Alone it caught 0.3%, so it is retired.
 - **Alarmed banks should always leave the reference.** Among 10 banks, each removal narrowed the spread and

@@ -18,11 +18,14 @@ SIGNATURE_PERIOD = SLOTS_PER_DAY // 2
 def iter_signature_fields(feed: Feed, first_time: float) -> Iterator[dict]:
     """Yield each step's signature as fields of a `Contribution`.
 
-    The window starts at `first_time` in step 0, and slides. It has the accounts of the last step.
+    The window starts at `first_time` in step 0, and slides. A feed does not say which accounts a
+    growing bank still lacks, so its signatures begin once it has all of them.
     """
     accounts = feed.account_ids.to_frame("account_id") if feed.accounts is None else feed.accounts
+    fields = {"scores": {}, "snapshot_id": ""}
     for step, stop in enumerate(feed.list_part_stops()):
-        if step % SIGNATURE_PERIOD == 0:
+        is_complete = not feed.account_counts or feed.account_counts[step] == len(accounts)
+        if step % SIGNATURE_PERIOD == 0 and is_complete:
             is_kept = pl.col("timestamp") >= first_time + step * SLOT_SECONDS
             graph = build_graph(accounts, feed.transfers.head(stop).filter(is_kept).drop("step"))
             origin = None if step else create_volume_origin(graph)
