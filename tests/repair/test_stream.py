@@ -134,9 +134,10 @@ def test_refit_judges_only_the_rows_whose_sample_disagrees(
     monkeypatch.setattr("fedspectra.repair.rows.SAMPLE_ROW_COUNT", 3000)
     rows, _ = corrupt_rows(export_days(40, 60), "duplicate_new_id")
     snapshot = append_rows(create_graph(export_days(0, 40)), rows)
-    (expected,) = repair_since_onset(snapshot, "duplicate").changes
+    complete = repair_since_onset(snapshot, "duplicate")
+    (expected,) = complete.changes
     outdated = Change("copy", expected.rows[dropped_count:])
-    current = Repair(apply_changes(snapshot, [outdated], None), (outdated,))
+    current = Repair(apply_changes(snapshot, [outdated], None), (outdated,), complete.row_filter)
     classify_range, judged = PairClassifier.classify_range, []
 
     def record_range(classifier, graph, judged_rows):

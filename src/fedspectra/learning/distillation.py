@@ -54,14 +54,10 @@ def distill_parameters(
     labels = read_bank_labels(graph, model.class_count, examples.log if examples else None)
     label_counts = (labels.target_counts + labels.pending_counts)[None]
     teacher, student = (instantiate_model(model, parameters) for _ in range(2))
-    optimizer, generator = (
-        Adam(student.network.parameters(), _LEARNING_RATE),
-        np.random.default_rng(0),
-    )
+    optimizer = Adam(student.network.parameters(), _LEARNING_RATE)
+    generator, hop_count = np.random.default_rng(0), teacher.network.hop_count
     average, step_count = {name: values.copy() for name, values in parameters.items()}, 0
-    for clean, faulty in _draw_subgraphs(
-        graph, model, labels.inputs, fault, teacher.network.hop_count
-    ):
+    for clean, faulty in _draw_subgraphs(graph, model, labels.inputs, fault, hop_count):
         with torch.no_grad():
             targets, scores = (teacher(each, label_counts).softmax(1) for each in (clean, faulty))
         # Suspects are drawn more often. That depends only on the inputs, so it biases no score.
@@ -73,7 +69,8 @@ def distill_parameters(
             step_count += 1  # In the result, a step's weight is about the square of its number.
             for name, values in student.named_parameters():
                 average[name] += (values.detach().numpy() - average[name]) * (3 / (step_count + 2))
-    return average
+    # A custom network can diverge, and the bank must still get scores.
+    return average if all(np.isfinite(each).all() for each in average.values()) else parameters
 
 
 def is_confirmed_by_labels(

@@ -43,8 +43,8 @@ def estimate_residual_fault(
 
     Args:
         unrepaired_count: The diagnosed faulty rows that the repair does not account for.
-        sample: Of all rows, if some are outside `incident`. It then replaces the diagnosis, so a
-            bank that is flagged by mistake has no residual fault.
+        sample: Of all rows, if some are outside `incident`. It then replaces the diagnosis, which
+            may be mistaken.
     """
     if sample and (start := incident.started_at) is not None:
         rates = _measure_rates(graph, (start, incident.ended_at or math.inf), sample)

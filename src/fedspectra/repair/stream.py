@@ -60,21 +60,17 @@ def repair_stream(
         sample = sample_rows(rows), classifier.classify_rows(snapshot, sample_rows(rows))
         row_filter = RowFilter.fit(snapshot, sample, baseline, incident, parameters, model)
         open_filter = row_filter if incident.is_open else None
-        stop = _find_outdated_stop(
-            rows, sample[0], row_filter.select_rows(snapshot, *sample), current.select_rows(rows)
-        )
+        stop = rows.stop
+        if current.row_filter:  # Without one, as after a restart, it has not judged every append.
+            selected = row_filter.select_rows(snapshot, *sample)
+            stop = _find_outdated_stop(rows, sample[0], selected, current.select_rows(rows))
         if outdated := range(rows.start, stop):
             outdated_classes = classifier.classify_range(snapshot, outdated)
             selections.append(row_filter.select_rows(snapshot, outdated, outdated_classes))
         selections.append(current.select_rows(range(stop, rows.stop)))
     graph = apply_changes(snapshot, changes := merge_changes(selections), None)
     affected_counts = list(map(count_affected_rows, incidents, map(len, ranges)))
-    # Hiding undoes only a fault that adds rows.
-    added_count = np.dot(
-        affected_counts, [each.kind in ("duplicate", "phantom") for each in incidents]
-    )
-    repaired_count = min(snapshot.row_count - graph.transfer_count, float(added_count))
-    unrepaired_share = round(1.0 - repaired_count / max(sum(affected_counts), 1), 1)
+    unrepaired_share = _estimate_unrepaired_share(graph, incidents, affected_counts)
     residual_fault = estimate_residual_fault(
         graph,
         incidents[int(np.argmax(affected_counts))],
@@ -82,6 +78,16 @@ def repair_stream(
         (sampled, classes) if has_baseline else None,
     )
     return Repair(graph, changes, open_filter, unrepaired_share, residual_fault)
+
+
+def _estimate_unrepaired_share(
+    graph: Graph, incidents: Sequence[Incident], affected_counts: Sequence[float]
+) -> float:
+    """Return the share of the rows of `incidents` that remain faulty. Hiding undoes no drop."""
+    adds_rows = [each.kind in ("duplicate", "phantom") for each in incidents]
+    hidden_count = graph.snapshot_row_count - graph.transfer_count
+    repaired_count = min(hidden_count, float(np.dot(affected_counts, adds_rows)))
+    return round(1.0 - repaired_count / max(sum(affected_counts), 1), 1)
 
 
 def _find_outdated_stop(rows: range, sampled: Rows, selected: Selection, current: Selection) -> int:
