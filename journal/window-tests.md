@@ -138,7 +138,7 @@ The stream replay had omitted these tests. With them, healthy banks were flagged
 |---|---|---|
 | Independent stream generator, seed 701 | 2 of 24 banks | `id_gaps`: counters that skip 3% and 6% of their ids |
 | Real traffic | 4 of 21 banks | `identical_rows`: invoice lines, at 5 to 6 times the threshold |
-| Payment rails, one seed of each workload | 0 of 230 banks | `double_pairs` reached 0.8 of the threshold |
+| Payment rails, one seed of each workload | 0 of 196 banks | `double_pairs` reached 0.8 of the threshold |
 
 No threshold separates these from faults, but a bank's time slots do. So tests with a routine size skip streams. A first
 window with timestamps may begin one, so it gets them only once it has lasted a round. That costs 10 to 20 points of
@@ -154,7 +154,7 @@ shared machine). The window was described hourly, and is now described when 2% o
 
 ## Third fit
 
-Cells are percent false flags / first-snapshot recall on recorded test results, without hysteresis: 400 held-out banks, then 500 or more of
+Cells are percent false flags / first-snapshot recall on recorded test results, without hysteresis: 400 held-out banks, then 600 of
 generators outside the fit. The fit now includes held-out seeds 9100 to 9103, and needs no generator from the Git history.
 
 | Change by itself | Held-out | Outside the fit | Taken |
