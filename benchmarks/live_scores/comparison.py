@@ -13,6 +13,8 @@ from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, run_bank
 
 _REPEAT_COUNT = 3
 _PAUSE_SECONDS = 1.0
+_WARM_UP_SECONDS = 10.0
+"""For the detector's pass over the history, which follows each start."""
 _PEER_VARIANTS = ("fanouts_32_4", "fanouts_32_32")
 """The second reads as many transfers per node as the client."""
 
@@ -23,7 +25,7 @@ def compare_with_peer(feed: PartFeed, part_count: int) -> dict:
     medians: dict[str, list[float]] = {name: [] for name in ("fedspectra", *_PEER_VARIANTS)}
     paths = [feed.dataset.directory / f"next-{index}.parquet" for index in range(run_length)]
     for _ in range(_REPEAT_COUNT):
-        for index, path in enumerate(paths, feed.count_delivered_parts()):
+        for index, path in enumerate(paths, feed.count_delivered_parts() + 1):
             feed.create_part(index).write_parquet(path)
         with mock.patch.dict(os.environ, THP_MEM_ALLOC_ENABLE="1"):
             command = ("-m", "benchmarks.live_scores.peer", feed.dataset.directory, *paths)
@@ -32,6 +34,8 @@ def compare_with_peer(feed: PartFeed, part_count: int) -> dict:
             run_cluster(feed.dataset, CLIENT_SETTINGS, round_interval=300) as config_path,
             run_bank(feed, config_path) as bank,
         ):
+            bank.time_part("warm_up")
+            time.sleep(_WARM_UP_SECONDS)
             for event in select_events(events, _PEER_VARIANTS[0]):
                 time.sleep(_PAUSE_SECONDS)
                 assert bank.time_part("part").height == event["account_count"]

@@ -16,10 +16,10 @@ from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, RunningBank, ru
 from fedspectra.client.scoring.directory import SHARD_COUNT
 
 _ROUND_INTERVAL = 10.0
-_PAUSE_SECONDS = 1.5
+_PAUSE_SECONDS = 1.0
 """From the publication of one part's scores to the next part."""
 _HEALTHY_PART_COUNT = 2
-_PREDICT_PART_INDEX = 15
+_PREDICT_PART_INDEX = 30
 
 
 def measure_day(feed: PartFeed, part_count: int) -> dict:
@@ -32,7 +32,6 @@ def measure_day(feed: PartFeed, part_count: int) -> dict:
     ):
         is_new_round = pl.col("stage").str.ends_with("round") & (pl.col("at") > launched_at)
         bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)))
-        bank.wait_until(lambda: _read_position(bank) >= SHARD_COUNT)  # The first pass is unpaced.
         if part_count == 0:
             return {"peak_anonymous_gib": bank.peak_anonymous_gib}
         started_at, start_position, prediction = time.monotonic(), _read_position(bank), None

@@ -86,6 +86,12 @@ class Client:
     def _correction_fitter(self) -> CorrectionFitter:
         return CorrectionFitter(self.config.state_directory)
 
+    @cached_property
+    def _publisher(self) -> ScorePublisher | None:
+        if (directory := self.config.scores_directory) is None:
+            return None
+        return ScorePublisher(self.graphs, self.config.state_directory, directory)
+
     async def run(self) -> NoReturn:
         """Take part in every round until cancelled."""
         share_malloc_arena()
@@ -107,9 +113,8 @@ class Client:
                     if self.poll_interval:
                         tasks.create_task(self._poll_files(self.poll_interval))
                         tasks.create_task(self._report_health(self.poll_interval))
-                    if directory := self.config.scores_directory:
-                        scores = ScorePublisher(self.graphs, self.config.state_directory, directory)
-                        tasks.create_task(self._publish_scores(scores))
+                    if self._publisher:
+                        tasks.create_task(self._publish_scores(self._publisher))
                     if self.config.webhook_url:
                         tasks.create_task(self._notifier.run(self.config.webhook_url))
                     await participant.run(self.produce_update, self.observe_version)
@@ -180,8 +185,9 @@ class Client:
             # A large invalid file must not keep the machine busy with retries.
             wasted_seconds = 0 if is_changed else time.monotonic() - started_at
             delay = interval + min(_RETRY_DELAY_FACTOR * wasted_seconds, _MAX_RETRY_DELAY)
-            if self.config.scores_directory:
-                await watcher.wait_for_part(
+            if self._publisher:
+                self._publisher.is_part_expected = False
+                self._publisher.is_part_expected = await watcher.wait_for_part(
                     self.graphs.current.graph if self.graphs.current else None, delay
                 )
             else:

@@ -31,8 +31,8 @@ class PartWatcher:
         self._roots = source.list_paths()
         self._listings: dict[Path, _Listing] = {}
 
-    async def wait_for_part(self, graph: Graph | None, timeout: float) -> None:
-        """Return once a part has been added since the previous call, or after `timeout` seconds."""
+    async def wait_for_part(self, graph: Graph | None, timeout: float) -> bool:
+        """Return whether a part was added since the previous call, within `timeout` seconds."""
         directories = set(self._roots)
         if graph and graph.transfer_parts:
             parents = Path(graph.transfer_parts[-1].name).parents
@@ -41,6 +41,8 @@ class PartWatcher:
             async with asyncio.timeout(timeout):
                 while not await asyncio.to_thread(self._detect_new_part, directories):
                     await asyncio.sleep(_CHECK_INTERVAL)
+            return True
+        return False
 
     def _detect_new_part(self, directories: set[Path]) -> bool:
         previous, listings = self._listings, {}

@@ -23,8 +23,9 @@ from fedspectra.learning.network import Network
 from fedspectra.learning.node_set import NodeSet
 from fedspectra.protocol.errors import ConfigurationError
 
-_CHUNK_VALUE_COUNT = 6_000_000
+_CHUNK_VALUE_COUNT = 12_000_000
 """Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
+_MIN_CHUNK_COUNT, _MIN_CHUNK_SIZE = 16, 512
 _MIN_WHOLE_GRAPH_SHARE = 0.2
 """This share of a graph's nodes has most of the others as partners."""
 
@@ -67,7 +68,9 @@ def add_partners(builder: InputBuilder, targets: NodeSet) -> NodeSet:
         nodes = targets.list_nodes(start, stop)
         return np.concatenate([nodes, builder.sample_transfers(nodes).partners])
 
-    arrays = run_in_parallel(sample_partners, len(targets), chunk_size=_get_chunk_size(builder))
+    arrays = run_in_parallel(
+        sample_partners, len(targets), chunk_size=_get_chunk_size(builder, targets)
+    )
     return NodeSet.from_arrays(arrays, node_count)
 
 
@@ -144,9 +147,10 @@ def _visit_nodes(
         visit(start, nodes.list_nodes(start, stop))
         progress.add_items(stop - start)
 
-    run_in_parallel(visit_chunk, len(nodes), chunk_size=_get_chunk_size(builder))
+    run_in_parallel(visit_chunk, len(nodes), chunk_size=_get_chunk_size(builder, nodes))
 
 
-def _get_chunk_size(builder: InputBuilder) -> int:
+def _get_chunk_size(builder: InputBuilder, nodes: NodeSet) -> int:
     shape = builder.shape
-    return _CHUNK_VALUE_COUNT // (shape.node_input_size + 2 * FANOUT * shape.edge_input_size)
+    max_size = _CHUNK_VALUE_COUNT // (shape.node_input_size + 2 * FANOUT * shape.edge_input_size)
+    return min(max(-(-len(nodes) // _MIN_CHUNK_COUNT), _MIN_CHUNK_SIZE), max_size)

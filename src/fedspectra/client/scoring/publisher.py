@@ -57,6 +57,8 @@ class ScorePublisher:
         self._min_snapshot = latest.snapshot if latest else 0
         self._inputs: tuple[Graph, Examples | None] | None = None
         self._scorer: AccountScorer | None = None
+        self.is_part_expected = False
+        """While it is set, background scoring pauses, because it would slow the part's ingest."""
         self._remaining_shard_count = 0
         self._sweep_due_at = self._neighbors_due_at = time.monotonic()
 
@@ -76,7 +78,7 @@ class ScorePublisher:
         if self._is_outdated(model_version):
             self._publish_changes(model_version)
         assert self._scorer is not None
-        if self._are_neighbors_due() and not self._has_new_graph():
+        if self._are_neighbors_due():
             self._publish_neighbors(self._scorer)
         if self._is_sweep_due():
             self._advance_sweep(self._scorer)
@@ -92,11 +94,16 @@ class ScorePublisher:
         newest = self._graphs.get_newest()
         return not (newest and self._inputs and all(map(operator.is_, newest, self._inputs)))
 
+    def _has_urgent_work(self) -> bool:
+        return self.is_part_expected or self._has_new_graph()
+
     def _are_neighbors_due(self) -> bool:
-        return not self._neighbors.is_empty and time.monotonic() >= self._neighbors_due_at
+        is_due = not self._neighbors.is_empty and time.monotonic() >= self._neighbors_due_at
+        return is_due and not self._has_urgent_work()
 
     def _is_sweep_due(self) -> bool:
-        return self._remaining_shard_count > 0 and time.monotonic() >= self._sweep_due_at
+        due_at = self._sweep_due_at + (_MAX_SWEEP_DELAY if self._has_urgent_work() else 0)
+        return self._remaining_shard_count > 0 and time.monotonic() >= due_at
 
     def _publish_changes(self, model_version: ModelVersion) -> None:
         self._scorer, self._inputs = None, self._graphs.get_newest()  # Frees the partner table.
@@ -155,13 +162,13 @@ class ScorePublisher:
     ) -> tuple[pl.DataFrame, int]:
         """Return the scores of the leading `batches`, and the sum of the counts paired with them.
 
-        If `may_yield`, a new graph version ends the work after the current batch.
+        If `may_yield`, a new part ends the work after the current batch.
         """
         frames, total_count = [], 0
         for rows, count in batches:
             frames.append(scorer.score_rows(rows))
             total_count += count
-            if may_yield and self._has_new_graph():
+            if may_yield and self._has_urgent_work():
                 break
         return pl.concat(frames), total_count
 
