@@ -41,7 +41,7 @@ class RunningBank:
         return {name for name in os.listdir(self._scores_directory) if name.endswith(".parquet")}  # noqa: PTH208
 
     def time_part(self, stage: str, *, has_duplicates: bool = False) -> pl.DataFrame:
-        """Deliver a part, and return the first new file that scores all of its accounts."""
+        """Deliver a part, and return the first new file that scores exactly its accounts."""
         known_names = self.list_score_files()
         account_ids, renamed_at = self._feed.deliver_part(has_duplicates=has_duplicates)
         while True:
@@ -49,7 +49,7 @@ class RunningBank:
             seconds = time.monotonic() - renamed_at
             known_names.add(name := min(self.list_score_files() - known_names))
             scores = pl.read_parquet(self._scores_directory / name)
-            if account_ids.is_in(scores["account_id"].implode()).all():
+            if scores["account_id"].sort().equals(account_ids.sort()):
                 self.record_duration(stage, renamed_at, seconds)
                 return scores
 
