@@ -187,7 +187,7 @@ informed no change.
 | Held-out 9500, 9501 | 0.19 / 0.34 | 0.37 / 0.48 | 65.4 / 63.1 | 61.7 / 61.2 | 97 / 97 | 58 / 48 |
 | Held-out 9600, 9601 | 0.26 / 0.40 | 0.48 / 1.71 | 67.1 / 67.1 | 65.0 / 65.1 | 96 / 95 | 60 / 49 |
 | Public, from 9510 | 0.34 / 1.59 | 0.34 / 1.60 | 67.7 / 78.7 | 83.5 / 90.0 | 90 / 95 | 54 / 55 |
-| Held-out 9700, 9701 | 0.09 / 0.14 | 0.82 / 0.26 | 66.3 / 63.3 | 61.9 / 61.7 | 97 / 95 | 62 / 43 |
+| Held-out 9700, 9701 | 0.09 / 0.13 | 0.82 / 0.25 | 66.3 / 63.3 | 61.9 / 61.7 | 97 / 95 | 62 / 43 |
 | Public, from 9700 | 0.10 / 0.11 | 0.10 / 0.11 | 77.9 / 76.3 | 86.7 / 85.1 | 95 / 94 | 69 / 63 |
 
 ## Wrong guesses

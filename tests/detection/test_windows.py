@@ -99,6 +99,13 @@ def test_lasting_fault_at_several_banks_stays_one_incident_each(consortium, faul
     assert [len(each.incidents) for each in consortium.run_round()[:5]] == [1] * 5
 
 
+def test_unusual_first_window_without_an_alarm_becomes_the_baseline():
+    consortium, unusual = Consortium(), {"repeated_ids": 0.013}
+    assert consortium.run_snapshots(2, {4: unusual}) == [[]] * 2
+    assert consortium.run_round()[4].suspicion > 2.8
+    assert consortium.run_snapshots(1, {4: unusual | PHANTOMS}) == [[4]]
+
+
 def test_lost_volume_origin_is_no_drop_and_no_fix(consortium):
     consortium.run_snapshots(2, {5: RANDOM_DROP})
     origins = {4: {"relative_volume": -1, "volume_origin": 7}, 5: {"volume_origin": 7}}

@@ -107,7 +107,7 @@ class WindowDetector:
         for record, finding in zip(records, self._create_findings(records), strict=True):
             history = record.history
             is_healthy = finding.level * _get_alarm_level(record) < RELEASE_LEVEL
-            if is_healthy or not (history or finding.is_alarmed):
+            if record.latest and (is_healthy or not (history or finding.is_alarmed)):
                 history = (*history[1 - HISTORY_LENGTH :], self._remove_shift(record.latest))
             kind = finding.kind if finding.is_alarmed else None
             archived[id(record)] = replace(record, history=history, previous_kind=kind)

@@ -9,9 +9,9 @@ MARGINS: Margins = {
     "routine_size": 1.0,
     "error": 4.0,
     "consortium_error": 4.3,
-    "few_banks": 25.0,
-    "skewness": 52.0,
+    "few_banks": 24.0,
+    "skewness": 53.0,
     "unreported_event": 11.0,
-    "merger": 1.6,
+    "merger": 1.5,
     "own_variation": 1.8,
 }

@@ -120,7 +120,9 @@ def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, fac
         for bank, entry in zip(banks, entries, strict=True)
         if "accounts" in entry["scores"] and entry["snapshot_id"] != bank.window.snapshot_id
     ]
-    archived = [window for window, _ in changed if window.delivery not in APPENDING]
+    archived = [
+        window for window, _ in changed if window.latest and window.delivery not in APPENDING
+    ]
     for window, results in zip(archived, test_windows(archived), strict=True):
         window.archive_latest(*results, reference.shift)
     for window, entry in changed:
