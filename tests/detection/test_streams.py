@@ -164,6 +164,14 @@ def test_history_without_inbound_rows_is_an_incident_at_a_bank_with_routing_colu
     assert replay_rows(rows).flags[1:] == [has_routing] * 72
 
 
+def test_parts_of_one_late_row_are_no_time_shift():
+    rows, is_quiet = create_feed().transfers, STEP.is_between(10, 14)
+    late_rows = rows.filter(is_quiet, STEP.is_first_distinct())
+    rows = rows.with_columns(pl.when(is_quiet).then(15).otherwise(STEP).alias("step"))
+    late_rows = late_rows.with_columns(pl.col("timestamp") - 3 * 3600)
+    assert not replay_rows(pl.concat([rows, late_rows])).incidents
+
+
 def test_unsorted_rows_with_missing_and_absurd_timestamps_are_no_incident():
     rows = create_feed().transfers.sample(fraction=1, shuffle=True, seed=0)
     residue = pl.int_range(pl.len()) % 200

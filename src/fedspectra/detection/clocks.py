@@ -14,7 +14,7 @@ MAX_ROUND_SECONDS = 3600
 """One report adds at most this much staleness, since a bank that was away may still be reading."""
 MIN_SHIFT = 2700
 """A smaller change of a feed's offset is jitter of its export job."""
-_PAUSE_COUNT = 5
+_PAUSE_COUNT, _SETTLED_PAUSE_COUNT = 5, 4
 _JITTER, _OFFSET_STEP = 900, 60
 _FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
 
@@ -113,7 +113,9 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    is_explained = clock.has_jumped and abs(shift - clock.jump) < abs(shift) / 3
+    # The first deliveries may all have been late, so their offset is not yet the usual one.
+    has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
+    is_explained = has_jumped and abs(shift - clock.jump) < abs(shift) / 3
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return replace(clock, is_shifted=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.

@@ -16,6 +16,8 @@ LATE_SECONDS = 1500
 """A row that is further behind the clock belongs to a backfill, a replay or a shifted clock."""
 MAX_LATE_DELIVERY_COUNT = 12
 """After this many late deliveries in a row, each later than the last, the clock is set back."""
+_MIN_CLOCK_ROW_COUNT = 5
+"""A smaller delivery may consist of late rows, and shows no change of the clock."""
 _DATE_RESOLUTION = 1800
 """Midnight is a multiple of this in nearly every time zone."""
 _MIN_DIVIDED_SIZE = 4
@@ -84,6 +86,9 @@ def assign_timed_slots(timestamps: Float64Array, clock: Clock | None) -> Slots:
     edges = start + np.arange(count + 1) * (max(end - start, 0) / count)
     is_jump = abs(gap) > (1.5 * HOUR_SECONDS if is_night(clock.time) else LATE_SECONDS)
     jump = float(gap) if is_jump and clock.slot_count else clock.jump
+    latest_time = end
+    if len(times) < _MIN_CLOCK_ROW_COUNT:
+        jump, latest_time = clock.jump, max(end, clock.latest_time)
     return Slots(
         edges=edges,
         order=order,
@@ -91,7 +96,7 @@ def assign_timed_slots(timestamps: Float64Array, clock: Clock | None) -> Slots:
         times=times,
         is_timed=is_timed,
         is_current=(times >= start - LATE_SECONDS) & (end > start),
-        clock=Clock(max(start, end), end, jump, late_count, clock.slot_count + count),
+        clock=Clock(max(start, end), latest_time, jump, late_count, clock.slot_count + count),
     )
 
 

@@ -64,7 +64,7 @@ class Clock:
             self.offset = self.feed["latest_time"] - now
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
-        has_jumped = jump != self.previous_feed.get("clock_jump", 0)
+        has_jumped = jump != self.previous_feed.get("clock_jump", 0) and len(self.pauses) >= 4
         is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
         self.is_shifted = abs(shift) >= 2700 and (self.is_shifted or is_explained)
         if not self.is_shifted and abs(shift) > 900:
