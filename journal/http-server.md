@@ -102,3 +102,15 @@ was left out (congestion.md). Windows replaced the rate. On 32 idle cores:
 A third of the loss at 64 KB is therefore not aiohttp's: the detector has grown, and its scoring lags behind
 the uploads. Testing the parent's windows before the updates arrive cut that scoring from 391 to 205 ms of
 CPU time, and added 143 ms to the preparation, which overlaps the downloads.
+
+Commit d505d1b has that, leaves waiting uploads in the socket, and starts 256 MB of downloads at once. It ran
+alternately with Flower on a host that was heavily contended in the first two runs, so these three changes
+are not separated.
+
+| Model | fedspectra, s | Flower, s | Speed-up |
+|---|---|---|---|
+| 64 KB | 1.27, 1.06, 1.01 | 2.30, 2.12, 1.94 | 1.81, 2.00, 1.92 |
+| 1 MB | 6.36, 5.51, 4.19 | 13.37, 11.23, 9.40 | 2.10, 2.04, 2.24 |
+
+1 MB meets the floor narrowly, in a sixth of Flower's memory, and 64 KB misses it. The commit there takes
+0.19 to 0.24 s, and encodes, hashes and replicates a detector state of 5.7 MB. That is the next thing to try.
