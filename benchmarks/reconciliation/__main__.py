@@ -42,9 +42,8 @@ def main() -> None:
             result[f"windows_messiness_{messiness}"] = summarize_flags(outcomes)
         if "scenarios" in arguments.parts:
             by_name, account_count = defaultdict(Counter), 500 if arguments.quick else 15_000
-            for seed in seeds[:2]:
-                for key, count in count_scenario_outcomes(seed, messiness, account_count).items():
-                    by_name[f"{key[0]}_messiness_{messiness}"][key[1:]] += count
+            for key, count in count_scenario_outcomes(seeds[0], messiness, account_count).items():
+                by_name[f"{key[0]}_messiness_{messiness}"][key[1:]] += count
             result |= {name: summarize_flags(outcomes) for name, outcomes in by_name.items()}
     print(json.dumps(result))
 

@@ -10,6 +10,7 @@ from fedspectra.protocol.totals import CREDIT, DEBIT
 TREND_DECAY = 0.9
 DISSENT_TREND = 3.0
 MAX_TREND_DEVIATION = 6.0
+LONG_SILENCE_ROWS = 15.0
 MAX_SILENT_ROWS = 4.0
 """The most that one slot adds to a silence, because the rows of a file are not independent."""
 
@@ -38,7 +39,10 @@ def update_pair_trends(
         state.silent_rows[direction] += (
             np.minimum(expected, 2 * sizes).clip(0, MAX_SILENT_ROWS) * due
         )
-        state.silent_rows[direction] *= ~is_due | (own <= 1e-3 * sizes)
+        has_rows = is_due & (own > 1e-3 * sizes)
+        # Small pairs would take hours to show that a lost partition is back.
+        has_resumed = has_rows & (state.silent_rows[direction] > LONG_SILENCE_ROWS)
+        state.silent_rows[direction] *= ~(has_rows | has_resumed.any(axis=axis, keepdims=True))
 
 
 def find_dissenters(state: PairState) -> Int64Array:

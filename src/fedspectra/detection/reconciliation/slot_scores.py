@@ -35,6 +35,7 @@ ONE_SIDED_POSTING_TOLERANCE = 1.0
 HOLIDAY_FACTOR = 4.0
 """A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
 FILE_EFFECT = 0.65
+ROUTINE_FALL = 1.5
 USUAL_AGES = slice(6, 24)
 CHANCE_SILENT_ROWS = 6.0
 """A pair's silence is evidence beyond this many expected rows."""
@@ -58,6 +59,10 @@ def score_counts(slots: RecentSlots) -> dict[str, SlotScores]:
     # If the baseline has a fault in it, the fix must not look like the opposite fault.
     missing = -slots.effects - slots.inherited_effects.clip(0) + slots.common_effects.clip(max=0)
     missing -= POSTING_TOLERANCE * postings[..., ::-1]
+    # When a bank stops sending, its counterparties still book its earlier transfers.
+    falls = _compute_usual_values(slots.activities) / (slots.activities + 1e-9)
+    trailing = slots.dispersions.clip(max=0.5) * (falls - ROUTINE_FALL).clip(0)
+    missing[..., DEBIT] -= np.minimum(trailing, missing.clip(0))[..., DEBIT]
     missing[_find_files(slots, 1.5 * FILE_EFFECT)] = 0
     extra = slots.effects - deficits - slots.common_effects.clip(0)
     extra -= EXTRA_POSTING_TOLERANCE * postings + DIRECT_DEBIT_TOLERANCE * postings[..., [DEBIT]]
@@ -88,12 +93,17 @@ def score_counts(slots: RecentSlots) -> dict[str, SlotScores]:
 def _find_files(slots: RecentSlots, min_deficit: float) -> BoolArray:
     """Return where a deficit above `min_deficit` is a file that counterparties have booked.
 
-    A large loss would lower the bank's own count below the lower tercile of its earlier slots.
+    A large loss would lower the bank's own count below that of its earlier slots.
     """
-    ordered: Float32Array = np.sort(slots.volumes[USUAL_AGES], axis=0)
-    usual = np.take_along_axis(ordered, (ordered >= 0).sum(axis=0, keepdims=True) // 3, 0)
+    usual = _compute_usual_values(slots.volumes)
     has_fallen = slots.volumes + 1 < (1 + slots.effects / 3) * usual
     return np.asarray(~has_fallen & (slots.effects < -min_deficit) & ~slots.is_flagged)
+
+
+def _compute_usual_values(values: Float32Array) -> Float32Array:
+    """Return the lower tercile of the earlier slots' `values` [age, bank, direction], or NaN."""
+    ordered = np.sort(values[USUAL_AGES], axis=0)
+    return np.take_along_axis(ordered, (ordered >= 0).sum(axis=0, keepdims=True) // 3, 0)
 
 
 def _score_silences(state: PairState) -> SlotScores:

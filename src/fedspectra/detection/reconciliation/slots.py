@@ -9,7 +9,11 @@ from fedspectra.detection.reconciliation import baseline
 from fedspectra.detection.reconciliation.clocks import OFFSET_STEP, fit_clock, record_lag
 from fedspectra.detection.reconciliation.comparison import Comparison, compare_pairs
 from fedspectra.detection.reconciliation.pair_trends import find_dissenters, update_pair_trends
-from fedspectra.detection.reconciliation.pairs import compute_weighted_median, scale_pairs
+from fedspectra.detection.reconciliation.pairs import (
+    MIN_DISPERSION,
+    compute_weighted_median,
+    scale_pairs,
+)
 from fedspectra.detection.reconciliation.reports import Counts, Report, select_channel
 from fedspectra.detection.reconciliation.state import (
     LEAD_SLOTS,
@@ -150,7 +154,7 @@ def _compare_slot(state: PairState, slot: int, is_new: BoolArray, dissenters: In
     )
     if is_new.any():
         update_pair_trends(state, pairs, result.weights, is_new, is_reported & (shares == 1))
-        state.dispersions += COMMON_GAIN * is_new.mean() * common_scatters.clip(-0.2, 0.2)
+        state.dispersions += COMMON_GAIN * is_new.mean() * common_scatters.clip(0, 0.2)
         _learn_dispersions(state, result, is_new & ~state.is_flagged & ~state.is_suspected)
 
 
@@ -165,4 +169,6 @@ def _learn_dispersions(state: PairState, result: Comparison, is_learned: BoolArr
     dispersions = state.dispersions + gains * result.scatters
     # Only the sum of a payer's and a payee's matters, so the two directions could drift apart.
     medians = np.median(dispersions[state.reported_slots > 0], axis=0)
-    state.dispersions[:] = (dispersions - medians + medians.mean()).clip(-0.05, 3)
+    # A lower value would not change `Pairs.dispersions`, so no scatter would raise it again.
+    minima = (MIN_DISPERSION / 3 - 0.15 * state.mismatches).clip(-0.05)
+    state.dispersions[:] = (dispersions - medians + medians.mean()).clip(minima, 3)

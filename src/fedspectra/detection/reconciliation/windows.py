@@ -12,6 +12,7 @@ WEAKER_DIRECTION_MARGINS = (2.4, 1.4)
 """Business often moves one direction, so two count at most this much more than the weaker one: in
 the shortest window, and in the longest."""
 MIN_RECOVERY_SLOT_COUNT = 4
+OPPOSITE_EFFECT = 0.2
 REFERENCE_SLOT_COUNT = 8
 VOLUME_DRIFT = 0.04
 """By this much a healthy bank's logarithmic volume moves from one slot to the next."""
@@ -88,7 +89,12 @@ def score_windows(
     has_ended = means / 2 > np.minimum.accumulate(bounds)
     deviations[has_ended | (scale * means > BURST_EFFECT)] = 0
     ages = (means / errors * (deviations > deviations.max(axis=0) - 1)).argmax(axis=0)
-    slot_precisions = (1 / variances[1]).sum(axis=1) + 1e-9
+    # A batch posting can hide a fault, so such a slot is no evidence that the fault has ended.
+    limits = np.maximum(OPPOSITE_EFFECT, 2 * np.sqrt(variances[1]))
+    # The values of one direction alone include a large tolerance, so a healthy one is negative.
+    is_opposite = (values[1] < -limits) & (values.shape[2] == 2)
+    is_regular = (np.isfinite(variances[1]) & ~is_opposite).all(axis=1)
+    slot_precisions = is_regular * (1 / variances[1]).sum(axis=1) + 1e-9
     return SlotScores(
         deviations=deviations.max(axis=0),
         slot_counts=ages + 1,
