@@ -4,7 +4,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedspectra.graph.row_keys import find_repeated_values, find_unique_keys, match_keys
+from fedspectra.graph.row_keys import find_first_indices, find_unique_keys, match_keys
 
 KEYS = st.lists(st.integers(0, 12).map(lambda value: value * 64 + 63), max_size=30)
 
@@ -13,8 +13,7 @@ KEYS = st.lists(st.integers(0, 12).map(lambda value: value * 64 + 63), max_size=
 @given(KEYS)
 def test_repeats_and_unique_keys_agree_with_counting(keys):
     array = np.array(keys, np.uint64)
-    is_repeated = find_repeated_values(array, array)
-    assert is_repeated.tolist() == [key in keys[:i] for i, key in enumerate(keys)]
+    assert find_first_indices(array).tolist() == [keys.index(key) for key in keys]
     assert find_unique_keys(array).tolist() == [keys.count(key) == 1 for key in keys]
 
 

@@ -46,21 +46,6 @@ def compare_rows(transfers: Transfers) -> Copies:
     return Copies(delays, is_repeated)
 
 
-def find_copies(graph: Graph, start: int, stop: int) -> Copies:
-    """Compare the rows `start:stop` with all rows of the snapshot before `stop`, hidden or not.
-
-    Only the rows of their senders are read, so the cost does not depend on the size of the graph.
-    """
-    copies = Copies(np.empty(stop - start), np.empty(stop - start, np.bool_))
-
-    def compare_pairs(transfers: Transfers, positions: Int64Array, indices: Int64Array) -> None:
-        for result, values in zip(copies, compare_rows(transfers), strict=True):
-            result[indices] = values[positions]
-
-    visit_pairs(graph, np.arange(start, stop, dtype=np.uint32), stop, compare_pairs)
-    return copies
-
-
 def visit_pairs(
     graph: Graph,
     rows: NDArray[np.uint32],

@@ -94,16 +94,6 @@ def find_first_indices(keys: UInt64Array) -> UInt32Array:
 
 
 @compile_kernel
-def find_repeated_values(keys: UInt64Array, values: UInt64Array) -> BoolArray:
-    """Return whether each key occurs at an earlier index, first with the same nonzero value."""
-    first_indices, is_repeated = find_first_indices(keys), np.empty(len(keys), np.bool_)
-    for index in range(len(keys)):
-        first, value = first_indices[index], values[index]
-        is_repeated[index] = (first != index) & (values[first] == value) & (value != 0)
-    return is_repeated
-
-
-@compile_kernel
 def find_unique_keys(keys: UInt64Array) -> BoolArray:
     """Return whether each key occurs exactly once."""
     first_indices, is_unique = find_first_indices(keys), np.empty(len(keys), np.bool_)

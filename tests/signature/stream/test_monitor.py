@@ -6,10 +6,10 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.copies import find_copies
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.signature.stream.reader import ReadPlan, RowReader
 from fedspectra.signature.stream.report import StreamReport
+from tests.graph.test_copies import find_copies
 from tests.signature.stream.feeds import HISTORY_END
 
 ACCOUNTS = pl.DataFrame({"account_id": range(20)})
