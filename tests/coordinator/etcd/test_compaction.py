@@ -5,6 +5,7 @@ import pytest
 from fedspectra.coordinator.etcd import compaction, verification
 from fedspectra.coordinator.etcd.gateway import EtcdCompactedError
 from fedspectra.coordinator.etcd.membership import MISSING_REVISION
+from fedspectra.coordinator.etcd.storage import MemberStorage
 from fedspectra.coordinator.etcd.verification import InvalidDataError, MemberVerifier
 from tests.coordinator.etcd.member_cluster import MemberCluster
 from tests.polling import TIMEOUT
@@ -66,7 +67,8 @@ class CompactedPeers:
 
 
 async def compare_state(cluster, peers):
-    verifier = MemberVerifier(cluster.configs[0], cluster.members[0].gateway, None, peers, None)
+    storage = MemberStorage(cluster.configs[0].data_directory / "etcd", descriptor=-1)
+    verifier = MemberVerifier(cluster.configs[0], cluster.members[0].gateway, storage, peers, None)
     return await cluster.retry_request(verifier._is_state_confirmed)
 
 
