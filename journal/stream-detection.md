@@ -6,7 +6,7 @@ Release 0.1 judged each snapshot alone. With a part file every 5 minutes it caug
 at about 270 false alarms per 400 bank-days, and took a lasting fault for normal after 8 rounds. A
 sequential prototype reached 67% at 3.5, but 55 on other workloads. The aims were 1 false incident (5 on
 unseen data), 75% caught (95% of those of 15% or more, 65% in time), and 60% of the faulty rounds flagged.
-The result, in docs/detection.md, is near the first aim on one generator and misses every aim of recall.
+docs/detection.md has the result. The sections up to "The second revision" describe the first version.
 
 ## Decisions
 
@@ -18,8 +18,6 @@ The result, in docs/detection.md, is near the first aim on one generator and mis
 | Each bank's backtest scales its own deviations | Pooling the banks' tails at the coordinators was not built |
 | A common event discounts deviations | Subtracting the median leaves most of a large bank's deviation |
 | Cursors and incidents are in the bank's entry | An endpoint of their own costs a request per bank and round |
-| A jump of one hour is never a fault | It cannot be told from daylight saving time |
-| A fall in volume opens no incident | By the list of misses it would add about 2 points; not tried |
 
 ## Steps
 
@@ -91,8 +89,71 @@ the same 6 false incidents. The independent generator went from 35 faults caught
 to 34 and 20, together with the earlier widening of the pair tests. docs/detection.md has unused seeds:
 generated 202-208, and payment rails 208-213 with one dataset of 214.
 
+## The second revision
+
+The first version caught 58% (72% of the large faults, 47% in time, 36% of the faulty rounds) at 2.2
+false incidents. Each miss was listed with its statistics' mean deviations. The tuning set was
+payment-rail seeds 0-2 with about half of the banks faulty (444 faults), 100-107 as generated,
+independent seeds 101-103, generated seeds 1-2 and the real traffic. Sums per slot were cached, so a grid
+of thresholds took seconds.
+
+| Change | What it gained by itself |
+|---|---|
+| A stratum is left out only beyond twice the other's deviation. Before, a strong fault nearly always lost its better half | `new_pairs` alone: 32 to 41 of 97 phantoms, 15 to 21 in time |
+| `new_pairs`: minimum error 3% for 6%, drift 0.75 for 1 (0.85 in the end) | 26 to 32 of 97 |
+| `near_copies`: drift 0.5, threshold 12 | 98 to 104 of 121 duplicates, at the same healthy peaks |
+| Silence is a binomial test at many horizons, in place of a sum of beliefs. Senders and receivers are tested apart, which replaces `silent_counterparties` | Finds the tests' lost hash shard, with its onset. Real traffic: 7 false incidents in 483 days, from 4 |
+| Its benign share grows with the bank's overdispersion; surges count when rates are fitted; drift 3.75 for 3 | Real traffic: 7 to 0 |
+| All runs end when overdue slices return at their usual rate | A swap closes 12 slots after its fix, not 19 |
+| `thinning` | In the table below |
+| Pairs are not learned during a phantom incident | A lasting fan-out: 75% to 96% of its rounds flagged |
+| The unaffected slots of a delivery with copies end no alarm | One incident for long parts, not one per part |
+| A pause at the hour of an earlier one is routine, with a later `stale` threshold | Independent generator: 0.74% to 0.42% of healthy rounds with low trust |
+
+On payment-rail seeds 300-304, with only the faulty banks replayed, all statistics catch 158 of 234 faults,
+123 in time. Without one statistic, these are lost:
+
+| Statistic | Caught | In time |
+|---|---|---|
+| `new_pairs`; `dense_block`; `dormant_pairs` | 15; 8; 1 | 11; 8; 1 |
+| `near_copies`; `identical_rows`; `repeated_ids` | 11; 3; 3 | 11; 4; 1 |
+| `silent_accounts`; `silent_channels`; `silent_banks`; `silent_shards` | 9; 5; 2; 0 | 3; 7; 3; 0 |
+| `time_gaps`; `missing_backlog`; `id_gaps`; the clocks | 7; 7; 2; 2 | 7; 0; 3; 0 |
+| `thinning`; `one_way_flow`; `volume` | 1; 1; 1 | 0; 1; 0 |
+
+`thinning` gains little here, where most banks are small. It stays because nothing else sees a bank
+without counter ids lose half of its rows.
+
+The reported figures are payment-rail seeds 300-308, and 310-312 with 1,152 or 1,296 steps: 3 false
+incidents in 2,195 bank-days. The long streams have no more benign events than the short ones, so they
+are easier. Independent seeds 201-208 then gave 13 false incidents in 358 days, and 18 of 31 faults caught.
+Three were `clock_offset`: two from parts of one or two late rows, and one from a late first delivery. Both causes
+were fixed, and seeds 209-216 measured afterwards. The payment rails, the real traffic and generated
+seeds 302-303 were not run again.
+
+### Failures and wrong guesses
+
+- **A sudden uniform fall is rare in business.** The first `thinning` raised 17 false incidents in 843
+  days: the end of a payday, of a batch on a holiday, of a batch after a clock change, and bursts of
+  tweets. It now needs a level hour before it, a calendar without an edge nearby, and a threshold that
+  grows with the bank's short-term variation. That left it about half of its catches.
+- **`dormant_pairs` can be as sensitive as `new_pairs`.** At a minimum error of 2% it caught 36 of 97, not 20.
+  But a sale ages every other account's activity, which raised it by up to 25% for hours. It now shows
+  only gross faults, such as invented accounts, to which the conditional `new_pairs` is blind.
+- **One blended pair statistic.** Three weights gave 47 to 52 of 127, against 49, with higher healthy peaks.
+- **Better features.** An endpoint's own share of new pairs lowered the mean deviation by 6%. A lookback of
+  70% of the window raised it by 5%, and caught 24 of 42 faults, not 26.
+- **No common mode for pairs.** It caught 1 more of 97, and a payday then reached 3 times the threshold.
+- **A gap after a repeated row count is a page limit.** Five false incidents on tweet counts, which
+  repeat. The count must now be round too.
+- **Thresholds pooled across banks** were again not built. Every false incident examined had a cause at its
+  own bank, which a pooled tail would have answered by making all banks less sensitive.
+
 ## Open
 
-- `dormant_pairs` causes 2 of the 3 false incidents on the payment rails, at mean deviations of 1.2 and 1.3.
-- A bank with dates only that exports at uneven intervals takes its larger parts for surges.
-- No single workload has 2,000 bank-days with one version of the detector.
+- Most remaining misses leave no trace in one table: random drops without counter ids, and faults that
+  span the history. The latter have about a third of the faulty rounds.
+- An export pause of 2 to 5 hours cannot be told from a dead feed. Meeting 5 false incidents on the
+  independent generator would take a `stale` threshold of over 3 hours.
+- A growth of the accounts table by 3% closes an open incident of `new_pairs`.
+- With fewer than three banks there is no common mode, and a payday can open an incident.
