@@ -101,6 +101,10 @@ one run before and two after:
 | Judging the rows | 4.9 | 1.2 | A sample is judged, and rows only up to where it last disagrees with the current repair |
 | Writing the report | 5.1 | 4.6 to 4.9 | None. It holds no lock, and gets at most 5% of the time |
 
+Over 288 appends at 4M accounts on 4 busy cores (ece8d53), the slowest round took 3.3 s, and 2.4 s beside
+`predict`. Before, on 3 busy cores, they took 5.1 and 4.7 s. Each is one run without a memory limit. **The target is
+unverified:** the 40M bank was not run again, and the lock explains its 17 s but hardly its 60 s.
+
 An append still copies, hashes and writes all hidden rows, and copies the index's offsets. For arrays of the
 size of a 40M bank's, that takes 0.4 s after a day with 30% copies, and 1.8 s after a week. I left it: an
 overlay in segments would need its own compaction and garbage collection.
@@ -115,6 +119,9 @@ overlay in segments would need its own compaction and garbage collection.
 
 ## Other findings
 
+- With whole classes hidden, full exports recover 95% of the loss from duplicates without a history (69% before),
+  but 67% against a disjoint export (85% before), on the same three seeds. After a flagged export they recover 95%
+  of duplicates, 15% of phantoms, 44% of drops and 13% of mixtures. Healthy banks gain 0.000 to 0.050.
 - A job that numbered its rows in order, at a bank with random ids, made rows without a defect look far too
   many: 8,120 true rows were hidden, and the AUPRC fell from 0.356 to 0.305. The expected count of such rows now
   follows that of the recurring pairs.
