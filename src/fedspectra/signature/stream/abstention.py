@@ -36,7 +36,10 @@ def list_unreliable_statistics(
     # The accounts that a merger brings have no history, so all their pairs look invented.
     if account_growth > _MAX_ACCOUNT_GROWTH:
         names |= {*_PAIR_NAMES, "dense_block", "silent_accounts"}
-    elif share > _MAX_SWAPPED_LOOKBACK_SHARE:
+        # An ignored statistic has a deviation of 0, which would end its alarm.
+        if incident := get_open_incident(incidents):
+            names -= incident.evidence.keys()
+    if share > _MAX_SWAPPED_LOOKBACK_SHARE:
         names |= {*_PAIR_NAMES, "reversed_pairs"}
     elif share > _MAX_FAULTY_LOOKBACK_SHARE:
         names |= {*_PAIR_NAMES}
