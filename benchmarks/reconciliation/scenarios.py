@@ -25,7 +25,7 @@ def count_scenario_outcomes(seed: int, messiness: float, min_account_count: int)
     generated = generate_feeds(
         seed, BANK_COUNT, STEP_COUNT, messiness=messiness, columns=OPTIONAL_COLUMNS, **settings
     )
-    feeds = sorted(map(_prepare_feed, generated), key=lambda feed: -len(feed.transfers))
+    feeds = sorted(map(_remove_hints, generated), key=lambda feed: -len(feed.transfers))
     bank_ids = [feed.bank_id for feed in feeds]
     healthy, outcomes = [report_feed(feed, bank_ids) for feed in feeds], Counter()
     for name, is_fault, changed, member_indices in _iter_scenarios(feeds):
@@ -45,12 +45,9 @@ def count_scenario_outcomes(seed: int, messiness: float, min_account_count: int)
     return outcomes
 
 
-def _prepare_feed(feed: Feed) -> Feed:
-    """Return `feed` without ids and channels, in a time zone where `FIRST_STEP` is at 02:00."""
-    offset = (2 * 3600 - feed.start_time - (FIRST_STEP - 1) * SLOT_SECONDS) % 86_400
-    rows = feed.transfers.drop("transfer_id", "channel", strict=False)
-    rows = rows.with_columns(pl.col("timestamp") + int(offset))
-    return replace(feed, transfers=rows, start_time=feed.start_time + offset)
+def _remove_hints(feed: Feed) -> Feed:
+    """Return `feed` without the columns that make a drop easier to find."""
+    return replace(feed, transfers=feed.transfers.drop("transfer_id", "channel", strict=False))
 
 
 def _iter_scenarios(
@@ -83,7 +80,12 @@ def _iter_scenarios(
     for name, period in (("business_falls", _HAS_BEGUN), ("business_surges", ~_HAS_BEGUN)):
         changed = {index: drop_rows(index, 0.6, is_affected & period, 0) for index in everyone}
         yield name, False, changed, everyone
+
+    def change_clock(feed: Feed, seconds: int) -> pl.DataFrame:
+        """Use a time zone in which the change is at 02:00."""
+        offset = (2 * 3600 - feed.start_time - (FIRST_STEP - 1) * SLOT_SECONDS) % -86_400
+        return feed.transfers.with_columns(pl.col("timestamp") + int(offset) + seconds * _HAS_BEGUN)
+
     for seconds in (3600, -3600):
-        shifted = pl.col("timestamp") + seconds * _HAS_BEGUN
-        changed = {index: feeds[index].transfers.with_columns(shifted) for index in everyone[::3]}
+        changed = {index: change_clock(feeds[index], seconds) for index in everyone[::3]}
         yield "clock_change", False, changed, everyone
