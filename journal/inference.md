@@ -1,5 +1,7 @@
 # Inference and the training step
 
+The fused kernels and the transfer table were later removed: see [live-scores.md](live-scores.md).
+
 ## Problem
 
 Scoring 40M accounts with 600M transfers took 77 s on the benchmark machine, five times its bound.
