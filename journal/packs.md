@@ -42,3 +42,16 @@ detector state are scaled to 400 banks. Each cell has one blob compressed alone,
 The property test that flips bits failed once. The wrong guess was that its assertion was too strict. The cause
 was a flipped compression method, for which `zipfile` raises `zlib.error`, and which would have stopped a replica.
 After that fix, every single-bit flip of a small pack passed the original assertion.
+
+## Results
+
+A pack of 400 real clients had 288 KB per version: 70 of manifests, 27 of detector states, 96 of models and 95 of
+optimizer states. Seconds to readiness with 105,120 versions, one run each:
+
+| Versions of full size | Machine | Intact | Rolled back | Empty | All killed |
+|---|---|---|---|---|---|
+| None, before packs | Load average 20-70 | 9.2 | 9.4 | 582 | 10.8 |
+| 2,000 | 4 cores, load average 50-100 | 4.2 | 4.5 | 51 | 4.4 |
+| 26,280 | Load average 20-30 | 3.7 | 3.8 | 112 | 5.4 |
+
+Backups are not packed, and grow by 190 GB a year.
