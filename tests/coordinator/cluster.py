@@ -92,6 +92,8 @@ class Cluster:
         for transport in self._transports.values():
             await transport.close()
         await self.stop_replicas(*self.tasks)
+        # A server cannot abort a TLS handshake, whose socket closes once it reads the peer's FIN.
+        await asyncio.sleep(0.05)
 
     async def request(self, name, method, path, body=b"", headers=None, timeout=TIMEOUT):
         if name not in self._transports:
