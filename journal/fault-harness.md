@@ -276,6 +276,56 @@ Open:
   run, on a longer dataset of the same seed, caught 3 of 3 and flagged none of 21.
 - Restores, `set-policy` and upgrades ran on one machine only.
 
+## The check after live changes, packs and live scores
+
+The target was no violation in 5,000 rounds and 500 faults, and no gap above 10 s with a healthy majority.
+The gap was met. The first part was missed: one consortium lost data. Every run is listed.
+
+| Commit | Run | Rounds | Result |
+|---|---|---|---|
+| About `7b18e12` | One consortium on one machine, with every live change | 567 | No violation |
+| `66f3291`; `cee42fe` | Soaks with packs of 8 versions: seed 31 with 90 faults; seed 32 with 120 | 1,183; 1,564 | No violation |
+| `eb955b5` | A rehearsal on separate machines, 12 consortia | 3,054 in the 8 that were checked | No violation. Two were stopped early, and the check of two hit a time limit |
+| `ece8d53` | 10 consortia of 7 banks, 21 minutes | 7,912 in nine, and about 945 in the tenth | The tenth lost the models of versions 512 to 639 |
+| `ece8d53` | 400 banks of 5,000 to 50,000 accounts, on 136 cores (after a rehearsal with 10 banks and 40 rounds) | 170 | No violation in 67,211 updates |
+
+The 546 faults of the 10 consortia were 149 kills and 96 pauses of a replica, 67 kills of etcd, 48 of the
+weighting process, 49 kills and 53 pauses of a bank, 46 kills with a flipped bit in a pack, 20 wiped disks, and
+18 faults of machines, which hit all consortia at once. Those were 8 power losses (5 of every replica, 1 of every
+bank), 6 partitions, a pause, a slow disk, a lossy link and a bandwidth limit. All 90 live changes were running
+when their fault began. Their commands were then killed and repeated. No process exited by itself. At all 70
+banks, the live scores finally equalled `predict`'s within 1.8e-7, and no sampled read found a score missing or
+older than before. A restart took longer than it would alone, because 10 replicas started on each machine.
+
+**The loss.** A random schedule flipped a bit in the same frame of the same pack on two replicas, 21 s apart.
+Each restarted and reported ready, which ends a disk fault according to the guarantees. The third disk was
+wiped 9 s later. Before packs, a start verified the latest 256 MiB, which would have covered this history.
+With packs it skipped every version whose pack had a readable index, and the scrub began at version 0 after
+each restart. One bit also costs a whole frame, where it used to cost one blob. The directed test had missed
+this, because it damaged only one replica. `test_damaged_packs_are_replaced_before_ready` reproduces the cause.
+
+Three more bugs came from reading the code, and none of the random runs could have found the first two:
+
+| Bug | Effect | Fix |
+|---|---|---|
+| `set-policy` and `rollback` looked for an earlier attempt only before their retry loop | A paused replica whose connection stayed open published the command again, undid a later one, and overwrote the audit record | `2e4536e` |
+| A phase of a change of the replicas checked its configuration only at its start | After a pause, it removed the etcd member of a later addition, which had to rejoin | `f2fbb4b` |
+| A flipped compression method in a pack raised `zlib.error` | 1 of 5,016 flips escaped the handling of damage | `6b29c79` |
+
+With 400 banks, a pack of 128 versions took 36.9 MB, or 30.3 GB a year. An empty replica was ready after 22 s.
+Rounds took 2.6 s at the median and 5.2 s at the 99th percentile. None of 380 healthy banks was flagged, and 17
+of 20 faulty ones were, a median of 7 parts after their first faulty part. In the rehearsal with 10 such small
+banks and 40 parts, none of 3 was.
+
+| Kind | Caught, with the rate and the delay in parts | Missed |
+|---|---|---|
+| Duplicates | 10%: 42; 20%: 4, 60; 30%: 3; 50%: 22 | |
+| Phantoms | 10%: 0, 13; 50%: 2, 10, 24 | |
+| Drops | 20%: 4, 24; 30%: 7; 50%: 6 | 10% at random; 10% in time windows; hubs truncated by 20% from the start |
+| Mixed | 30%: 0, 0, 37 | |
+
+`verify` needed over 2 minutes for 380 versions from 80 ms away, so the final run used the nearest replica.
+
 ## Bugs caught
 
 | Bug | Effect | Found by |
