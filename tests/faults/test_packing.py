@@ -3,8 +3,6 @@
 import zipfile
 from random import Random
 
-import pytest
-
 from fedspectra.coordinator.storage.pack_format import is_intact_pack
 from tests.faults.cluster import ClusterSettings, run_cluster, verify_versions
 from tests.faults.injection.catalog import inject_fault
@@ -39,7 +37,6 @@ async def test_promises_hold_through_crashes_in_packing_and_damaged_packs(tmp_pa
         assert await cluster.check_promises() == []
 
 
-@pytest.mark.xfail(strict=True, reason="a start does not verify packs")
 async def test_damaged_packs_are_replaced_before_ready(tmp_path, monkeypatch):
     """A disk fault ends at readiness, so the other replicas' copies may be lost from then on."""
     monkeypatch.setenv("PACK_VERSION_COUNT", "4")

@@ -90,6 +90,14 @@ def read_frame(file: IO[bytes], index: PackIndex, number: int) -> dict[Digest, m
     return {digest: content[end - length : end] for digest, length, end in extents}
 
 
+def verify_checksums(file: IO[bytes]) -> None:
+    """Raise `DamagedPackError` unless the index and every frame match their CRCs."""
+    frame_count = len(read_index(file).frames)
+    with _open_archive(file) as archive:
+        for number in range(frame_count):
+            archive.read(f"{number}.zst")
+
+
 def is_intact_pack(last_header_digest: Digest, content: bytes) -> bool:
     """Return whether `content` is a pack that ends at that header and has all its blobs intact."""
     file, digests, headers = io.BytesIO(content), set[Digest](), {}

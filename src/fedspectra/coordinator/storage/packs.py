@@ -4,6 +4,7 @@ import functools
 import logging
 import threading
 from collections import deque
+from collections.abc import Iterable
 from itertools import chain, starmap
 from pathlib import Path
 from typing import IO
@@ -63,6 +64,20 @@ class PackDirectory:
         except DamagedPackError as error:
             self._record_damage(name, error)
             return None
+
+    def find_damaged_packs(self, names: Iterable[Digest], max_bytes: int) -> list[Digest]:
+        """Check the files `names` in order until `max_bytes` are read; return the damaged ones."""
+        damaged_names = []
+        for name in names:
+            if max_bytes > 0 and (path := self.path / name).exists():
+                max_bytes -= path.stat().st_size
+                try:
+                    with self._open_pack(name) as file:
+                        pack_format.verify_checksums(file)
+                except DamagedPackError as error:
+                    self._record_damage(name, error)
+                    damaged_names.append(name)
+        return damaged_names
 
     def has_blob(self, digest: Digest) -> bool:
         """Return whether a pack lists the blob, without verifying it."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from itertools import filterfalse
@@ -27,7 +28,7 @@ _RECOVERY_INTERVAL = 0.5
 _CONCURRENCY = 16
 _CHECK_BATCH_SIZE = 256
 _STARTUP_VERIFICATION_BYTES = 256 << 20
-"""Older blobs are checked only for existence at start-up, and verified by the scrub."""
+"""Of single files, and again of packs. The scrub verifies the older ones."""
 _MIN_READ_COST_BYTES = 16 << 10
 """Opening a file takes about as long as hashing this many bytes."""
 _MIN_MISSING_SHARE = 0.125
@@ -72,6 +73,8 @@ class Recovery:
 
     async def run(self) -> None:
         """Recover and delete in the background, until cancelled."""
+        # From a fixed start, a replica that restarts often would never scrub the later versions.
+        self._scrub_index = random.randrange(len(self._chain.versions))
         while True:
             await asyncio.sleep(_RECOVERY_INTERVAL)
             # Deletion comes first because it frees the space that a recovery may need.
@@ -136,7 +139,12 @@ class Recovery:
             packed = (packs[name] for name in packs if name in names)
             return sorted(set(candidates).difference(*packed), reverse=True)
 
+        damaged_names = await asyncio.to_thread(
+            self._store.disk.packs.find_damaged_packs, reversed(packs), _STARTUP_VERIFICATION_BYTES
+        )
+        self._store.disk.packs.clear_cache()  # A cached frame would hide its damage.
         incomplete = await self._find_incomplete_versions(select_unpacked(versions))
+        incomplete.update(*(packs[name] for name in damaged_names))
         missing_packs = [
             name
             for name in reversed(packs)
