@@ -303,6 +303,7 @@ wiped 9 s later. Before packs, a start verified the latest 256 MiB, which would 
 With packs it skipped every version whose pack had a readable index, and the scrub began at version 0 after
 each restart. One bit also costs a whole frame, where it used to cost one blob. The directed test had missed
 this, because it damaged only one replica. `test_damaged_packs_are_replaced_before_ready` reproduces the cause.
+The fix is in [packs.md](packs.md); this run was not repeated after it.
 
 Three more bugs came from reading the code, and none of the random runs could have found the first two:
 

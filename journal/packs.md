@@ -55,3 +55,12 @@ optimizer states. Seconds to readiness with 105,120 versions, one run each:
 | 26,280 | Load average 20-30 | 3.7 | 3.8 | 112 | 5.4 |
 
 Backups are not packed, and grow by 190 GB a year.
+
+## A loss that packs caused
+
+To restart quickly, a replica took a pack with a readable index for intact, and left the rest to the scrub. The
+[independent check](fault-harness.md) flipped a bit in the same frame at two replicas in turn, waited until each was
+ready, and wiped the third: 128 models were lost. A start now checks the CRCs of the newest 256 MiB of packs, and
+recovers a damaged one before it is ready. That covers about 900 versions, where the 1 GiB of single files that
+6a1ceb8 verified covered about 500. The scrub starts at a random version. One flipped bit still costs a whole frame at
+that replica, so equal damage at two replicas is likelier than with single files.
