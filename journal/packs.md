@@ -53,6 +53,7 @@ optimizer states. Seconds to readiness with 105,120 versions, one run each:
 | None, before packs | Load average 20-70 | 9.2 | 9.4 | 582 | 10.8 |
 | 2,000 | 4 cores, load average 50-100 | 4.2 | 4.5 | 51 | 4.4 |
 | 26,280 | Load average 20-30 | 3.7 | 3.8 | 112 | 5.4 |
+| 2,000, with packs verified at the start | Beside the test suite | 3.9 | 5.7 | 69 | 9.9 |
 
 Backups are not packed, and grow by 190 GB a year.
 
