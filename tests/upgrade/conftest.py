@@ -1,34 +1,21 @@
-import io
-import subprocess
-import tarfile
-import tempfile
-from pathlib import Path
-
 import pytest
 
-from tests.faults.processes import REPOSITORY_DIRECTORY
-
-RELEASED_COMMIT = "6a1ceb8"
+from tests.upgrade.releases import RELEASES, extract_release
 
 
 @pytest.fixture(scope="session")
 def released_tree(pytestconfig):
-    """A working directory in which `python -m` runs the released package and its fault harness.
+    """The working directory of release 0.1."""
+    return extract_release(RELEASES["0.1.0"], pytestconfig.cache.mkdir("released"))
 
-    It is cached, together with its compiled kernels.
-    """
-    cache_directory = pytestconfig.cache.mkdir("released")
-    if not (tree := cache_directory / RELEASED_COMMIT).exists():
-        command = ["git", "archive", RELEASED_COMMIT]
-        result = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, capture_output=True)
-        if result.returncode:
-            pytest.skip(f"this checkout lacks the history of commit {RELEASED_COMMIT}")
-        staging = Path(tempfile.mkdtemp(dir=cache_directory))
-        with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
-            archive.extractall(staging, filter="data")
-        (staging / "src" / "fedspectra").rename(staging / "fedspectra")
-        try:
-            staging.rename(tree)
-        except OSError:
-            assert tree.exists(), "only another worker's copy may prevent the rename"
-    return tree
+
+@pytest.fixture(scope="session", params=RELEASES)
+def release(request):
+    """Each earlier release in turn."""
+    return RELEASES[request.param]
+
+
+@pytest.fixture(scope="session")
+def release_tree(release, pytestconfig):
+    """The working directory of `release`."""
+    return extract_release(release, pytestconfig.cache.mkdir("released"))

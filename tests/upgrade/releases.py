@@ -2,9 +2,14 @@
 
 import asyncio
 import contextlib
+import io
 import shutil
 import subprocess
 import sys
+import tarfile
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
 
 from tests.faults.cluster import ClusterSettings, observe_cluster
 from tests.faults.load import LoadProcess, Workload
@@ -18,6 +23,44 @@ from tests.faults.cluster import ClusterSettings, write_consortium
 {settings_code}
 write_consortium(Path(sys.argv[1]), settings, allocate_local_addresses(3))
 """
+
+
+class Release(NamedTuple):
+    name: str
+    commit: str
+    head_format_version: int
+    weighting_rules: int
+
+
+RELEASES = {
+    "0.1.0": Release("0.1.0", "6a1ceb8", 2, 1),
+    "0.2.0": Release("0.2.0", "09fe4e6", 3, 2),
+}
+
+
+def extract_release(release, cache_directory):
+    """Return a working directory in which `python -m` runs `release` and its fault harness.
+
+    It is cached in `cache_directory`, together with its compiled kernels.
+    """
+    if not (tree := cache_directory / release.commit).exists():
+        command = ["git", "archive", release.commit]
+        result = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, capture_output=True)
+        assert result.returncode == 0, (
+            f"this checkout lacks commit {release.commit}; run `git fetch --unshallow`"
+        )
+        staging = Path(tempfile.mkdtemp(dir=cache_directory))
+        with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
+            archive.extractall(staging, filter="data")
+        (staging / "src" / "fedspectra").rename(staging / "fedspectra")
+        # Release 0.2 reads its name from the first package metadata on `sys.path`.
+        (metadata_directory := staging / f"fedspectra-{release.name}.dist-info").mkdir()
+        (metadata_directory / "METADATA").write_text(f"Name: fedspectra\nVersion: {release.name}\n")
+        try:
+            staging.rename(tree)
+        except OSError:
+            assert tree.exists(), "only another worker's copy may prevent the rename"
+    return tree
 
 
 async def run_python(tree, *arguments):
@@ -49,10 +92,11 @@ async def restart_process(process, tree=REPOSITORY_DIRECTORY):
     await process.start()
 
 
-async def start_released_load(cluster, tree):
+async def start_released_load(cluster, tree, **workload_settings):
     clients = list(cluster.settings.account_counts)
     for index in range(2):
-        cluster.loads.append(LoadProcess(cluster.directory, clients[index::2], Workload()))
+        workload = Workload(**workload_settings)
+        cluster.loads.append(LoadProcess(cluster.directory, clients[index::2], workload))
         await restart_process(cluster.loads[-1], tree)
     await cluster.wait_for_commits(3)
 

@@ -56,16 +56,16 @@ async def read_flags(cluster):
     return [entry["flagged"] for entry in (await read_latest_manifest(cluster))["contributors"]]
 
 
-async def test_banks_keep_their_flags_and_state_through_the_upgrade(tmp_path, released_tree):
+async def test_banks_keep_their_flags_and_state_through_the_upgrade(tmp_path, release_tree):
     banks = list(generate_consortium(DATA))
     expected_flags = [bank.snapshots[0].fault is not None for bank in banks]
-    for tree in (released_tree, REPOSITORY_DIRECTORY):
+    for tree in (release_tree, REPOSITORY_DIRECTORY):
         await run_python(tree, "-m", "fedspectra.simulation.prepare")
-    async with run_released_cluster(tmp_path, released_tree, SETTINGS_CODE) as cluster:
+    async with run_released_cluster(tmp_path, release_tree, SETTINGS_CODE) as cluster:
         for bank in banks:
             write_snapshot(tmp_path, bank, 0)
             cluster.loads.append(create_client(tmp_path, bank.bank_id))
-            await restart_process(cluster.loads[-1], released_tree)
+            await restart_process(cluster.loads[-1], release_tree)
         assert await read_flags(cluster) == expected_flags
 
         for replica in cluster.replicas:

@@ -1,5 +1,6 @@
 """Upgrades of the replicas of a consortium that the released commit created and ran."""
 
+from fedspectra.protocol.manifest import WEIGHTING_RULES
 from tests.faults.observer import wait_until
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.upgrade.releases import (
@@ -13,17 +14,18 @@ from tests.upgrade.releases import (
 
 
 async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migration(
-    tmp_path, released_tree
+    tmp_path, release, release_tree
 ):
-    async with run_released_cluster(tmp_path, released_tree) as cluster:
-        await start_released_load(cluster, released_tree)
+    async with run_released_cluster(tmp_path, release_tree) as cluster:
+        await start_released_load(cluster, release_tree)
         first, second, last = cluster.replicas
         for replica in (first, second):
             await restart_process(replica)
             await cluster.wait_until_ready(replica)
             await cluster.wait_for_commits(3)
-            assert "weighting_rules" not in await read_latest_manifest(cluster)
-        await verify_cluster(cluster, released_tree)
+            manifest = await read_latest_manifest(cluster)
+            assert manifest.get("weighting_rules", 1) == release.weighting_rules
+        await verify_cluster(cluster, release_tree)
 
         for replica in (first, second):
             replica.send_command(
@@ -37,24 +39,26 @@ async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migratio
         for replica in cluster.replicas:
             await restart_process(replica)
         await cluster.wait_for_commits()
-        assert (await read_latest_manifest(cluster))["weighting_rules"] == 2
+        assert (await read_latest_manifest(cluster))["weighting_rules"] == WEIGHTING_RULES
 
-        await restart_process(last, released_tree)
+        await restart_process(last, release_tree)
         await wait_until("the released replica exits", lambda: last.has_failed)
         await restart_process(last)
-        assert "has format version 3, expected 2" in last.log_path.read_text()
+        refusal = f"has format version 4, expected {release.head_format_version}"
+        assert refusal in last.log_path.read_text()
         await restart_process(cluster.loads[0])
         await cluster.wait_until_ready(last)
         await cluster.wait_for_contributions()
-        assert "were weighed by earlier rules" in await verify_cluster(cluster)
+        has_earlier_rules = release.weighting_rules < WEIGHTING_RULES
+        assert ("by earlier rules" in await verify_cluster(cluster)) == has_earlier_rules
         assert await cluster.check_promises() == []
 
 
-async def test_released_backup_restores_with_every_version(tmp_path, released_tree):
-    async with run_released_cluster(tmp_path, released_tree) as cluster:
-        await start_released_load(cluster, released_tree)
+async def test_released_backup_restores_with_every_version(tmp_path, release, release_tree):
+    async with run_released_cluster(tmp_path, release_tree) as cluster:
+        await start_released_load(cluster, release_tree)
         await run_command(
-            released_tree, "backup", tmp_path / "kits" / "operator", tmp_path / "backup"
+            release_tree, "backup", tmp_path / "kits" / "operator", tmp_path / "backup"
         )
         for replica in cluster.replicas:
             await replica.destroy()
@@ -67,4 +71,5 @@ async def test_released_backup_restores_with_every_version(tmp_path, released_tr
         assert restore.returncode == 0, output
         await cluster.recover_replicas()
         await cluster.wait_for_contributions()
-        assert "Versions 1 to " in await verify_cluster(cluster)
+        has_earlier_rules = release.weighting_rules < WEIGHTING_RULES
+        assert ("Versions 1 to " in await verify_cluster(cluster)) == has_earlier_rules

@@ -255,7 +255,7 @@ class Replica:
             await genesis.initialize_cluster(content, self.metadata, self.store)
 
     async def _drive_rounds(self) -> None:
-        await complete_upgrade(self.metadata, [each.name for each in self.config.replicas])
+        await complete_upgrade(self.metadata, self.config.configuration)
         await self.driver.run()
 
     async def _pack_versions(self) -> None:

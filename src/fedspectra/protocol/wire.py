@@ -1,11 +1,11 @@
 """The messages of the HTTP protocol. docs/protocol.md describes the endpoints."""
 
-import importlib.metadata
 from collections.abc import Mapping
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
+from fedspectra import __version__
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.limits import (
@@ -25,7 +25,7 @@ HEADER_FORMAT_VERSION = 1
 
 PROTOCOL_VERSION = 2
 """Version 1, of release 0.1, lacks evidence and control totals, and is still served."""
-RELEASE = importlib.metadata.version("fedspectra")
+RELEASE = __version__
 FIRST_RELEASE = "0.1.0"
 """The release of a party that names none."""
 USER_AGENT = f"fedspectra/{RELEASE}"
@@ -37,6 +37,8 @@ INSTANCE_HEADER = "Fedspectra-Instance"
 KNOWN_VERSION_HEADER = "Fedspectra-Known-Version"
 TIMEOUT_HEADER = "Fedspectra-Inactivity-Timeout"
 MODEL_LENGTH_HEADER = "Fedspectra-Model-Length"
+RELEASE_HEADER = "Fedspectra-Release"
+"""The release of the replica that replies. Releases 0.1 and 0.2 omit it."""
 SIGNATURE_HEADER = "Fedspectra-Signature"
 
 _TOTALS_SEPARATOR = b"\0"

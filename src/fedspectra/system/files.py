@@ -4,7 +4,7 @@ import fcntl
 import os
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
@@ -15,6 +15,19 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Ensure that `directory` exists durably. A new one gets `mode`, and new parents the default.
+
+    The entry of an existing `directory` is synced too, because its creator may have crashed.
+    """
+    if not directory.parent.exists():
+        create_directory(directory.parent)
+    directory.mkdir(mode, exist_ok=True)
+    # A parent that this user cannot read was prepared by an administrator.
+    with suppress(PermissionError):
+        sync_directory(directory.parent)
 
 
 @contextmanager

@@ -23,6 +23,7 @@ from fedspectra.protocol.limits import (
 from fedspectra.protocol.wire import (
     ADMISSION_HEADER,
     CONFIRMATION_PATH,
+    RELEASE_HEADER,
     TIMEOUT_HEADER,
     ErrorReply,
     RejectedError,
@@ -149,7 +150,7 @@ class Transport:
         try:
             async with asyncio.timeout(timeout):
                 response = await self._request_until_answered(
-                    f"{method} {path}", attempt_request, failures
+                    f"{method} {path}", attempt_request, failures, is_update=bool(upload)
                 )
         except TimeoutError:
             raise UnavailableError(
@@ -193,6 +194,7 @@ class Transport:
         description: str,
         attempt_request: Callable[[ConnectionPool, float], Awaitable[Response]],
         failures: dict[str, str],
+        is_update: bool,
     ) -> Response:
         inactivity_timeout, backoff = self._advised_timeout, _MIN_BACKOFF
         started_at = warned_at = time.monotonic()
@@ -218,6 +220,11 @@ class Transport:
                     continue
                 if response.status >= 500:
                     cause = _describe_failure(response)
+                elif (
+                    is_update and response.status == 400 and RELEASE_HEADER not in response.headers
+                ):
+                    # Only a replica of this release can tell that an update is invalid.
+                    cause = f"the replica needs an upgrade: {_describe_failure(response)}"
                 elif sequence != (own_sequence := self.configuration.current.sequence):
                     # The reply may have the signature of another key than the one to check.
                     cause = f"the replica has configuration {sequence}, not {own_sequence}"

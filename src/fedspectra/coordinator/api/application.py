@@ -24,7 +24,7 @@ from fedspectra.coordinator.api.steering import BankSteering
 from fedspectra.coordinator.dashboard import routes as dashboard
 from fedspectra.coordinator.http.messages import Request, Response, create_error_response
 from fedspectra.coordinator.replica import Replica
-from fedspectra.coordinator.upgrade import check_upgraded
+from fedspectra.coordinator.upgrade import check_release_supported, check_upgraded
 from fedspectra.pki.identity import Identity
 from fedspectra.protocol.configuration import CONFIGURATION_HEADER, CONFIGURATION_PATH
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
@@ -32,6 +32,8 @@ from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
 from fedspectra.protocol.wire import (
     CONFIRMATION_PATH,
     INSTANCE_HEADER,
+    RELEASE,
+    RELEASE_HEADER,
     TIMEOUT_HEADER,
     RejectedError,
     decode_message,
@@ -98,6 +100,7 @@ class Application:
             response.headers["Connection"] = "close"  # A new connection loads the kit's new key.
         if sequence := self._replica.config.configuration.current.sequence:
             response.headers[CONFIGURATION_HEADER] = str(sequence)
+        response.headers[RELEASE_HEADER] = RELEASE
         self._context.response_counts[response.status] += 1
         return response
 
@@ -156,7 +159,9 @@ class Application:
         if needs_state and request.identity.role == "observer":
             handler = partial(self._handle_observer, handler)
         is_change = needs_state and request.method not in ("GET", "HEAD")
-        if is_change and (request.release or not is_bank):
+        if is_change and is_bank:
+            check_release_supported(replica.state, request.release)
+        elif is_change:
             check_upgraded(replica.state)
         response = (
             self._handle_enrolled(request, handler)

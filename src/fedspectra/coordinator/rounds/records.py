@@ -5,9 +5,10 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.wire import VersionHeader
 
-HEAD_FORMAT_VERSION = 3
+HEAD_FORMAT_VERSION = 4
 """Covers every record here, and the layout of segments."""
-PREVIOUS_HEAD_FORMAT_VERSION = 2
+EARLIER_HEAD_FORMAT_VERSIONS: dict[str | None, int] = {None: 2, "0.2.0": 3}
+"""The head format of each earlier release. The key of release 0.1, which sends no name, is None."""
 
 
 class StoredUpdate(Message, frozen=True, array_like=True):

@@ -51,7 +51,7 @@ class RoundState:
 
     @property
     def is_upgraded(self) -> bool:
-        """Whether the head has this release's format, which the previous release refuses."""
+        """Whether the head has this release's format, which the earlier releases refuse."""
         return self.head.format_version == HEAD_FORMAT_VERSION
 
     @cached_property

@@ -33,8 +33,8 @@ from fedspectra.coordinator.etcd.operations import (
     TransactionResult,
 )
 from fedspectra.coordinator.rounds.records import (
+    EARLIER_HEAD_FORMAT_VERSIONS,
     HEAD_FORMAT_VERSION,
-    PREVIOUS_HEAD_FORMAT_VERSION,
     Head,
     RoundRecord,
 )
@@ -343,7 +343,7 @@ def _put_json(key: str, value: object) -> Put:
 
 def _decode_head(content: bytes) -> Head:
     format_version = msgspec.json.decode(content)["format_version"]
-    if format_version not in (PREVIOUS_HEAD_FORMAT_VERSION, HEAD_FORMAT_VERSION):
+    if format_version not in (*EARLIER_HEAD_FORMAT_VERSIONS.values(), HEAD_FORMAT_VERSION):
         raise StorageError(
             f"etcd key {_HEAD_KEY} has format version {format_version}, expected "
             f"{HEAD_FORMAT_VERSION}. Run the release that wrote it."

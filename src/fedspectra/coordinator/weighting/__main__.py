@@ -22,7 +22,7 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.tensors import get_encoded_length
-from fedspectra.protocol.wire import UpdateMetadata, decode_update_suffix, format_update_id
+from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
 from fedspectra.weighting import RoundWeigher, RoundWeights
 
 
@@ -153,6 +153,8 @@ def _send_reply(reply: object) -> None:
 
 
 if __name__ == "__main__":
+    if sys.argv[3:] != [RELEASE]:
+        sys.exit(f"release {RELEASE} was installed over the running replica. Restart the replica.")
     # Ctrl-C reaches the whole process group, and the replica then ends this process.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)

@@ -17,6 +17,7 @@ from fedspectra.coordinator.weighting import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.wire import RELEASE
 
 Reply = TypeVar("Reply")
 
@@ -41,6 +42,7 @@ class WeightingProcess:
             __package__,
             str(segment_directory),
             str(totals_directory),
+            RELEASE,
         ]
         self._process: Process | None = None
 
