@@ -95,7 +95,8 @@ def list_flagged(contributors):
 
 def report_snapshots(graphs):
     """Return the reports of a client that ingests `graphs` in order."""
-    reports, origin = [None], create_volume_origin(graphs[0])
-    for graph, previous in zip(graphs, [None, *graphs], strict=False):
+    reports, origin, previous = [None], create_volume_origin(graphs[0]), None
+    for graph, earlier in zip(graphs, [None, *graphs], strict=False):
+        previous = previous if graph.new_row_start == graph.transfer_count else earlier
         reports.append(create_snapshot_report(graph, previous, reports[-1], origin, None))
     return reports[1:]

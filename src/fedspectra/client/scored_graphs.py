@@ -228,12 +228,14 @@ class ScoredGraphs:
 
     def _score_snapshot(self, snapshot: Graph) -> _Record:
         """Return the record of `snapshot`, which follows the current snapshot."""
-        record, previous_id = self._record, None
+        record, previous_id, has_removed_rows = self._record, None, False
         if record and self.current:
             previous_id = record.previous_snapshot_id
-            if not 0 < snapshot.new_row_start == snapshot.transfer_count:
+            graph = self.current.graph
+            if 0 < snapshot.new_row_start == snapshot.transfer_count:
+                has_removed_rows = snapshot.transfer_count < graph.snapshot_row_count
+            else:
                 # The repair of a full export can build on that of the export before.
-                graph = self.current.graph
                 previous_id = graph.snapshot_id if snapshot.new_row_start else graph.version
         origin = (record.volume_origin if record else None) or create_volume_origin(snapshot)
         report = create_snapshot_report(
@@ -242,6 +244,7 @@ class ScoredGraphs:
             record.report if record else None,
             origin,
             self._counted_window,
+            has_removed_rows,
         )
         return _Record(
             report=report,
@@ -264,6 +267,7 @@ class ScoredGraphs:
                 self._open_ingested_snapshot(record.previous_snapshot_id),
                 volume_origin=record.volume_origin,
                 includes_window=repair.unrepaired_share is None,
+                is_export="relative_volume" in record.report.scores,
             )
             if repair.unrepaired_share is not None:
                 repaired_scores[UNREPAIRED_SHARE] = repair.unrepaired_share

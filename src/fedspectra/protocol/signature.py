@@ -148,7 +148,7 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     snapshot: int
     """Sequence number of the ingested snapshot, from 1."""
     snapshot_id: str
-    """Id of the latest snapshot that added transfers. A new value is new evidence."""
+    """Id of the latest snapshot that changed the transfers. A new value is new evidence."""
     scores: Signature
     """Signature of the ingested snapshot."""
     repaired_scores: Signature | None = None

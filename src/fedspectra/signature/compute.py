@@ -38,6 +38,7 @@ def compute_signature(
     *,
     volume_origin: VolumeOrigin | None = None,
     includes_window: bool = True,
+    is_export: bool = False,
 ) -> Signature:
     """Return the signature of `graph`. Apart from a few passes over the nodes, its cost is bounded.
 
@@ -46,17 +47,19 @@ def compute_signature(
         volume_origin: What a full window's `relative_volume` is measured from. Without it, the
             signature has no volume.
         includes_window: False leaves only `degree_laplacian` and the statistics of the accounts.
+        is_export: Whether `graph` is a full window even if it has kept rows of an earlier snapshot.
     """
+    is_export = is_export or not graph.new_row_start
     scores: Signature = {}
     tasks: list[Callable[[], Signature]] = []
     if includes_window:
         scores["accounts"] = math.log(graph.account_count + 1)
-        if volume_origin and not graph.new_row_start:
+        if volume_origin and is_export:
             scores["relative_volume"] = create_volume_origin(graph).volume - volume_origin.volume
             scores["volume_origin"] = volume_origin.identifier
     if includes_window and graph.transfer_count >= MIN_ROW_COUNT:
         tasks += [partial(each, graph) for each in (_measure_rows, measure_caps, measure_silence)]
-        if not graph.new_row_start and previous is not None and previous.transfer_count:
+        if is_export and previous is not None and previous.transfer_count:
             tasks.append(partial(compare_windows, graph, previous))
     scores |= merge_concurrently(
         *tasks,

@@ -18,6 +18,7 @@ def create_snapshot_report(
     earlier: ScoreReport | None,
     volume_origin: VolumeOrigin,
     counted_window: int | None,
+    has_removed_rows: bool = False,
 ) -> ScoreReport:
     """Return the report of `snapshot`.
 
@@ -26,10 +27,13 @@ def create_snapshot_report(
         earlier: The report of the snapshot before, if there is one.
         counted_window: The number of the last snapshot whose window statistics are known to have
             counted in a round. Until the next ones are due, an append leaves them out.
+        has_removed_rows: Whether `snapshot` adds no row, and lacks some of the snapshot before.
     """
     new_row_count = snapshot.transfer_count - snapshot.new_row_start
+    is_export = not new_row_count and earlier is not None and "relative_volume" in earlier.scores
     includes_window = (
-        counted_window is None
+        is_export
+        or counted_window is None
         or (snapshot.snapshot - counted_window) * new_row_count
         >= APPENDED_SHARE * snapshot.transfer_count
     )
@@ -38,18 +42,20 @@ def create_snapshot_report(
         snapshot=snapshot.snapshot,
         snapshot_id=snapshot.snapshot_id,
         scores=compute_signature(
-            snapshot, previous, volume_origin=volume_origin, includes_window=includes_window
+            snapshot,
+            previous,
+            volume_origin=volume_origin,
+            includes_window=includes_window,
+            is_export=is_export,
         ),
     )
     if earlier is None or not snapshot.new_row_start:
         return report
     if not new_row_count:
-        # It changed only accounts or labels, so its window must not count as a new one.
-        is_export = "relative_volume" in earlier.scores
-        scores = earlier.scores | report.scores if is_export else report.scores
-        return replace(
-            earlier, graph_version=snapshot.version, snapshot=snapshot.snapshot, scores=scores
-        )
+        # Neither a change of accounts or labels nor a stream's expiry counts as a new window.
+        is_new_window = is_export and has_removed_rows
+        snapshot_id = snapshot.snapshot_id if is_new_window else earlier.snapshot_id
+        return replace(report, snapshot_id=snapshot_id, evidence=earlier.evidence)
     if snapshot.time_kind in ("instant", "date"):
         return report
     evidence = add_appended_rows(earlier.evidence.get(APPEND_SOURCE, Evidence()), snapshot)
