@@ -12,6 +12,7 @@ import polars as pl
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.context import Decoder, FileContext, Formats
 from fedspectra.tables.conversion import Converter
+from fedspectra.tables.csv_file import has_content
 from fedspectra.tables.parts import Part
 from fedspectra.tables.table import OpenPart, Table, translate_read_errors
 
@@ -24,12 +25,12 @@ class Chunk(NamedTuple):
 
 
 def iter_chunks(part: Part, table: Table) -> Iterator[Callable[[], Chunk]]:
-    """Yield the chunks of `part` in row order, at least one unless the file has 0 bytes.
+    """Yield the chunks of `part` in row order, at least one unless the file has no content.
 
     A chunk may wait for the earlier ones to be called. Once all have returned, the caller must
     check that the file is unchanged.
     """
-    if part.size == 0 and table.skips_empty_files:
+    if not has_content(part) and table.skips_empty_files:
         return
     opened = OpenPart(table, part)
     converter, known = opened.converter, opened.context

@@ -69,8 +69,14 @@ class Header:
             )
         return column
 
-    def resolve_roles(self, roles: Sequence[str], options: TableOptions) -> dict[str, str]:
-        """Return role to column for the `roles` that the file has."""
+    def resolve_roles(
+        self, roles: Sequence[str], options: TableOptions, optional_roles: Sequence[str] = ()
+    ) -> dict[str, str]:
+        """Return role to column for the `roles` that the file has.
+
+        A mapped column is required, unless its role is one of `optional_roles` and the file has no
+        column of the role's default name either.
+        """
         # No role takes one of these columns by its default name.
         reserved = {normalize_name(options.columns.get(role, "")) for role in roles}
         reserved.update((*BANK_ROLES, "account_bank"))
@@ -79,6 +85,8 @@ class Header:
         resolved: dict[str, str] = {}
         for role in roles:
             name = options.columns.get(role, role)
+            if role in optional_roles and not (self.find_column(name) or self.find_column(role)):
+                continue
             if role in REQUIRED_ROLES or options.columns.get(role):
                 fix = f"Map it with --column {role}=NAME, or under [input.columns] in a TOML file."
                 if len(self.names) == 1:

@@ -1,6 +1,7 @@
 """Reads the logs in which Spark records which files of a directory belong to the table."""
 
-from collections.abc import Sequence
+import re
+from collections.abc import Collection
 from functools import lru_cache
 from pathlib import Path
 from urllib.parse import unquote
@@ -8,6 +9,9 @@ from urllib.parse import unquote
 import msgspec
 
 from fedspectra.protocol.errors import IncompleteFileError
+from fedspectra.tables.parts import Part, stat_part
+
+_TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 
 
 class _SinkEntry(msgspec.Struct):
@@ -15,7 +19,8 @@ class _SinkEntry(msgspec.Struct):
 
 
 class _Commit(msgspec.Struct):
-    removed: tuple[str, ...] = ()
+    added: frozenset[str] = frozenset()
+    removed: frozenset[str] = frozenset()
 
 
 def read_streamed_names(log_directory: Path) -> set[str]:
@@ -37,19 +42,32 @@ def read_streamed_names(log_directory: Path) -> set[str]:
     return names
 
 
-def read_removed_names(directory: str, names: Sequence[str]) -> set[str]:
-    """Return the file names that the Databricks `_committed_*` files among `names` overwrote."""
-    commits = (name for name in names if name.startswith("_committed_"))
-    return {removed for name in commits for removed in _read_commit(directory, name).removed}
+def read_uncommitted_names(directory: str, names: Collection[str]) -> set[str]:
+    """Return the file names that the Databricks markers among `names` exclude from the table.
+
+    Those are overwritten files, the files of a write that has started but has not committed, and
+    the files of a committed write's failed tasks. Databricks deletes old markers.
+    """
+    commits = {
+        name.removeprefix("_committed_"): _read_commit(marker)
+        for name in names
+        if name.startswith("_committed_") and (marker := stat_part(Path(directory, name))).size > 0
+    }
+    excluded = {name for commit in commits.values() for name in commit.removed}
+    for name in names:
+        if match := _TRANSACTION_ID.search(name):
+            commit = commits.get(match[1])
+            if name not in commit.added if commit else f"_started_{match[1]}" in names:
+                excluded.add(name)
+    return excluded
 
 
 @lru_cache(maxsize=1 << 16)
-def _read_commit(directory: str, name: str) -> _Commit:
-    path = Path(directory, name)
+def _read_commit(marker: Part) -> _Commit:
     try:
-        return msgspec.json.decode(path.read_bytes() or b"{}", type=_Commit)
+        return msgspec.json.decode(marker.path.read_bytes(), type=_Commit)
     except msgspec.DecodeError as error:
-        raise _create_log_error(path, error) from error
+        raise _create_log_error(marker.path, error) from error
 
 
 def _create_log_error(path: Path, error: Exception) -> IncompleteFileError:

@@ -1,6 +1,6 @@
 """The state that the conversions of one file's batches share."""
 
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
 import polars as pl
@@ -9,6 +9,8 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.tables.source import TableOptions
 
 ASSUMED_PREFIX = "assumed_"
+PARTITION_FORMAT = "partition"
+"""The format that holds `Part.hash_partition_names`, which can change while the file does not."""
 _QUOTED_VALUE_LIMIT = 60
 
 Formats = Mapping[str, str]
@@ -16,6 +18,35 @@ Formats = Mapping[str, str]
 
 The name of a format that they left open, and that was needed, starts with `ASSUMED_PREFIX`.
 """
+
+
+ValueTest = Callable[[str], bool]
+"""Takes a normalized value. It is a cache key, so it must be a module-level function."""
+
+
+class AmbiguityError(InputError):
+    """A part's values allow several readings, and a later part of its table can decide."""
+
+
+class TableProbe:
+    """What the rest of a table says about a batch. This base class is a table of one batch."""
+
+    def find_formats(self, name: str) -> Set[str]:
+        """Return the values that the table's part files determine for the format `name`."""
+        return frozenset()
+
+    def has_value(self, column: str, test: ValueTest) -> bool:
+        """Return whether a cell of `column` in any part file passes `test`."""
+        return False
+
+    def iter_related_batches(
+        self, origin: str, column: str, test: ValueTest
+    ) -> Iterator[tuple[pl.Series, pl.DataFrame]]:
+        """Yield `column` and the canonical rows of the parts most closely related to `origin`.
+
+        Parts without a cell of `column` that passes `test` are left out.
+        """
+        yield from ()
 
 
 @dataclass
@@ -26,8 +57,7 @@ class FileContext:
     options: TableOptions
     separator: str | None = None
     """The field separator of a CSV file."""
-    find_table_formats: Callable[[str], Set[str]] = lambda name: frozenset()
-    """Returns the values that the table's part files determine for a format."""
+    table: TableProbe = field(default_factory=TableProbe)
     row_offset: int = 0
     """Number of data rows before the current batch."""
     record_offset: int = 0
@@ -48,7 +78,7 @@ class FileContext:
         It is that of the other part files, or `default` if they leave it open too. The result is
         None if they disagree.
         """
-        first, *others = self.find_table_formats(name) or (default,)
+        first, *others = self.table.find_formats(name) or (default,)
         if first is None or others:
             return None
         self.set_format(ASSUMED_PREFIX + name, first)
@@ -60,15 +90,21 @@ class FileContext:
         self.record_offset += actual.record_offset - assumed.record_offset
         return actual.formats.items() <= self.formats.items()
 
-    def reject_values(self, values: pl.Series, is_invalid: pl.Series, problem: str) -> None:
-        """Raise an `InputError` that names the first of `values` for which `is_invalid` is true."""
+    def reject_values(
+        self,
+        values: pl.Series,
+        is_invalid: pl.Series,
+        problem: str,
+        error_type: type[InputError] = InputError,
+    ) -> None:
+        """Raise an `error_type` that names the first of `values` for which `is_invalid` is true."""
         if not is_invalid.any():
             return
         indices = is_invalid.arg_true()
         value = values[indices[0]]
         text = "" if value is None else str(value)[:_QUOTED_VALUE_LIMIT]
         others = f" (and {len(indices) - 1} more)" if len(indices) > 1 else ""
-        raise InputError(
+        raise error_type(
             f'{self.origin}: column "{values.name}", data row {self.row_offset + indices[0] + 1}'
             f"{others}: {text!r} {problem}"
         )

@@ -12,40 +12,46 @@ from fedspectra.tables.features import (
     plan_features,
     select_feature_columns,
 )
-from fedspectra.tables.identifiers import (
-    convert_account_ids,
-    convert_references,
-    reject_total_rows,
-)
+from fedspectra.tables.identifiers import convert_account_ids, convert_references
 from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.labels import convert_labels
 from fedspectra.tables.marker_columns import find_marker_check
 from fedspectra.tables.numbers import convert_numbers, learn_decimal_separator
 from fedspectra.tables.routing import convert_channels, qualify_ids
-from fedspectra.tables.row_kinds import reject_double_entries
+from fedspectra.tables.row_kinds import reject_double_entries, reject_split_entries
 from fedspectra.tables.source import (
     ACCOUNT_ROLES,
     BANK_ROLES,
+    PARTIAL_ROLES,
     REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
     TableOptions,
 )
 from fedspectra.tables.timestamps import convert_timestamps
+from fedspectra.tables.total_rows import (
+    reject_last_total_rows,
+    reject_total_accounts,
+    reject_total_transfers,
+)
 
 CASH_PREFIX = "cash:"
 _FORMAT_SAMPLE_SIZE = 1000
 _ID_ROLES = ("account_id", *TRANSFER_ID_ROLES)
-_PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")
-"""Some part files of a table may lack these."""
 _EMPTY_ID = "is an empty id. Fill in or remove the row."
 
 
 class Converter:
     """The conversion of one file, which has the columns of `header`."""
 
-    def __init__(self, header: Header, roles: Sequence[str], options: TableOptions) -> None:
+    def __init__(
+        self,
+        header: Header,
+        roles: Sequence[str],
+        options: TableOptions,
+        optional_roles: Sequence[str] = (),
+    ) -> None:
         self._header = header
-        self.roles = header.resolve_roles(roles, options)
+        self.roles = header.resolve_roles(roles, options, optional_roles)
         self._features: list[Feature] | None = []
         self.number_columns = [self.roles["amount"]] if "amount" in self.roles else []
         if roles == ACCOUNT_ROLES:
@@ -66,13 +72,17 @@ class Converter:
 
     def convert_batch(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         """Return the canonical frame, and record in `context` the formats that `batch` has."""
-        roles = (role for role in self.roles if role not in _PARTIAL_ROLES)
+        roles = (role for role in self.roles if role not in PARTIAL_ROLES)
         context.set_format("columns", ", ".join(roles))
         self.reject_total_rows(batch, [len(batch) - 1], context)
         batch = self._decode_binary_columns(batch, context)
+        if self._features is None:
+            columns = self.number_columns
+            self._features = plan_features(self._header, columns, batch.to_dict(), context.options)
+        categorical = {f.column for f in self._features if f.category_bit is not None}
         # An unambiguous column determines the decimal separator for the others.
         for column in self.number_columns:
-            if context.get_format("decimal_separator") is None:
+            if column not in categorical and context.get_format("decimal_separator") is None:
                 learn_decimal_separator(batch[column].head(_FORMAT_SAMPLE_SIZE), context)
         convert = self._convert_transfers if "src" in self.roles else self._convert_accounts
         return convert(batch, context)
@@ -82,7 +92,7 @@ class Converter:
     ) -> None:
         """Refuse "Total" as an id in the `last_rows` of the files that `batch` comes from."""
         for role in self.roles.keys() & {*REQUIRED_ROLES, "transfer_id"}:
-            reject_total_rows(batch[self.roles[role]], last_rows, context)
+            reject_last_total_rows(batch[self.roles[role]], last_rows, context)
 
     def _decode_binary_columns(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         """Read binary columns other than ids as text, which Impala and Hive write unannotated."""
@@ -95,9 +105,7 @@ class Converter:
         return batch
 
     def _convert_accounts(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
-        if self._features is None:
-            columns, options = self.number_columns, context.options
-            self._features = plan_features(self._header, columns, batch, options)
+        assert self._features is not None
         raw_ids = batch[self.roles["account_id"]]
         if "label" in self.roles:
             labels = convert_labels(batch[self.roles["label"]], context)
@@ -106,6 +114,8 @@ class Converter:
         ids = self._convert_ids(batch, "account_id", "account_bank", context)
         if ids.has_nulls():
             context.reject_values(raw_ids, ids.is_null(), _EMPTY_ID)
+        if ids.dtype == pl.String:
+            reject_total_accounts(raw_ids, context)
         values = convert_features(batch, self._features, context)
         if "labelled_at" in self.roles:
             times = convert_timestamps(batch[self.roles["labelled_at"]], context)
@@ -124,7 +134,14 @@ class Converter:
             if role not in converted:
                 converted[role] = _convert_attribute(role, batch[column], context)
         transfers = pl.DataFrame([values.alias(role) for role, values in converted.items()])
+        for role, ids, other_ids in (("src", src, dst), ("dst", dst, src)):
+            if ids.dtype == pl.String:
+                reject_total_transfers(
+                    batch[self.roles[role]], other_ids.is_null(), transfers, context
+                )
         reject_double_entries(transfers, context)
+        if "amount" in self.roles:
+            reject_split_entries(self.roles["amount"], transfers, context)
         for column, check in self._marker_checks.items():
             if not batch[column].dtype.is_nested():
                 check(batch[column].cast(pl.String, strict=False), transfers, context)

@@ -1,10 +1,12 @@
 """Streams a delimited text file as String columns."""
 
+import bz2
+import codecs
 import csv
 import io
 import itertools
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,7 +20,7 @@ from fedspectra.protocol.errors import IncompleteFileError, InputError
 from fedspectra.tables.columns import normalize_name, number_repeated_names
 from fedspectra.tables.context import Decoder, FileContext
 from fedspectra.tables.csv_blocks import count_lines, split_blocks
-from fedspectra.tables.parts import Part, open_part, wait_until_settled
+from fedspectra.tables.parts import Part, open_part
 from fedspectra.tables.source import TableOptions
 
 _SEPARATORS = ",;\t|"
@@ -28,6 +30,27 @@ _LINE_LENGTH_LIMIT = 1 << 20
 _BLOCK_SIZE = 1 << 24
 _COMPRESSIONS = {".gz": "gzip", ".gzip": "gzip", ".deflate": "gzip", ".bz2": "bz2", ".lz4": "lz4"}
 _COMPRESSIONS |= {".zst": "zstd", ".zstd": "zstd"}
+_MAX_EMPTY_FILE_BYTES = 1 << 10
+"""The most that compressing 0 bytes gives. A gzip header can hold a file name."""
+_READ_ERRORS = (OSError, EOFError, pa.ArrowException)
+
+
+def has_content(part: Part) -> bool:
+    """Return False if `part` has 0 bytes, or decompresses to 0 bytes."""
+    if 0 < part.size <= _MAX_EMPTY_FILE_BYTES and (compression := _get_compression(part)):
+        with suppress(*_READ_ERRORS), _open_stream(part, compression) as stream:
+            return bool(stream.read(1))
+    return part.size != 0
+
+
+def _get_compression(part: Part) -> str | None:
+    return _COMPRESSIONS.get(part.path.suffix.lower())
+
+
+def _open_stream(part: Part, compression: str | None) -> pa.NativeFile:
+    if compression == "bz2":  # PyArrow's decoder fails on an empty stream among concatenated ones.
+        return pa.PythonFile(bz2.BZ2File(open_part(part)), "r")
+    return pa.input_stream(open_part(part), compression)
 
 
 class CsvFile:
@@ -37,15 +60,17 @@ class CsvFile:
     skips title rows without a guess.
     """
 
-    def __init__(self, path: Path, required_names: set[str], options: TableOptions) -> None:
-        self._path = path
+    def __init__(self, part: Part, required_names: set[str], options: TableOptions) -> None:
+        self._part = part
+        self._path = path = Path(part.name)
         self._encoding = encoding = options.encoding
         self._quoting = options.quoting
-        self._compression = _COMPRESSIONS.get(path.suffix.lower())
+        self._compression = _get_compression(part)
+        self._check_byte_order_mark()
         with (
             self._translate_errors(),
             io.TextIOWrapper(
-                pa.input_stream(path, self._compression), encoding=encoding, newline=""
+                _open_stream(part, self._compression), encoding=encoding, newline=""
             ) as text,
         ):
             lines, copies = itertools.tee(iter(lambda: text.readline(_LINE_LENGTH_LIMIT), ""))
@@ -58,7 +83,7 @@ class CsvFile:
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one. An empty cell is null."""
-        with self._translate_errors(), pa.input_stream(self._path, self._compression) as source:
+        with self._translate_errors(), _open_stream(self._part, self._compression) as source:
             stream = pa.transcoding_input_stream(source, self._encoding, "utf-8")
             stream.read(len(self._prefix))
             for block in self._split_blocks(stream, _BLOCK_SIZE):
@@ -69,13 +94,15 @@ class CsvFile:
     ) -> tuple[pl.DataFrame, list[int]]:
         """Return `columns` of all `parts`, and their row counts.
 
-        This file must be the first. All need the same first line, and then one row per line.
+        This file must be the first. All need the header as their first line, and then one row per
+        line.
         """
+        if self._header_index:
+            raise InputError(f"{self._path}: a file with title lines must be read by itself.")
         contents = []
         with self._translate_errors():
             for part in parts:
-                wait_until_settled(part, context.options.settle_seconds)
-                source = pa.input_stream(open_part(part), self._compression)
+                source = _open_stream(part, self._compression)
                 content = pa.transcoding_input_stream(source, self._encoding, "utf-8").read()
                 contents.append(content if content.endswith(b"\n") else content + b"\n")
             text = b"".join(contents)
@@ -86,6 +113,17 @@ class CsvFile:
         if len(frame) != sum(row_counts) or not all(other.startswith(header) for other in contents):
             raise InputError(f"{self._path}: the following parts do not have the same layout.")
         return frame, row_counts
+
+    def _check_byte_order_mark(self) -> None:
+        """Refuse UTF-8 under another encoding, which would misread the first name and all ids."""
+        if codecs.lookup(self._encoding).name in ("utf-8", "utf-8-sig"):
+            return
+        with self._translate_errors(), _open_stream(self._part, self._compression) as stream:
+            if stream.read(len(codecs.BOM_UTF8)) == codecs.BOM_UTF8:
+                raise InputError(
+                    f"{self._path}: the file starts with a UTF-8 byte-order mark, but the encoding "
+                    f"is {self._encoding}. Save all CSV files as --encoding says."
+                )
 
     def _split_blocks(self, stream: pa.NativeFile, block_size: int) -> Iterator[pa.Buffer]:
         return split_blocks(stream, self.separator, len(self.names), self._quoting, block_size)
@@ -141,7 +179,7 @@ class CsvFile:
         first = pl.first().fill_null("")
         is_candidate = (first < "#") | (first >= "\xa0")
         if self.names[0]:
-            is_candidate |= first.str.starts_with(self.names[0])
+            is_candidate |= first.str.starts_with(self.names[0]) | first.is_in(self._header)
         indices = batch.select(is_candidate.arg_true()).to_series()
         if indices.is_empty():
             return batch
@@ -151,6 +189,13 @@ class CsvFile:
         is_header = pl.all_horizontal(
             cell == name for cell, name in zip(cells, self._header, strict=True)
         )
+        is_reordered = pl.concat_list(cells).list.sort() == sorted(self._header)
+        if len(reordered := candidates.filter(is_reordered & ~is_header)):
+            names = ", ".join(map(str, reordered.row(0)[:-1]))
+            raise InputError(
+                f"{self._path}: a later header has the columns in another order: {names[:80]}. "
+                "Keep the files as separate parts."
+            )
         removed = candidates.filter(is_blank | is_header)["index"]
         return batch.filter(~pl.row_index().is_in(removed.implode()))
 
@@ -160,7 +205,7 @@ class CsvFile:
             yield
         except (UnicodeError, pa.ArrowInvalid, csv.Error) as error:
             raise InputError(f"{self._path}: {self._describe_error(error)}") from error
-        except OSError as error:
+        except _READ_ERRORS as error:
             raise IncompleteFileError(
                 f"{self._path}: cannot read the file to its end ({error}). Export it again."
             ) from error

@@ -10,13 +10,17 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.tables.parts import Part, Partition, stat_part
 
 
-def list_delta_parts(directory: str, partition: Partition) -> list[Part]:
-    """Return the files, oldest first, with their partition values after those of `partition`."""
+def list_delta_parts(directory: str, partition: Partition, subpath: Path = Path()) -> list[Part]:
+    """Return the files in `directory`, oldest first, with their columns after those of `partition`.
+
+    `directory` is at `subpath` in the table, which names values of the first partition columns.
+    """
     from deltalake import DeltaTable  # The import takes 0.1 s, and few tables need it.
     from deltalake.exceptions import DeltaError
 
+    depth = len(subpath.parts)
     try:
-        table = DeltaTable(Path(directory).absolute())
+        table = DeltaTable(Path(directory, *[".."] * depth).resolve())
         metadata = table.metadata()
         has_mapping = metadata.configuration.get("delta.columnMapping.mode", "none") != "none"
         may_hide_rows = "deletionVectors" in (table.protocol().reader_features or ())
@@ -26,11 +30,20 @@ def list_delta_parts(directory: str, partition: Partition) -> list[Part]:
                 "files are not its rows. Export it without those features."
             )
         actions = pa.table(table.get_add_actions(flatten=True))
+        names = [field.name for field in table.schema().fields]
     except DeltaError as error:
         raise InputError(f"{directory}: invalid Delta table ({error}). Export it again.") from error
+    # A column that was added after a file was written is null in that file.
+    null_columns = tuple((name, None) for name in names if name not in metadata.partition_columns)
     parts = []
     for action in sorted(actions.to_pylist(), key=itemgetter("modification_time", "path")):
-        values = ((name, action[f"partition.{name}"]) for name in metadata.partition_columns)
+        if not (path := Path(unquote(action["path"]))).is_relative_to(subpath) and depth:
+            continue
+        values = [(name, action[f"partition.{name}"]) for name in metadata.partition_columns][
+            depth:
+        ]
         columns = tuple((name, None if value is None else str(value)) for name, value in values)
-        parts.append(stat_part(Path(directory, unquote(action["path"])), partition + columns))
+        parts.append(
+            stat_part(Path(directory, *path.parts[depth:]), partition + columns + null_columns)
+        )
     return parts

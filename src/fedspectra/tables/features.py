@@ -6,7 +6,7 @@ digest of its normalized value. Banks therefore need no shared vocabulary, and e
 
 import hashlib
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,7 +14,7 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import Header, normalize_name
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import ASSUMED_PREFIX, FileContext
 from fedspectra.tables.labels import BOOLEAN_VALUES
 from fedspectra.tables.marker_columns import find_marker_check
 from fedspectra.tables.numbers import (
@@ -82,11 +82,14 @@ def select_feature_columns(
 
 
 def plan_features(
-    header: Header, columns: list[str], first_batch: pl.DataFrame | None, options: TableOptions
+    header: Header,
+    columns: list[str],
+    samples: Mapping[str, pl.Series] | None,
+    options: TableOptions,
 ) -> list[Feature]:
     """Return the model's features, or without a model the features that `columns` give.
 
-    Without `first_batch`, no column is taken to hold text.
+    `samples` has values of each column. Without it, no column is taken to hold text.
     """
     if options.features is not None:
         return _match_schema(header, options)
@@ -96,9 +99,7 @@ def plan_features(
     }
     features = []
     for column in columns:
-        if column in categorical or (
-            first_batch is not None and _is_categorical(first_batch[column])
-        ):
+        if column in categorical or (samples is not None and _is_categorical(samples[column])):
             features += [
                 Feature(f"{column}#{bit}", column, bit) for bit in range(CATEGORY_BIT_COUNT)
             ]
@@ -218,19 +219,30 @@ def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
             f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
             "Name it in --ignore."
         )
-    codes = pl.Series(_hash_categories(categories), dtype=pl.UInt8)
+    codes = pl.Series(_hash_categories(categories, values.name, context), dtype=pl.UInt8)
     return text.replace_strict(categories, codes, default=None).cast(pl.UInt8)
 
 
-def _hash_categories(categories: list[str]) -> list[int | None]:
+def _is_region_code(value: str) -> bool:
+    return bool(_REGION_CODE.fullmatch(value)) and not is_missing(value)
+
+
+def _hash_categories(categories: list[str], column: str, context: FileContext) -> list[int | None]:
     """Return the code of each of a column's distinct `categories`, or None if it is missing.
 
-    NA is Namibia or North America if another value is a region code, and otherwise missing.
+    NA is Namibia or North America if another value in the table is a region code, and otherwise
+    missing.
     """
     values = [normalize_value(category) for category in categories]
     present = {value for value in values if not is_missing(value)}
-    if any(map(_REGION_CODE.fullmatch, present)):
+    name = f"NA in {normalize_name(column)}"
+    if any(map(_is_region_code, present)) or (
+        "na" in values and context.table.has_value(column, _is_region_code)
+    ):
+        context.set_format(name, "category")
         present.add("na")
+    elif "na" in values:
+        context.set_format(ASSUMED_PREFIX + name, "missing")
     return [
         hashlib.sha256(value.encode()).digest()[0] if value in present else None for value in values
     ]

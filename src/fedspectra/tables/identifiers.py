@@ -1,8 +1,5 @@
 """Converts id columns without changing any id."""
 
-import re
-from collections.abc import Iterable
-
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -10,7 +7,7 @@ from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.tables.context import FileContext
-from fedspectra.tables.keys import export_values, view_text
+from fedspectra.tables.keys import ZERO_FRACTION, export_values, view_text
 from fedspectra.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, is_text
 
 _REFORMATTED_NUMBER = (
@@ -18,7 +15,6 @@ _REFORMATTED_NUMBER = (
 )
 _EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
 """A JVM double, a float from `numpy.savetxt`, or a JVM decimal zero: none has lost digits."""
-_TOTAL_ROW = re.compile(r"(?i)\s*((grand |sub)?totals?|sum|summe|gesamt|trailer):?\s*")
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
 )
@@ -50,7 +46,8 @@ def convert_account_ids(values: pl.Series, context: FileContext) -> pl.Series:
     ids = convert_ids(values, context)
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
-    text = ids.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
+    text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")
+    text = text.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
     return text.str.replace(r"^0+(.)", "${1}")
 
 
@@ -60,16 +57,6 @@ def convert_references(values: pl.Series, context: FileContext) -> pl.Series:
     if is_text(ids) and (is_placeholder := ids.str.contains(_PLACEHOLDER_REFERENCE)).any():
         return ids.set(is_placeholder.fill_null(False), None)
     return ids
-
-
-def reject_total_rows(values: pl.Series, last_rows: Iterable[int], context: FileContext) -> None:
-    """Refuse a spreadsheet's total in one of `last_rows`, which would be read as one more row."""
-    if context.separator is not None:
-        for row in last_rows:
-            if row >= 0 and _TOTAL_ROW.fullmatch(values[row] or ""):
-                context.reject_values(
-                    values, values == values[row], "is a total row. Remove the row."
-                )
 
 
 def _has_plain_characters(text: pa.LargeStringArray) -> bool:
@@ -126,7 +113,7 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
     if (is_null := text.is_in([*MISSING_MARKERS, "NOTPROVIDED"])).any():
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
-        text = _expand_scientific_ids(text)
+        text = expand_scientific_ids(text)
         if context.separator is not None:
             context.reject_values(
                 text,
@@ -141,7 +128,7 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
     return text
 
 
-def _expand_scientific_ids(text: pl.Series) -> pl.Series:
+def expand_scientific_ids(text: pl.Series) -> pl.Series:
     """Rewrite 1.2345678E7, as the JVM prints a double, if it is an exact integer."""
     if not (is_double := text.str.contains(_EXACT_SCIENTIFIC)).any():
         return text

@@ -15,6 +15,30 @@ from fedspectra.kernels.hashing import MIX_INCREMENT, MIX_STEPS, mix_bits
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.tables.text_keys import encode_text_range
 
+ZERO_FRACTION = r"\.(0|00|0{4,})"
+"""The ends of an id that leave it an integer. Three zeros can be a group of thousands."""
+_IBAN = r"(?i)^[a-z]{2}\d\d[a-z\d]{11,}$"
+_UUID = r"^([\da-f]{8})([\da-f]{4})([\da-f]{4})([\da-f]{4})([\da-f]{12})$"
+
+
+def canonicalize_ids(ids: pl.Series) -> pl.Series:
+    """Return one text for all spellings of an id that `encode_ids` gives the same code.
+
+    Those texts are an integer's digits, an IBAN's electronic form, and a lower-case UUID.
+    """
+    text = ids.cast(pl.String)
+    if ids.dtype.is_integer():
+        return text
+    codes, compact = encode_ids(text), text.str.replace_all(r"[ {}-]", "").str.to_lowercase()
+    for spelling in (
+        text.str.replace(rf"{ZERO_FRACTION}$", ""),
+        compact.str.extract(_IBAN, 0).str.to_uppercase(),
+        compact.str.extract(_UUID, 0).str.replace(_UUID, "${1}-${2}-${3}-${4}-${5}"),
+    ):
+        is_equal = spelling.is_not_null() & pl.Series(encode_ids(spelling) == codes)
+        text = spelling.zip_with(is_equal, text)
+    return text
+
 
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:
     """Return the code of each id, and 0 for a null."""

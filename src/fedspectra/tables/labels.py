@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import polars as pl
 
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import ASSUMED_PREFIX, AmbiguityError, FileContext, ValueTest
 from fedspectra.tables.text import is_missing, is_text, normalize_value
 
 BOOLEAN_VALUES = {
@@ -36,17 +36,72 @@ def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
             "is not a label. Use 0, 1, true, false or an empty cell, or map it with "
             "--label-value TEXT=CLASS.",
         )
-    if not named and UNLABELLED in classes and 1 in classes and 0 not in classes:
-        context.reject_values(
-            values,
-            values.replace_strict(distinct, classes) == UNLABELLED,
-            "is ambiguous in a column without 0. Pass --label-value=-1=0 if it is the negative "
-            "class, or --label-value=-1=-1 if it means unlabelled.",
-        )
+    _check_ambiguous_labels(values, distinct, named, context)
     labels = pl.Series(
         [None if index == UNLABELLED else index for index in classes], dtype=pl.Int16
     )
     return values.replace_strict(distinct, labels, default=None).cast(pl.Int16)
+
+
+def _check_ambiguous_labels(
+    values: pl.Series, distinct: pl.Series, named: Mapping[str, int], context: FileContext
+) -> None:
+    """Refuse -1 and F unless the other labels of the whole table show what they mean."""
+    spellings = {value: normalize_value(str(value)) for value in distinct}
+
+    def has_label(test: ValueTest) -> bool:
+        return any(map(test, spellings.values())) or context.table.has_value(values.name, test)
+
+    def reject_label(test: ValueTest, problem: str) -> None:
+        is_ambiguous = values.is_in([value for value, text in spellings.items() if test(text)])
+        context.reject_values(values, is_ambiguous, problem, AmbiguityError)
+
+    # A part that first brings one of these has the parts that assumed its absence read again.
+    for name, test in {"label 1": _is_one, "label N": _is_letter_n}.items():
+        if any(map(test, spellings.values())):
+            context.set_format(name, "present")
+    if not named and any(map(_is_minus_one, spellings.values())) and not has_label(_is_zero):
+        if has_label(_is_one):
+            reject_label(
+                _is_minus_one,
+                "is ambiguous in a column without 0. Pass --label-value=-1=0 if it is the negative "
+                "class, or --label-value=-1=-1 if it means unlabelled.",
+            )
+        context.set_format(ASSUMED_PREFIX + "label 1", "absent")
+    if "f" not in named and "f" in spellings.values():
+        # PostgreSQL writes a column without a true value as "f" alone.
+        may_be_false = "f" in spellings and not has_label(_is_other_zero)
+        if has_label(_is_letter_n) or not (may_be_false or has_label(_is_one)):
+            reject_label(
+                _is_letter_f,
+                "is ambiguous: it can mean false or fraud. Pass --label-value F=0 or "
+                "--label-value F=1.",
+            )
+        context.set_format(ASSUMED_PREFIX + "label N", "absent")
+
+
+def _is_minus_one(value: str) -> bool:
+    return _parse_label(value, {}) == UNLABELLED
+
+
+def _is_zero(value: str) -> bool:
+    return _parse_label(value, {}) == 0
+
+
+def _is_other_zero(value: str) -> bool:
+    return _is_zero(value) and value not in ("f", "false")
+
+
+def _is_one(value: str) -> bool:
+    return _parse_label(value, {}) == 1
+
+
+def _is_letter_f(value: str) -> bool:
+    return value == "f"
+
+
+def _is_letter_n(value: str) -> bool:
+    return value == "n"
 
 
 def _parse_label(value: str, named: Mapping[str, int]) -> int | None:

@@ -10,14 +10,19 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.commit_logs import read_removed_names, read_streamed_names
+from fedspectra.tables.commit_logs import read_streamed_names, read_uncommitted_names
+from fedspectra.tables.copies import find_copied_names, remove_linked_parts
 from fedspectra.tables.delta import list_delta_parts
-from fedspectra.tables.parts import Part, Partition, stat_part
+from fedspectra.tables.parts import Part, Partition, escape_name, stat_part
 from fedspectra.tables.source import Location
 
 _SKIPPED_NAME = re.compile(
     r"(\.|~\$).*|#.*#|_[^=]*|lost\+found|\$recycle\.bin|system volume information|.*(~|_\$folder\$)"
     r"|.*\.(tmp|temp|part|partial|filepart|inprogress|crdownload|_copying_|swp)"
+    r"|.*\.(gstmp|s3tmp|opdownload|aria2)"
+    # The AWS CLI and boto3 append 8 random hexadecimal digits. Decimal ones can be a date.
+    r"|.*\.(csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)[0-9a-f]{8}"
+    r"|.*\.(?-i:(?=.*[a-f])(?=.*[A-F]))[0-9a-f]{8}"
     r"|.*\.(in[-_]progress|download|uploading|incomplete|te?mp[._-]?[0-9a-f-]+)"
     r"|.*\.(bak|bkp|backup|old|orig|save)([._-]?\d[\d._-]*)?(\.gz)?|.*\.bak\.(csv|parquet)",
     re.IGNORECASE,
@@ -28,7 +33,10 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|md5|sha\d+|crc|done|ok|ready|success|complete|trg|ctl|lock|log|manifest)",
     re.IGNORECASE,
 )
-_UNSUPPORTED_TABLE_NAME = re.compile(r"\.hoodie|.*\.metadata\.json|delete_delta_\d+_\d+.*")
+_UNSUPPORTED_TABLE_NAME = re.compile(
+    r"\.hoodie|.*\.metadata\.json|delete_delta_\d+_\d+.*"
+    r"|(base_\d{7}|delta_\d{7}_\d{7})(_\d{4})?(_v\d+)?"
+)
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 _URL = re.compile(r"(?:^|/)([a-z][a-z0-9]+):/(.*)")
 
@@ -40,7 +48,7 @@ def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
         try:
             found = [stat_part(path)]
             if found[0].size < 0 and stat.S_ISDIR(path.stat().st_mode):
-                found = list(_walk_directory(str(path), ()))
+                found = _list_directory(path)
         except OSError as error:
             if url := _URL.search(str(path)):
                 raise InputError(
@@ -51,7 +59,7 @@ def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
         if not found and not may_be_empty:
             raise InputError(f"{path}: the directory has no part files. Add a Parquet or CSV file.")
         parts += found
-    return parts
+    return remove_linked_parts(parts)
 
 
 def is_ignored_name(name: str) -> bool:
@@ -60,19 +68,48 @@ def is_ignored_name(name: str) -> bool:
     return classified.is_skipped or classified.is_auxiliary
 
 
+def _list_directory(directory: Path) -> list[Part]:
+    """Return the parts in `directory`, which can be a partition of a table with a log above it."""
+    root = resolved = directory.resolve()
+    while _parse_partition(root.name) and not (root / "_delta_log").exists():
+        root = root.parent
+        if (root / "_spark_metadata").exists():
+            return [
+                *_select_streamed(_walk_directory(str(directory), ()), root / "_spark_metadata")
+            ]
+    is_iceberg = root.name == "data" and any(root.parent.glob("metadata/*.metadata.json"))
+    if is_iceberg or (root / ".hoodie").exists():
+        raise _create_layout_error(str(directory))
+    if root != resolved and (root / "_delta_log").exists():
+        return list_delta_parts(str(directory), (), resolved.relative_to(root))
+    return list(_walk_directory(str(directory), ()))
+
+
 def _walk_directory(directory: str, partition: Partition) -> Iterator[Part]:
     with os.scandir(directory) as entries:
         items = sorted((_classify_name(entry.name), entry) for entry in entries)
-    if any(name.text == "_delta_log" for name, _ in items):
+    names = {name.text for name, _ in items}
+    if "_delta_log" in names:
         yield from list_delta_parts(directory, partition)
         return
-    names = [name.text for name, _ in items]
-    removed_names = read_removed_names(directory, names)
-    parts = _walk_entries([item for item in items if item[0].text not in removed_names], partition)
-    log_directory = Path(directory, "_spark_metadata")
-    if log_directory.name in names and (committed_names := read_streamed_names(log_directory)):
-        parts = (part for part in parts if part.name.rpartition("/")[2] in committed_names)
+    omitted = read_uncommitted_names(directory, names) | find_copied_names(directory, names)
+    parts = _walk_entries([item for item in items if item[0].text not in omitted], partition)
+    if "_spark_metadata" in names:
+        parts = _select_streamed(parts, Path(directory, "_spark_metadata"))
     yield from parts
+
+
+def _select_streamed(parts: Iterator[Part], log_directory: Path) -> Iterator[Part]:
+    committed_names = read_streamed_names(log_directory)
+    return (part for part in parts if part.name.rpartition("/")[2] in committed_names)
+
+
+def _create_layout_error(path: str) -> InputError:
+    return InputError(
+        f"{escape_name(path)}: this is an Iceberg, Hudi or Hive ACID table, whose files include "
+        "deleted, superseded or uncommitted rows. Export its current rows as Parquet files or as a "
+        "Delta table."
+    )
 
 
 def _walk_entries(
@@ -81,13 +118,13 @@ def _walk_entries(
     jobs: dict[str, list[Part]] = {}
     for name, entry in items:
         if name.is_table_metadata:
-            raise InputError(
-                f"{entry.path}: this is an Iceberg, Hudi or Hive ACID table, whose files include "
-                "deleted rows. Export its current rows as Parquet files or as a Delta table."
-            )
+            raise _create_layout_error(entry.path)
         if name.is_skipped:
             continue
         if entry.is_dir():
+            path = Path(entry.path)
+            if entry.is_symlink() and path.parent.resolve().is_relative_to(path.resolve()):
+                continue  # The link leads to a directory that contains it.
             yield from _walk_directory(entry.path, partition + _parse_partition(name.text))
         elif name.is_auxiliary:
             continue
@@ -101,7 +138,7 @@ def _walk_entries(
 
 
 def _parse_partition(directory_name: str) -> Partition:
-    column, separator, value = map(unquote, directory_name.partition("="))
+    column, separator, value = map(unquote, escape_name(directory_name).partition("="))
     if not column or not separator:
         return ()
     return ((column, None if value in ("", "__HIVE_DEFAULT_PARTITION__") else value),)

@@ -4,7 +4,7 @@ They are a change-data operation, a debit or credit indicator, and a currency.
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import lru_cache, partial
 
 import polars as pl
@@ -13,6 +13,7 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
 from fedspectra.tables.context import FileContext
 from fedspectra.tables.keys import encode_ids
+from fedspectra.tables.row_kinds import MIN_MIRRORED_COUNT
 from fedspectra.tables.text import is_missing, normalize_value
 
 Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
@@ -21,9 +22,14 @@ Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
 _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
+MARK_WORD = f"{_DEBIT}|{_CREDIT}"
+_AMOUNT_WORD = r"amount|amt|value|betrag|montant|importe|importo|bedrag|ccy|currency"
 _CONVERTED_AMOUNT_NAME = re.compile(
-    r"usd|eur|gbp|chf|lcy|base|local|home|report|convert|equiv|normali"
+    rf"(^|[^a-z]|{_AMOUNT_WORD})(in)?"
+    r"(usd|eur|euros?|gbp|chf|lcy|base|local|home|report(ing)?|converted|equiv(alent)?|normali[sz]ed)"
+    rf"($|[^a-z]|{_AMOUNT_WORD})"
 )
+"""Whole words only, because "valeur" and "debiteur" name no currency."""
 _COUNTERPARTY_NAME = re.compile(r"counter_?part|cpty|contra_|gegenkonto")
 _MIN_MIRRORED_SHARE = 0.2
 
@@ -63,14 +69,19 @@ def _check_operations(text: pl.Series, transfers: pl.DataFrame, context: FileCon
 def _reject_statement_rows(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:
     """Refuse debits and credits if they mirror each other, or if `dst` is a counterparty."""
     is_debit, is_credit = _match_values(text, _DEBIT), _match_values(text, _CREDIT)
-    if not (is_debit.any() and is_credit.any()):
+    if is_debit.any() and is_credit.any():
+        debits, credits = transfers.filter(is_debit), transfers.filter(is_credit)
+        is_statement = _are_mirrored(debits, [credits], 1, context)
+    elif (is_debit.any() or is_credit.any()) and not context.row_offset:
+        # The other rows can be later in a sorted file, or in another partition.
+        pattern, test = (_CREDIT, _is_credit) if is_debit.any() else (_DEBIT, _is_debit)
+        batches = context.table.iter_related_batches(context.origin, text.name, test)
+        opposite = (f.filter(_match_values(marks.cast(pl.String), pattern)) for marks, f in batches)
+        rows = transfers.filter(is_debit | is_credit)
+        is_statement = _are_mirrored(rows, opposite, MIN_MIRRORED_COUNT, context)
+    else:
         return
-    attributes = pl.selectors.by_name("amount", "timestamp", require_all=False).abs()
-    rows = transfers.select(attributes, **{r: encode_ids(transfers[r]) for r in ("src", "dst")})
-    mirrors = rows.filter(is_debit).with_columns(src="dst", dst="src")
-    mirrored_count = len(mirrors.join(rows.filter(is_credit), on=rows.columns, how="semi"))
-    has_double_entries = rows.width > 2 and mirrored_count >= _MIN_MIRRORED_SHARE * len(mirrors)
-    if has_double_entries or _COUNTERPARTY_NAME.search(_get_column_name("dst", context)):
+    if is_statement:
         raise InputError(
             f'{context.origin}: column "{text.name}" gives the direction of each row, as in a '
             "statement. Export each transfer once, from payer (src) to payee (dst). If the file "
@@ -78,11 +89,40 @@ def _reject_statement_rows(text: pl.Series, transfers: pl.DataFrame, context: Fi
         )
 
 
+def _are_mirrored(
+    transfers: pl.DataFrame, opposite: Iterable[pl.DataFrame], min_count: int, context: FileContext
+) -> bool:
+    """Return whether `transfers` and the rows with the `opposite` mark are a statement's."""
+
+    def encode_rows(frame: pl.DataFrame) -> pl.DataFrame:
+        attributes = pl.selectors.by_name("amount", "timestamp", require_all=False).abs()
+        return frame.select(attributes, **{r: encode_ids(frame[r]) for r in ("src", "dst")})
+
+    mirrors, count = None, 0
+    for frame in opposite:
+        if _COUNTERPARTY_NAME.search(normalize_name(_get_column_name("dst", context))):
+            return True
+        if mirrors is None:
+            mirrors = encode_rows(transfers).with_columns(src="dst", dst="src")
+        if mirrors.width > 2 and (rows := encode_rows(frame)).schema == mirrors.schema:
+            count += len(mirrors.join(rows, on=rows.columns, how="semi"))
+    return count >= max(min_count, _MIN_MIRRORED_SHARE * len(transfers))
+
+
+def _is_debit(value: str) -> bool:
+    return bool(re.fullmatch(_DEBIT, value))
+
+
+def _is_credit(value: str) -> bool:
+    return bool(re.fullmatch(_CREDIT, value))
+
+
 def _reject_mixed_currencies(
     text: pl.Series, transfers: pl.DataFrame, context: FileContext
 ) -> None:
     """Refuse several currencies, unless the amounts have a name such as `amount_usd`."""
-    is_converted = _CONVERTED_AMOUNT_NAME.search(_get_column_name("amount", context))
+    words = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", _get_column_name("amount", context))
+    is_converted = _CONVERTED_AMOUNT_NAME.search(normalize_name(words))
     if "amount" not in transfers.columns or is_converted:
         return
     name = f'currency of column "{normalize_name(text.name)}"'
@@ -99,7 +139,7 @@ def _reject_mixed_currencies(
 
 
 def _get_column_name(role: str, context: FileContext) -> str:
-    return normalize_name(context.options.columns.get(role, role))
+    return context.options.columns.get(role, role)
 
 
 _CHECKS: dict[str, Check] = {

@@ -5,7 +5,7 @@ import re
 import numpy as np
 import polars as pl
 
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import AmbiguityError, FileContext
 from fedspectra.tables.text import clean_text, is_text
 
 _NUMBER_PATTERNS = {
@@ -92,6 +92,7 @@ def _assume_separator(text: pl.Series, context: FileContext) -> str:
         is_ambiguous,
         "is ambiguous: the separator can mark decimals or thousands. Pass "
         "--decimal-separator . or --decimal-separator ,",
+        AmbiguityError,
     )
     return "."
 

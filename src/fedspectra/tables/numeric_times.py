@@ -1,5 +1,7 @@
 """Converts numeric times: Unix time in any unit, 20240131, serial dates, or step numbers."""
 
+import time
+
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
@@ -17,8 +19,15 @@ MIN_CALENDAR_SECONDS, MAX_CALENDAR_SECONDS = 315_532_800, 4_102_444_800
 _TICKS_PER_SECOND = {"s": 1.0, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _COMPACT_DIGIT_COUNTS = [8, 12, 14, 17]
 """20240131 to 20240131134500000. As Unix time, each is a date before 1980 or after 2099."""
+_UNIX_LIKE_DIGIT_COUNTS = [10, 16]
+"""2024013113 and 2024013113450000. As Unix time, each is a date from 2033 to 2036."""
+_SECONDS_PER_YEAR = 365.25 * 86_400
+_MAX_YEARS_AHEAD = 5
+_MIN_DOTNET_TICKS, _MAX_DOTNET_TICKS = 6.3e17, 6.5e17
+"""The years 1997 to 2060 in .NET's ticks. As Unix nanoseconds, they are 1989 and 1990."""
 _UNDELIMITED_DATE_WIDTHS = {"year-last": 8, "short-year": 6}
 """31012024 or 01312024, and 240131 as in SWIFT messages."""
+_SHORT_DATES = "dates of six digits"
 _UNIX_EPOCH_SERIAL_DATE = 25_569
 _MIN_SERIAL_DATE, _MAX_SERIAL_DATE = 32_874, 54_789
 """The years 1990 to 2049, in a spreadsheet's days."""
@@ -29,7 +38,7 @@ def convert_numeric_times(values: pl.Series, context: FileContext) -> pl.Series:
     """Return Float64 Unix seconds for numbers that are calendar times, and others unchanged."""
     numbers = convert_numbers(values, context, pl.Float64()).to_numpy()
     if is_text(values) and not context.options.time_unit:
-        _reject_rounded_times(values.head(_SAMPLE_SIZE).cast(pl.String), context)
+        _reject_rounded_times(values.cast(pl.String), context)
     unit = context.options.time_unit or _infer_unit(numbers, get_scale_name(values), context)
     if unit == "serial-date":
         numbers = np.round((numbers - _UNIX_EPOCH_SERIAL_DATE) * 86_400, 3)
@@ -62,9 +71,17 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     seconds = sample / _find_ticks_per_second(sample)
     if np.mean((seconds >= MIN_CALENDAR_SECONDS) & (seconds < MAX_CALENDAR_SECONDS)) > 0.5:
         context.set_format(name, "calendar times")
-        return "unix"
+        return _classify_unix_times(sample, seconds, context)
     is_serial = sample.min() >= _MIN_SERIAL_DATE and sample.max() < _MAX_SERIAL_DATE
-    if notation := "serial-date" if is_serial else _find_date_notation(sample):
+    notation = "serial-date" if is_serial else _find_date_notation(sample)
+    if (order := context.options.date_order) and _are_short_dates(sample, order):
+        notation = "short-year"
+    elif is_serial and _are_recent_short_dates(sample) and not scale:
+        # 041225 among 031225 and 061225 is no serial date.
+        notation = "short-year" if context.table.find_formats(_SHORT_DATES) else notation
+    if notation:
+        if notation == "short-year":
+            context.set_format(_SHORT_DATES, "present")
         # A step counter passes through these ranges too, which the other part files then show.
         if (scale or context.assume_format(name, "calendar times")) == "step numbers":
             return "step"
@@ -76,6 +93,40 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
         )
     context.set_format(name, scale or "step numbers")
     return "unix" if scale else "step"
+
+
+def _classify_unix_times(
+    sample: NDArray[np.float64], seconds: NDArray[np.float64], context: FileContext
+) -> str:
+    """Return "unix" or "compact" for the `sample` that is `seconds` as Unix time, or refuse it."""
+    years_ahead = (np.median(seconds) - time.time()) / _SECONDS_PER_YEAR
+    if years_ahead > 1 and _are_compact_dates(sample, _UNIX_LIKE_DIGIT_COUNTS):
+        return "compact"
+    if years_ahead > _MAX_YEARS_AHEAD or _MIN_DOTNET_TICKS <= np.median(sample) < _MAX_DOTNET_TICKS:
+        raise InputError(
+            f"{context.origin}: as Unix time, {sample[len(sample) // 2]:.0f} and the other times "
+            f"are in the year {1970 + int(np.median(seconds) // _SECONDS_PER_YEAR)}. Write them as "
+            "2024-01-31 13:45:00, or pass --time-unit if they are Unix times or steps."
+        )
+    return "unix"
+
+
+def _are_short_dates(sample: NDArray[np.float64], order: str) -> bool:
+    """Return whether all of `sample` are dates of six digits in `order`, less a leading zero."""
+    first, second, third = sample // 10_000, sample // 100 % 100, sample % 100
+    month, day = {
+        "day-first": (second, first),
+        "month-first": (first, second),
+        "year-first": (second, third),
+    }[order]
+    is_date = (month >= 1) & (month <= 12) & (day >= 1) & (day <= 31)
+    return bool(np.all(is_date & (first >= 1) & (first < 100) & (sample % 1 == 0)))
+
+
+def _are_recent_short_dates(sample: NDArray[np.float64]) -> bool:
+    """Return whether all of `sample` are dates such as 310124 or 013124, from 2015 to 2031."""
+    is_valid = _are_short_dates(sample, "day-first") or _are_short_dates(sample, "month-first")
+    return is_valid and bool(np.all((sample % 100 >= 15) & (sample % 100 <= 31)))
 
 
 def _find_ticks_per_second(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -90,7 +141,7 @@ def _find_date_notation(sample: NDArray[np.float64]) -> str | None:
     def are_valid(month: NDArray[np.float64], day: NDArray[np.float64]) -> bool:
         return bool(np.all((month >= 1) & (month <= 12) & (day >= 1) & (day <= 31)))
 
-    if _are_compact_dates(sample):
+    if _are_compact_dates(sample, _COMPACT_DIGIT_COUNTS):
         return "compact"
     if np.any(sample % 1):
         return None
@@ -98,8 +149,8 @@ def _find_date_notation(sample: NDArray[np.float64]) -> str | None:
     first, second = np.divmod(high, 100)
     if np.all((low >= 1990) & (low < 2050)):
         return "year-last" if are_valid(first, second) or are_valid(second, first) else None
-    is_short_year = np.all((high >= 15) & (high <= 31)) and are_valid(low // 100, low % 100)
-    return "short-year" if is_short_year else None
+    is_short_year = np.all((high >= 15) & (high <= 31)) and _are_short_dates(sample, "year-first")
+    return "short-year" if is_short_year or _are_recent_short_dates(sample) else None
 
 
 def _parse_undelimited_dates(
@@ -111,22 +162,22 @@ def _parse_undelimited_dates(
     try:
         return parse_text_times(text, context).to_numpy()
     except InputError as error:
-        raise InputError(f"{error} If the numbers are not dates, pass --time-unit step.") from None
+        raise type(error)(f"{error} If the numbers are not dates, pass --time-unit step.") from None
 
 
 def _reject_rounded_times(text: pl.Series, context: FileContext) -> None:
-    """Refuse a column of values such as 1.70671E+12, which a spreadsheet cut to six digits."""
-    if (is_rounded := text.str.contains(r"^\d([.,]\d{1,5})?E\+1\d$")).all():
+    """Refuse values such as 1.70671E+12, which a spreadsheet cut to six digits."""
+    if (is_rounded := text.str.contains(r"^\d([.,]\d{1,5})?E\+(09|1\d)$")).any():
         problem = "is a rounded time. Export all its digits, or pass --time-unit to accept it."
         context.reject_values(text, is_rounded, problem)
 
 
-def _are_compact_dates(sample: NDArray[np.float64]) -> bool:
+def _are_compact_dates(sample: NDArray[np.float64], allowed_counts: list[int]) -> bool:
     digit_counts = np.floor(np.log10(sample)) + 1
     dates = sample // 10 ** np.maximum(digit_counts - 8, 0)
     year, month, day = dates // 10_000, dates // 100 % 100, dates % 100
     is_date = (year >= 1900) & ((year < 2100) | (year == 9999)) & (month >= 1) & (month <= 12)
-    is_date &= (day >= 1) & (day <= 31) & np.isin(digit_counts, _COMPACT_DIGIT_COUNTS)
+    is_date &= (day >= 1) & (day <= 31) & np.isin(digit_counts, allowed_counts)
     return bool(is_date.mean() > 0.9)
 
 
@@ -134,7 +185,7 @@ def _parse_compact_dates(
     values: pl.Series, numbers: NDArray[np.float64], context: FileContext
 ) -> NDArray[np.float64]:
     text = _read_integers(values, numbers).cast(pl.String)
-    has_format = text.str.len_bytes().is_in(_COMPACT_DIGIT_COUNTS)
+    has_format = text.str.len_bytes().is_in(_COMPACT_DIGIT_COUNTS + _UNIX_LIKE_DIGIT_COUNTS)
     times = text.str.pad_end(17, "0").str.to_datetime(
         "%Y%m%d%H%M%S%3f", time_unit="us", strict=False
     )

@@ -137,7 +137,17 @@ def _import_table(table: pa.Table | pa.RecordBatch) -> pl.DataFrame:
             digits = pl.Series(table.column(index).cast(pa.binary(16))).bin.encode("hex")
             text = digits.str.replace(r"(.{8})(.{4})(.{4})(.{4})", "${1}-${2}-${3}-${4}-")
             table = table.set_column(index, field.name, text.to_arrow())
+        elif pa.types.is_decimal256(field.type):
+            table = table.set_column(index, field.name, _narrow_decimals(table.column(index)))
     return pl.DataFrame(table)
+
+
+def _narrow_decimals(values: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """Return 256-bit decimals, which Polars lacks, as exact integers or else as floats."""
+    try:
+        return values.cast(pa.decimal128(38, 0))
+    except pa.ArrowInvalid:
+        return values.cast(pa.string()).cast(pa.float64())
 
 
 def read_row_count(path: Path, file: pa.NativeFile) -> int:

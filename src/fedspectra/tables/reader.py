@@ -1,19 +1,19 @@
 """Turns files and data frames into canonical frames."""
 
+import dataclasses
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 import polars as pl
 from msgspec.structs import replace
 
 from fedspectra.kernels.threads import get_thread_count
-from fedspectra.protocol.errors import InputError
 from fedspectra.tables.chunks import iter_chunks
 from fedspectra.tables.columns import Header
 from fedspectra.tables.context import FileContext
 from fedspectra.tables.conversion import Converter
+from fedspectra.tables.feature_types import infer_feature_names
 from fedspectra.tables.formats import SharedFormats
 from fedspectra.tables.listing import list_parts
 from fedspectra.tables.parts import Part, check_unchanged
@@ -35,14 +35,11 @@ def iter_account_parts(paths: Iterable[Path], options: TableOptions) -> Iterator
 
 def create_accounts_table(parts: Sequence[Part], options: TableOptions) -> Table:
     """Return the table with the features of `options`, or else of the first part that has rows."""
-    table = Table(parts, ACCOUNT_ROLES, options)
-    if options.features is None and len(parts) > 1:
-        for part in parts:
-            # The error of an invalid part is reported when the table is read.
-            with suppress(InputError, StopIteration):
-                if len(frame := next(iter_chunks(part, table))().frame):
-                    features = tuple(frame.select(pl.col(pl.Float32)).columns)
-                    return Table(parts, ACCOUNT_ROLES, replace(options, features=features))
+    has_labels_table = isinstance(options, BankSource) and options.labels is not None
+    optional_roles = ("label", "labelled_at") if has_labels_table else ()
+    table = Table(parts, ACCOUNT_ROLES, options, optional_roles=optional_roles)
+    if options.features is None and (features := infer_feature_names(table)) is not None:
+        return dataclasses.replace(table, options=replace(options, features=features))
     return table
 
 

@@ -7,6 +7,8 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.protocol.bank_codes import normalize_bank_code
+from fedspectra.tables.identifiers import expand_scientific_ids
+from fedspectra.tables.keys import canonicalize_ids
 from fedspectra.tables.source import CHANNELS
 from fedspectra.tables.text import clean_text, normalize_value
 
@@ -34,11 +36,12 @@ def encode_bank_codes(values: pl.Series) -> tuple[NDArray[np.uint32], list[str]]
     text = values.cast(pl.String).fill_null("")
     distinct = text.unique().sort()
     indices = text.cast(pl.Enum(distinct)).to_physical().to_numpy()
-    return indices, [normalize_bank_code(code or "") for code in clean_text(distinct)]
+    codes = expand_scientific_ids(clean_text(distinct))
+    return indices, [normalize_bank_code(code or "") for code in codes]
 
 
 def qualify_ids(ids: pl.Series, banks: pl.Series) -> pl.Series:
     """Return "BANK/ID" for `ids` that are unique only within their bank. A null stays null."""
     indices, codes = encode_bank_codes(banks)
     prefixes = pl.Series([f"{code}/" for code in codes], dtype=pl.String).gather(indices)
-    return (prefixes + ids.cast(pl.String)).alias(ids.name)
+    return (prefixes + canonicalize_ids(ids)).alias(ids.name)

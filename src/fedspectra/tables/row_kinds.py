@@ -11,7 +11,7 @@ STATEMENT_ADVICE = (
     "as in a statement, whose signs give the direction. Export each transfer once, from payer "
     "(src) to payee (dst). If the file already is like that, pass --negative-amounts."
 )
-_MIN_MIRRORED_COUNT = 5
+MIN_MIRRORED_COUNT = 5
 MIN_NEGATIVE_SHARE = 0.2
 """Fewer negative amounts are refunds and reversals."""
 
@@ -22,14 +22,45 @@ def reject_double_entries(transfers: pl.DataFrame, context: FileContext) -> None
         return
     if np.count_nonzero(transfers["amount"].to_numpy() < 0) <= MIN_NEGATIVE_SHARE * len(transfers):
         return
-    rows = transfers.select(
-        "amount", **{role: encode_ids(transfers[role]) for role in ("src", "dst")}
-    )
+    rows = _encode_rows(transfers)
+    count = len(_mirror_debits(rows).join(rows, on=rows.columns, how="semi"))
+    if count >= MIN_MIRRORED_COUNT or 0 < 2 * count == len(rows):
+        raise _create_error(count, context)
+
+
+def reject_split_entries(column: str, transfers: pl.DataFrame, context: FileContext) -> None:
+    """Refuse a file that starts with debits alone, if their credits are in other batches or parts.
+
+    `column` holds the amounts. A part of reversals has other times than the rows that it reverses.
+    """
+    if context.options.negative_amounts or context.row_offset:
+        return
+    if len(transfers) < MIN_MIRRORED_COUNT or (transfers["amount"].to_numpy() > 0).any():
+        return
+    mirrors, count = _mirror_debits(_encode_rows(transfers, "timestamp")), 0
+    for _, others in context.table.iter_related_batches(context.origin, column, _is_positive):
+        if (rows := _encode_rows(others, "timestamp")).schema == mirrors.schema:
+            count += len(mirrors.join(rows, on=rows.columns, how="semi"))
+    if count >= max(MIN_MIRRORED_COUNT, MIN_NEGATIVE_SHARE * len(transfers)):
+        raise _create_error(count, context)
+
+
+def _is_positive(value: str) -> bool:
+    return value[:1].isdigit()
+
+
+def _encode_rows(transfers: pl.DataFrame, *roles: str) -> pl.DataFrame:
+    attributes = pl.selectors.by_name("amount", *roles, require_all=False)
+    return transfers.select(attributes, **{r: encode_ids(transfers[r]) for r in ("src", "dst")})
+
+
+def _mirror_debits(rows: pl.DataFrame) -> pl.DataFrame:
     debits = rows.filter(pl.col("amount") < 0, pl.col("src") != pl.col("dst"))
-    mirrors = debits.select(-pl.col("amount"), src="dst", dst="src")
-    count = len(mirrors.join(rows, on=rows.columns, how="semi"))
-    if count >= _MIN_MIRRORED_COUNT or 0 < 2 * count == len(rows):
-        raise InputError(
-            f"{context.origin}: {count:,} transfers occur twice, with opposite signs and swapped "
-            f"endpoints, {STATEMENT_ADVICE}"
-        )
+    return debits.with_columns(-pl.col("amount"), src="dst", dst="src")
+
+
+def _create_error(count: int, context: FileContext) -> InputError:
+    return InputError(
+        f"{context.origin}: {count:,} transfers occur twice, with opposite signs and swapped "
+        f"endpoints, {STATEMENT_ADVICE}"
+    )

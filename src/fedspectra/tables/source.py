@@ -27,6 +27,8 @@ TRANSFER_ROLES = (
 )
 TRANSFER_ID_ROLES = ("src", "dst", "transfer_id", "end_to_end_id")
 REQUIRED_ROLES = ("account_id", "src", "dst")
+PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")
+"""Some part files of a table may lack these."""
 
 Location = Path | tuple[Path, ...]
 """A file, a directory of part files, or several of either."""

@@ -2,12 +2,16 @@
 
 import heapq
 import os
+import re
+import threading
+import time
 import zlib
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
-from itertools import accumulate
+from itertools import accumulate, islice
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -15,41 +19,118 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import Header, get_required_names, normalize_name
-from fedspectra.tables.context import Decoder, FileContext, Formats
+from fedspectra.tables.context import (
+    ASSUMED_PREFIX,
+    PARTITION_FORMAT,
+    AmbiguityError,
+    Decoder,
+    FileContext,
+    Formats,
+    TableProbe,
+    ValueTest,
+)
 from fedspectra.tables.conversion import Converter
-from fedspectra.tables.csv_file import CsvFile
+from fedspectra.tables.csv_file import CsvFile, has_content
+from fedspectra.tables.marker_columns import MARK_WORD
 from fedspectra.tables.parquet_file import ParquetFile, is_parquet
 from fedspectra.tables.parts import Part, check_unchanged, open_part, wait_until_settled
-from fedspectra.tables.source import TableOptions, encode_options
+from fedspectra.tables.source import PARTIAL_ROLES, TableOptions, encode_options
+from fedspectra.tables.text import normalize_value
 
 _PROBED_PART_COUNT = 32
+_PROBED_BATCH_COUNT = 16
 _PROBE_FORMATS = {"decimal_separator": {"."}, "date_order": {"day-first"}}
 """Arbitrary values, so that one ambiguous column does not hide what the next one determines."""
+_RELATED_PART_COUNT = 4
+_DISTINCT_VALUE_LIMIT = 20_000
 
 
 @dataclass(frozen=True)
-class Table:
+class Table(TableProbe):
     parts: Sequence[Part]
     roles: tuple[str, ...]
     options: TableOptions
     may_be_empty: bool = False
+    optional_roles: tuple[str, ...] = ()
+    """The roles whose mapped columns may be absent, because another table has them."""
+    listed_at: float = field(default_factory=time.monotonic)
+    _found_values: dict[tuple[str, ValueTest], bool] = field(default_factory=dict, init=False)
+    _lock: threading.Lock = field(default_factory=threading.Lock, init=False)
 
     @cached_property
     def skips_empty_files(self) -> bool:
-        """Whether a file of 0 bytes is a part without rows. Otherwise it is unfinished."""
-        return self.may_be_empty or any(part.size for part in self.parts)
+        """Whether a file without content is a part without rows. Otherwise it is unfinished."""
+        return self.may_be_empty or any(map(has_content, self.parts))
 
     def find_formats(self, name: str) -> Set[str]:
-        """Return the values that a sample of the part files determines for the format `name`."""
-        return {formats[name] for formats in self._probed_formats if name in formats}
+        values = {formats[name] for formats in self._sampled_formats if name in formats}
+        if not values and name in _PROBE_FORMATS:
+            return {formats[name] for formats in self._all_formats if name in formats}
+        return values
+
+    def has_value(self, column: str, test: ValueTest) -> bool:
+        with self._lock:
+            if (column, test) not in self._found_values:
+                results = (self._test_part(part, column, test) for part in self.parts)
+                self._found_values[column, test] = any(results)
+            return self._found_values[column, test]
+
+    def iter_related_batches(
+        self, origin: str, column: str, test: ValueTest
+    ) -> Iterator[tuple[pl.Series, pl.DataFrame]]:
+        own = next(part for part in self.parts if part.name == origin)
+        own_name = _remove_marks(origin)
+
+        def measure_distance(part: Part) -> tuple[int, int]:
+            prefix = os.path.commonprefix([own_name, _remove_marks(part.name)])  # noqa: RUF071
+            return -len(prefix), abs(part.modified_ns - own.modified_ns)
+
+        nearest = heapq.nsmallest(2 * _RELATED_PART_COUNT, self.parts, key=measure_distance)
+        related = (part for part in nearest if self._test_part(part, column, test))
+        for part in islice(related, _RELATED_PART_COUNT):
+            with suppress(InputError), translate_read_errors(part):
+                opened = OpenPart(self, part)
+                context = replace(opened.context, table=_FixedFormats(self.find_formats))
+                name = opened.header.require_column(column, "")
+                for decode in opened.iter_decoders():
+                    batch = decode(context)
+                    yield batch[name], opened.converter.convert_batch(batch, context)
 
     @cached_property
-    def _probed_formats(self) -> list[Formats]:
-        # A sample by hash spans the window, and changes little when the window slides.
-        parts = heapq.nsmallest(
-            _PROBED_PART_COUNT, self.parts, key=lambda part: zlib.crc32(os.fsencode(part.name))
+    def partial_roles(self) -> tuple[str, ...]:
+        """The mapped roles that a part may lack, because another part of the table has them."""
+        mapped = tuple(role for role in PARTIAL_ROLES if self.options.columns.get(role))
+        table = replace(self, parts=(), optional_roles=self.optional_roles + mapped)
+        found: set[str] = set()
+        for part in [*self.parts[-1:], *sample_parts(self.parts, _PROBED_PART_COUNT)]:
+            with suppress(InputError):
+                found.update(OpenPart(table, part).converter.roles)
+        return tuple(role for role in mapped if role in found)
+
+    @cached_property
+    def _sampled_formats(self) -> list[Formats]:
+        return [*map(self._probe_part, sample_parts(self.parts, _PROBED_PART_COUNT))]
+
+    @cached_property
+    def _all_formats(self) -> list[Formats]:
+        return [*map(self._probe_part, self.parts)]
+
+    @cached_property
+    def _settings(self) -> "_Settings":
+        return _Settings(
+            self.roles, encode_options(self.options), self.optional_roles, self.listed_at
         )
-        return [_probe_formats(part, self.roles, encode_options(self.options)) for part in parts]
+
+    def _probe_part(self, part: Part) -> Formats:
+        return _probe_formats(part, self._settings)
+
+    def _test_part(self, part: Part, column: str, test: ValueTest) -> bool:
+        return _test_values(part, self._settings, column, test)
+
+
+def sample_parts(parts: Sequence[Part], count: int) -> list[Part]:
+    """Return up to `count` of `parts`. They span the window, and change little when it slides."""
+    return heapq.nsmallest(count, parts, key=lambda part: zlib.crc32(part.name.encode()))
 
 
 class OpenPart:
@@ -57,27 +138,35 @@ class OpenPart:
 
     def __init__(self, table: Table, part: Part) -> None:
         options = table.options
+        self._listed_at = table.listed_at
         self._file: ParquetFile | CsvFile
         with translate_read_errors(part):
             if is_parquet(file := open_part(part)):
-                self._file = ParquetFile(part.path, file)
+                self._file = ParquetFile(Path(part.name), file)
             else:
-                wait_until_settled(part, options.settle_seconds)
-                self._file = CsvFile(part.path, get_required_names(table.roles, options), options)
+                wait_until_settled(part, options.settle_seconds, table.listed_at)
+                self._file = CsvFile(part, get_required_names(table.roles, options), options)
             stored_names = {*map(normalize_name, self._file.names)}
             self._partition = {
                 name: value
                 for name, value in part.partition
                 if normalize_name(name) not in stored_names
             }
-            header = Header(part.name, [*self._file.names, *self._partition])
-            self.converter = Converter(header, table.roles, options)
-        self.context = FileContext(part.name, options, self._file.separator, table.find_formats)
+            self.header = header = Header(part.name, [*self._file.names, *self._partition])
+            optional_roles = table.optional_roles
+            for role in {*PARTIAL_ROLES} & {*table.roles} - {*optional_roles}:
+                if (name := options.columns.get(role)) and not header.find_column(name):
+                    optional_roles += table.partial_roles
+            self.converter = Converter(header, table.roles, options, optional_roles)
+        self.context = FileContext(part.name, options, self._file.separator, table)
         """The context of the first batch."""
+        if part.partition:
+            self.context.set_format(PARTITION_FORMAT, part.hash_partition_names())
 
-    def iter_decoders(self) -> Iterator[Decoder]:
-        """Yield the decoders of the converter's columns in row order, at least one."""
-        columns = [name for name in self.converter.columns if name not in self._partition]
+    def iter_decoders(self, names: Sequence[str] = ()) -> Iterator[Decoder]:
+        """Yield the decoders of `names` or the converter's columns in row order, at least one."""
+        columns = [name for name in names or self.converter.columns if name not in self._partition]
+        columns = columns or self._file.names[:1]  # It gives the row count.
         for decode in self._file.iter_decoders(columns):
             yield partial(self._add_partition_columns, decode) if self._partition else decode
 
@@ -88,6 +177,8 @@ class OpenPart:
         """
         columns = [name for name in self.converter.columns if name not in self._partition]
         with translate_read_errors(parts[0]):
+            for part in parts if isinstance(self._file, CsvFile) else ():
+                wait_until_settled(part, self.context.options.settle_seconds, self._listed_at)
             frame, row_counts = self._file.read_together(parts, columns, self.context)
         for name in self._partition.keys() & self.converter.columns:
             values = pl.Series(name, [dict(part.partition)[name] for part in parts], pl.String)
@@ -115,13 +206,62 @@ def translate_read_errors(part: Part) -> Iterator[None]:
         raise
 
 
-@lru_cache(maxsize=1 << 10)
-def _probe_formats(part: Part, roles: tuple[str, ...], options: str) -> Formats:
-    """Return the formats of the first batch of `part`, or none if that is invalid."""
-    with suppress(InputError):
-        opened = OpenPart(Table((), roles, msgspec.json.decode(options, type=TableOptions)), part)
-        context = opened.context
-        context.find_table_formats = lambda name: _PROBE_FORMATS.get(name, set())
-        opened.converter.convert_batch(next(opened.iter_decoders())(context), context)
-        return context.formats
-    return {}
+@dataclass(frozen=True)
+class _Settings:
+    """The cache key of a table: what determines how each of its parts is read."""
+
+    roles: tuple[str, ...]
+    options: str
+    optional_roles: tuple[str, ...]
+    listed_at: float = field(compare=False)
+
+    def open_part(self, part: Part) -> OpenPart:
+        options = msgspec.json.decode(self.options, type=TableOptions)
+        optional_roles = self.optional_roles + PARTIAL_ROLES
+        return OpenPart(Table((), self.roles, options, False, optional_roles, self.listed_at), part)
+
+
+class _FixedFormats(TableProbe):
+    """The probe of a batch that is itself read as a probe, which must not start another."""
+
+    def __init__(self, get_formats: Callable[[str], Set[str] | None]) -> None:
+        self._get_formats = get_formats
+
+    def find_formats(self, name: str) -> Set[str]:
+        return self._get_formats(name) or frozenset()
+
+
+@lru_cache(maxsize=1 << 16)
+def _probe_formats(part: Part, settings: _Settings) -> Formats:
+    """Return the formats that the first batches of `part` determine, up to an invalid one."""
+    formats: Formats = {}
+    with suppress(InputError), translate_read_errors(part):
+        opened = settings.open_part(part)
+        for decode in islice(opened.iter_decoders(), _PROBED_BATCH_COUNT):
+            context = replace(opened.context, table=_FixedFormats(_PROBE_FORMATS.get))
+            with suppress(AmbiguityError):
+                opened.converter.convert_batch(decode(context), context)
+            formats = {**context.formats, **formats}
+            if all(n in formats or ASSUMED_PREFIX + n not in formats for n in _PROBE_FORMATS):
+                break
+    return formats
+
+
+@lru_cache(maxsize=1 << 16)
+def _test_values(part: Part, settings: _Settings, column: str, test: ValueTest) -> bool:
+    """Return whether a cell of `column` in `part` passes `test`, and False for an invalid part."""
+    with suppress(InputError, pl.exceptions.PolarsError), translate_read_errors(part):
+        opened = settings.open_part(part)
+        name = opened.header.require_column(column, "")
+        for decode in opened.iter_decoders([name]):
+            values = decode(opened.context)[name].drop_nulls().unique(maintain_order=True)
+            text = values.head(_DISTINCT_VALUE_LIMIT).cast(pl.String)
+            if any(test(normalize_value(value)) for value in text):
+                return True
+    return False
+
+
+@lru_cache(maxsize=1 << 17)
+def _remove_marks(name: str) -> str:
+    """Return the path `name` without words such as "debit", and without the UUID of a write."""
+    return re.sub(rf"(?i)(?<![a-z])({MARK_WORD})s?(?![a-z])|[0-9a-f-]{{32,}}", "", name)

@@ -7,7 +7,7 @@ from decimal import Decimal
 import polars as pl
 
 MISSING_MARKERS = [
-    *("", "-", "?", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
+    *("", "-", ".", "?", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
     *("None", "NULL", "null", "(null)", "[NULL]", r"\N"),
     *("NONE", "none", "Null", "(NULL)", "[null]", "<null>", "<NULL>", "<nil>", "(blank)"),
     *("0000-00-00", "0000-00-00 00:00:00"),

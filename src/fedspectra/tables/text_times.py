@@ -8,14 +8,17 @@ from functools import lru_cache
 
 import polars as pl
 
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import AmbiguityError, FileContext
 from fedspectra.tables.text import clean_text
 
+_MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec)"
 DATE_PREFIX = (
     r"^((\d{1,4}[-/.] ?\d{1,2}[-/.] ?\d{1,4}|\d{4}-?W\d\d-?\d?)([\sTtZ,+]|$)"
     r"|(19|20)\d\d-[0-3]\d\d$|\d{4}-?\d{3,4}[T ]\d\d(:?\d\d){0,2}([.,Z+-]|$)"
     r"|\d{4}-?\d\d-?\d\d-\d\d[.:]\d\d[.:]\d\d"
-    r"|\d\d(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\d{4}\b"
+    rf"|\d\d?{_MONTH}(\d{{4}}|\d\d)\b|\d\d?/{_MONTH}/\d\d\b|[0-3]?\d/\p{{L}}{{3,9}}/(19|20)\d\d\b"
+    rf"|(19|20)\d\d({_MONTH}|[-/. ]{_MONTH}\p{{L}}*[-/. ])[0-3]?\d(\b|T)"
+    rf"|{_MONTH}\p{{L}}*[-/.][0-3]?\d[-/.](\d{{4}}|\d\d)\b"
     r"|(\p{L}{3,9},? )?(\d{1,2}[-. ]+\p{L}{3,9}|\p{L}{3,9}\.? \d{1,2})[-.,\s]+\d{2,4}\b)"
 )
 _DATE_AND_TIME = (
@@ -25,16 +28,17 @@ _DATE_AND_TIME = (
     r"(?:\[[\w/+-]+\])?)?$"
 )
 _DIALECT_REWRITES = {
-    # SAS: 31JAN2024:13:45:00
-    r"^(\d\d)(\p{L}{3})(\d{4})(?:[: ]|$)": "${1} ${2} ${3} ",
+    # SAS: 31JAN2024:13:45:00 or 31JAN24; Apache: 31/Jan/2024:13:45:00
+    r"^(\d\d?)/?(\p{L}{3,4})/?(\d{4}|\d\d)(?:[: ]|$)": "${1} ${2} ${3} ",
+    r"^(\d{4})(\p{L}{3,4})(\d\d?)": "${1} ${2} ${3}",
     # Db2: 2024-01-31-13.45.00; FIX: 20240131-13:45:00
     r"^(\d{4}-?\d\d-?\d\d)-(\d\d[.:]\d\d[.:])": "${1} ${2}",
     # Oracle: 31-JAN-24 01.45.00.000000 PM
     r"(\d \d\d?)\.(\d\d)\.(\d\d)": "${1}:${2}:${3}",
     # java.util.Date and ctime: Wed Jan 31 13:45:00 UTC 2024
     r"^(\p{L}{3} \p{L}{3} +\d\d?) (\d\d:.+) (\d{4})$": "${1} ${3} ${2}",
-    # Go: 13:45:00 +0100 CET
-    r"( [+-]\d{4}) [A-Z]{3,5}$": "${1}",
+    # Go: 13:45:00 +0100 CET, or +0400 +04, and optionally its monotonic clock
+    r"( [+-]\d{4}) ([A-Za-z]{3,5}|[+-]\d\d(\d\d)?)( m=[+-][\d.]+)?$": "${1}",
     # SQL Server: 13:45:00:123
     r"(:\d\d:\d\d):(\d{3})": "${1}.${2}",
     # XML Schema: 2024-01-31Z
@@ -48,6 +52,7 @@ _ISO_FORMATS = {
 }
 _UNAMBIGUOUS_FORMATS = (
     *("%Y %m %d", "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y"),
+    *("%Y %b %d", "%Y %B %d", "%b %d %y", "%B %d %y"),
     *("%a %d %b %Y", "%A %d %B %Y", "%a %b %d %Y", "%A %B %d %Y"),
 )
 _ORDERED_FORMATS = {
@@ -67,6 +72,13 @@ def parse_text_times(values: pl.Series, context: FileContext) -> pl.Series:
         values,
         text.is_not_null() & microseconds.is_null(),
         "is not a valid date in the format of the other values. Write it as 2024-01-31 13:45:00.",
+    )
+    context.reject_values(
+        values,
+        text.str.contains(r"(?i):\d\d([.,]\d+)?\s*\[")
+        & ~text.str.contains(r"(?i)\[(etc/)?(utc|gmt)\]")
+        & fields["sign"].is_null(),
+        "names a zone but no offset. Write it as 2024-01-31T13:45:00+09:00, or in UTC.",
     )
     next_year = (time.time() + 366 * 86_400) * 1e6
     context.reject_values(
@@ -123,7 +135,8 @@ def _parse_dates(dates: pl.Series, values: pl.Series, context: FileContext) -> p
     orders = [order] if order else list(_ORDERED_FORMATS)
     if not order and distinct.str.contains(r"^\d+\.\d").any():
         orders.remove("year-first")  # The locales that write 31.01.24 put the year last.
-    readings = {name: [_parse_date(text, name) for text in distinct] for name in orders}
+    is_year_first = context.options.date_order == "year-first"
+    readings = {name: [_parse_date(d, name, is_year_first) for d in distinct] for name in orders}
     invalid_count = min(reading.count(None) for reading in readings.values())
     best = [name for name in orders if readings[name].count(None) == invalid_count]
 
@@ -142,15 +155,21 @@ def _parse_dates(dates: pl.Series, values: pl.Series, context: FileContext) -> p
             expand_reading(best[0]) != expand_reading(rivals[0]),
             f"is ambiguous: the {' or the '.join(name.split('-')[0] for name in best)} can be "
             f"first. Pass {' or '.join(f'--date-order {name}' for name in best)}.",
+            AmbiguityError,
         )
     return expand_reading(best[0])
 
 
 @lru_cache(maxsize=1 << 17)
-def _parse_date(text: str, order: str) -> int | None:
-    """Return Unix microseconds, or None. A two-digit year is one from 1969 to 2068."""
-    fields = " ".join(re.findall(r"\w+", text))
+def _parse_date(text: str, order: str, is_year_first: bool) -> int | None:
+    """Return Unix microseconds, or None. A two-digit year is one from 1969 to 2068.
+
+    25-Dec-02 starts with its day, as in Oracle, unless an option has set `is_year_first`.
+    """
+    fields = re.sub(r"(?i)\bsept\b", "Sep", " ".join(re.findall(r"\w+", text)))
     formats: tuple[str, ...] = _UNAMBIGUOUS_FORMATS + _ORDERED_FORMATS[order]
+    if is_year_first:
+        formats = ("%y %b %d", "%y %B %d", *formats)
     for pattern, iso_format in _ISO_FORMATS.items():
         if match := re.fullmatch(pattern, text):
             fields, formats = " ".join(match.groups("1")), (iso_format,)

@@ -1,0 +1,77 @@
+"""Refuses a spreadsheet's total rows, which would be read as accounts or transfers."""
+
+from collections.abc import Iterable
+
+import numpy as np
+import polars as pl
+
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.text import is_text
+
+_TOTAL_WORD = (
+    r"(sub|sous-|zwischen|gesamt|eind|slut|del)?"
+    r"(tota(l|ls|le|li|al|lt|ux)|sum|summe|summa|suma|somme|soma|ergebnis)"
+    r"|gesamt|trailer|razem|celkem|összesen|yhteensä|toplam|итого?|合計|合计|总计|総計|합계"
+)
+_TOTAL_CELL = (
+    rf"(?i)^\s*((grand|общий|genel) )?({_TOTAL_WORD})"
+    r"( (g[eé]n[eé]rale?|generaal|geral|complessivo))?:?\s*$"
+)
+_SUBTOTAL_CELL = rf"(?i)(^|\s)({_TOTAL_WORD})(:|\s|$)"
+_PROBLEM = "is a total row. Remove the row."
+_SAMPLE_SIZE = 1000
+
+
+def reject_last_total_rows(
+    values: pl.Series, last_rows: Iterable[int], context: FileContext
+) -> None:
+    """Refuse a word such as "Total" as the id in one of the `last_rows` of CSV files."""
+    if context.separator is not None:
+        cells = values.gather([row for row in last_rows if row >= 0]).cast(pl.String)
+        if len(totals := cells.filter(cells.str.contains(_TOTAL_CELL))):
+            context.reject_values(values, values == totals[0], _PROBLEM)
+
+
+def reject_total_accounts(values: pl.Series, context: FileContext) -> None:
+    """Refuse a word such as "Total" among account ids with digits, in any row of a CSV file."""
+    if context.separator is not None and _has_numbered_ids(values):
+        context.reject_values(values, values.str.contains(_TOTAL_CELL), _PROBLEM)
+
+
+def reject_total_transfers(
+    values: pl.Series, is_other_empty: pl.Series, transfers: pl.DataFrame, context: FileContext
+) -> None:
+    """Refuse the rows of `transfers` whose endpoint in `values` is the caption of a total.
+
+    `is_other_empty` marks the rows without the other endpoint. In any language, a caption has no
+    digit, unlike the ids, and its row has either no time or the sum of the preceding amounts.
+    """
+    lacks_time = pl.repeat(False, len(values), eager=True)
+    if "timestamp" in transfers.columns and not transfers["timestamp"].is_nan().all():
+        lacks_time = transfers["timestamp"].is_nan()
+    if not is_text(values) or not (is_other_empty | lacks_time).any():
+        return
+    text = values.cast(pl.String)
+    is_total = (is_other_empty | lacks_time) & text.str.contains(_TOTAL_CELL)
+    is_total |= is_other_empty & text.str.contains(_SUBTOTAL_CELL)
+    is_caption = (is_other_empty & ~text.str.contains(r"\d")).fill_null(False)
+    if is_caption.any() and _has_numbered_ids(text.filter(~is_other_empty)):
+        is_total |= is_caption & (lacks_time | _match_sums(transfers, is_caption))
+    context.reject_values(values, is_total, _PROBLEM)
+
+
+def _has_numbered_ids(ids: pl.Series) -> bool:
+    has_digit = ids.drop_nulls().head(_SAMPLE_SIZE).str.contains(r"\d")
+    return bool(2 * has_digit.sum() > len(has_digit))
+
+
+def _match_sums(transfers: pl.DataFrame, is_caption: pl.Series) -> pl.Series:
+    """Return whether each row's amount is the sum of two or more rows since the last caption."""
+    is_sum = np.zeros(len(transfers), np.bool_)
+    if "amount" in transfers.columns:
+        amounts = np.nan_to_num(transfers["amount"].to_numpy().astype(np.float64))
+        sums, stops = np.append(0, amounts.cumsum()), np.flatnonzero(is_caption.to_numpy())
+        starts = np.append(0, stops[:-1] + 1)
+        is_equal = np.isclose(sums[stops] - sums[starts], amounts[stops], rtol=1e-6)
+        is_sum[stops] = is_equal & (stops - starts >= 2) & (amounts[stops] != 0)
+    return pl.Series(is_sum)
