@@ -66,7 +66,8 @@ class DerivedStores:
 
         It has no timeline, which only a round needs, and which takes a pass over the rows.
         """
+        examples = self._examples.load_examples()
         return DerivedData(
             stream=self._stream.load_report(snapshot),
-            examples=self._examples.load_examples(),
+            examples=examples and examples.align_with_snapshot(snapshot),
         )

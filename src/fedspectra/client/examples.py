@@ -8,12 +8,15 @@ from pathlib import Path
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings, ExampleStore, advance_examples
 from fedspectra.learning.examples.eviction import Interval
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.update import ModelVersion
 
 logger = logging.getLogger(__name__)
 
 _HARMLESS_KINDS = ("stale", "labels")
 """Late rows are not wrong, and examples follow corrected labels by themselves."""
+_TIME_RESOLUTION = 300
+"""Seconds to which an incident's times are rounded."""
 
 
 def open_example_store(state_directory: Path) -> ExampleStore:
@@ -30,10 +33,15 @@ def record_examples(
 ) -> Examples:
     """Advance `store` from the snapshot `previous`, if it is available, to `snapshot`.
 
-    Only a closed incident deletes examples, because an operator may still accept an open one.
+    Only a closed incident with a known onset deletes examples. An operator may still accept an
+    open one, and the examples cannot be rebuilt.
     """
-    model, incidents = model_version.policy.model, _list_incidents(model_version)
-    closed = [(start, end) for start, end in incidents if end < math.inf]
+    model = model_version.policy.model
+    closed = [
+        (incident.started_at, incident.ended_at)
+        for incident in _list_incidents(model_version)
+        if not incident.is_open and incident.started_at is not None and incident.ended_at is not None
+    ]
 
     def advance_store(stored: Examples | None) -> Examples:
         if stored is None and snapshot.snapshot > 1:
@@ -42,24 +50,32 @@ def record_examples(
                 "transfers have expired is missing unless you restore a backup.",
                 store.directory,
             )
+        if stored and stored.origin and stored.origin.previous_snapshot_id == snapshot.snapshot_id:
+            return stored  # A killed process has recorded the next snapshot already.
         return advance_examples(stored or Examples(), snapshot, previous, model, closed, settings)
 
-    return store.update_examples(advance_store)
+    return store.update_examples(advance_store).align_with_snapshot(snapshot)
 
 
 def exclude_incidents(examples: Examples | None, model_version: ModelVersion) -> Examples | None:
     """Return `examples` with the bank's incidents as of `model_version`, which training skips."""
-    return examples and replace(examples, incidents=_list_incidents(model_version))
+    periods: list[Interval] = []
+    cutoffs: list[Interval] = []
+    for incident in _list_incidents(model_version):
+        start, end = incident.started_at, incident.ended_at
+        if incident.is_open:
+            periods.append((-math.inf if start is None else start, math.inf))
+        elif end is not None and start is not None:
+            periods.append((start, end))
+        elif end is not None:
+            # Without an onset, the fault is known only from its detection. Wrong features are
+            # only in the examples that were captured meanwhile.
+            period = ((incident.detected_at or end) - _TIME_RESOLUTION, end + _TIME_RESOLUTION)
+            (cutoffs if incident.kind == "features" else periods).append(period)
+    return examples and replace(examples, incidents=tuple(periods), faulty_cutoffs=tuple(cutoffs))
 
 
-def _list_incidents(model_version: ModelVersion) -> tuple[Interval, ...]:
-    return tuple(
-        (
-            -math.inf if incident.started_at is None else incident.started_at,
-            math.inf if incident.is_open or incident.ended_at is None else incident.ended_at,
-        )
-        for incident in (model_version.entry.incidents if model_version.entry else ())
-        if incident.kind not in _HARMLESS_KINDS
-        and not incident.is_accepted
-        and (incident.is_open or incident.ended_at is not None)
-    )
+def _list_incidents(model_version: ModelVersion) -> list[Incident]:
+    """Return the bank's incidents that can make an example wrong."""
+    incidents = model_version.entry.incidents if model_version.entry else ()
+    return [each for each in incidents if each.kind not in _HARMLESS_KINDS and not each.is_accepted]

@@ -16,22 +16,26 @@ _CLOSURE_WINDOW_SHARE = 0.5
 """An account counts as closed if it has no transfer for this share of a window after its label."""
 _BULK_FACTOR = 2
 """Undated labels that outnumber all earlier ones by this factor are a load of old labels."""
+_LONG_RETRACTION_DELAY_SHARE = 1 / 6
 
 ENTRY_DTYPE = np.dtype(
     [
         ("key", "<u8"),
         ("time", "<f8"),
+        ("retracted_at", "<f8"),
         ("label", "<i2"),
         ("is_late", "?"),
         ("is_static", "?"),
         ("is_listed", "?"),
+        ("is_pending", "?"),
     ],
     align=True,
 )
 """`time` is `labelled_at`, or else the data time at which the label arrived. `label` is 0 once
 the bank has retracted it. A late label has a known time, so it describes what the account did
 before that. A static label has none and its account is active, so it describes the current graph.
-A label is listed while it is in the bank's tables.
+A label is listed while it is in the bank's tables, and pending until its account has been
+considered for a capture. `retracted_at` is the data time of the latest retraction.
 """
 
 Times = NDArray[np.float64]
@@ -70,12 +74,15 @@ def update_label_log(
         return LabelLog(log.entries)
     keys, labels, dates = _read_fraud_labels(graph, class_count)
     entries, rows = log.find_entries(keys), find_account_rows(graph, keys)
-    is_new, is_dated = np.isnan(entries["time"]), np.isfinite(dates)
+    label_delay, is_dated = window.convert_days(label_delay_days), np.isfinite(dates)
+    is_new = ~_find_continued_labels(entries, graph, rows, window.end, label_delay)
 
+    entries["is_pending"] |= is_new
     entries["label"], entries["is_listed"] = labels, True
-    entries["time"][is_new] = window.end
+    entries["time"][is_new], entries["is_late"][is_new] = window.end, False
     arrivals = np.flatnonzero(is_new & ~is_dated)
-    if len(arrivals) <= _BULK_FACTOR * len(log.entries):
+    earlier_count = max(np.count_nonzero(log.entries["label"]), np.count_nonzero(~is_new))
+    if len(arrivals) <= _BULK_FACTOR * earlier_count:
         # An undated label is late if it arrives for an account that was there without it.
         entries["is_late"][arrivals] = find_account_rows(previous or graph, keys[arrivals]) >= 0
     else:
@@ -98,9 +105,13 @@ def update_label_log(
     current = LabelLog(entries)
     others = log.entries[np.isnan(current.find_entries(log.entries["key"])["time"])]
     others["is_static"] = others["is_listed"] = False
-    others["label"][find_account_rows(graph, others["key"]) >= 0] = 0
+    # The label of a deleted account stays, unless the labels table has another one for its id.
+    is_retracted = find_account_rows(graph, others["key"]) >= 0
+    is_retracted |= np.isin(others["key"], graph.read_unmatched_labels().keys)
+    is_retracted &= others["label"] > 0
+    others["label"][is_retracted], others["retracted_at"][is_retracted] = 0, window.end
     entries = np.insert(entries, keys.searchsorted(others["key"]), others)
-    return LabelLog(entries, window, window.convert_days(label_delay_days))
+    return LabelLog(entries, window, label_delay)
 
 
 def find_account_rows(graph: Graph, keys: UInt64Array) -> NDArray[np.int64]:
@@ -115,6 +126,26 @@ def has_transfers(graph: Graph, rows: NDArray[np.int64]) -> NDArray[np.bool_]:
     nodes, is_active = graph.account_nodes[rows[rows >= 0]], rows >= 0
     is_active[rows >= 0] = (graph.out_degree[nodes] > 0) | (graph.in_degree[nodes] > 0)
     return is_active
+
+
+def _find_continued_labels(
+    entries: NDArray[Any], graph: Graph, rows: NDArray[np.int64], now: float, label_delay: float
+) -> NDArray[np.bool_]:
+    """Return whether the fraud label of each of the account `rows` continues its log entry.
+
+    A retracted entry continues if the retraction was the error, and not the label: it lasted no
+    longer than the label had, and it was short or the account has had no transfer since.
+    """
+    is_continued = entries["label"] > 0
+    returned = np.flatnonzero(~is_continued & ~np.isnan(entries["time"]))
+    retracted_at = entries["retracted_at"][returned]
+    durations = now - retracted_at
+    is_continued[returned] = durations <= (retracted_at - entries["time"][returned]).clip(min=0)
+    tested = returned[durations > _LONG_RETRACTION_DELAY_SHARE * label_delay]
+    tested = tested[has_transfers(graph, rows[tested])]
+    _, last_times = _find_activity_spans(graph, rows[tested])
+    is_continued[tested] &= last_times <= entries["retracted_at"][tested]
+    return is_continued
 
 
 def _read_fraud_labels(

@@ -2,17 +2,19 @@
 
 Examples are captured on two occasions. A new label's account is captured from the snapshot before
 the label, with random controls. And since the fraud may have left the window by then, a random
-cohort of accounts is captured about weekly, whose labels arrive later.
+cohort of accounts is captured about weekly, whose labels arrive later. A label stays pending until
+a snapshot has its account and a transfer of it.
 """
 
 import logging
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Annotated
+from typing import Annotated, Any
 
 import numpy as np
 from msgspec import Meta
+from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.graph.version import Graph
@@ -25,7 +27,7 @@ from fedspectra.learning.examples.eviction import (
     remove_unused_labels,
 )
 from fedspectra.learning.examples.segment import Segment
-from fedspectra.learning.label_log import DEFAULT_LABEL_DELAY_DAYS, LabelLog, update_label_log
+from fedspectra.learning.label_log import DEFAULT_LABEL_DELAY_DAYS, LabelLog, find_account_rows, has_transfers, update_label_log
 from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.model import ModelSpec
@@ -51,6 +53,15 @@ class ExampleSettings(Message, frozen=True, kw_only=True):
     """An example is deleted this long after its capture, by the bank's clock."""
 
 
+class Origin(Message, frozen=True):
+    """The snapshot that examples belong to, and the step that led to it."""
+
+    snapshot_id: str
+    previous_snapshot_id: str | None
+    recorded_at: float
+    """Unix time at which the step began. Its examples have at least this `captured_at`."""
+
+
 @dataclass(frozen=True)
 class Examples:
     """The label log and the stored examples that belong to one snapshot. Immutable."""
@@ -63,6 +74,9 @@ class Examples:
     """The model whose inputs `segments` hold."""
     incidents: tuple[Interval, ...] = ()
     """Training skips the examples that these touch. They are not stored."""
+    faulty_cutoffs: tuple[Interval, ...] = ()
+    """Training also skips the examples whose cutoff is in one of these. They are not stored."""
+    origin: Origin | None = None
 
     def erase_accounts(self, keys: UInt64Array) -> "Examples":
         """Return the examples without the labels of `keys` and any example that shows them."""
@@ -75,6 +89,38 @@ class Examples:
         entries = self.log.entries[~np.isin(self.log.entries["key"], keys)]
         kept = tuple(each for each in segments if len(each.examples))
         return replace(self, log=replace(self.log, entries=entries), segments=kept)
+
+    def align_with_snapshot(self, graph: Graph) -> "Examples":
+        """Return the examples as of the snapshot `graph`, without capturing any.
+
+        The store is one snapshot ahead of the published graph during an ingest, and after a kill.
+        """
+        origin, log = self.origin, self.log
+        if origin is None or self.model is None or origin.snapshot_id == graph.snapshot_id:
+            return self
+        segments = self.segments
+        if origin.previous_snapshot_id == graph.snapshot_id:
+            earlier = (
+                each.remove_examples(each.examples["captured_at"] >= origin.recorded_at)
+                for each in segments
+            )
+            segments = tuple(each for each in earlier if len(each.examples))
+        day_count = DEFAULT_LABEL_DELAY_DAYS
+        if log.window:
+            day_count = log.label_delay / log.window.convert_days(1)
+        log = update_label_log(log, graph, None, self.model.class_count, day_count)
+        return replace(self, log=remove_unused_labels(log, segments), segments=segments)
+
+    def mark_uncaptured_labels(self) -> "Examples":
+        """Return the examples with each label pending that has no example within its delay."""
+        entries = self.log.entries.copy()
+        entries["is_pending"] = True
+        for table in (segment.examples for segment in self.segments):
+            lead_times = self.log.find_entries(table["key"])["time"] - table["cutoff"]
+            is_case = (lead_times >= 0) & (lead_times < self.log.label_delay)
+            keys = table["key"][is_case & (table["activity"] > 0)]
+            entries["is_pending"][entries["key"].searchsorted(keys)] = False
+        return replace(self, log=replace(self.log, entries=entries))
 
     def count_examples(self) -> int:
         """Return the number of stored examples."""
@@ -94,16 +140,18 @@ def advance_examples(
     `previous` is the snapshot of `examples`, or None if it is not available. `incidents` are the
     periods in which the bank's transfers were faulty; the examples that they touch are deleted.
     """
-    settings = settings or ExampleSettings()
+    settings, origin = settings or ExampleSettings(), examples.origin
+    if origin is None or origin.snapshot_id != graph.snapshot_id:
+        origin = Origin(graph.snapshot_id, previous.snapshot_id if previous else None, time.time())
     if examples.segments and examples.model != model:
         logger.warning("Discarding the stored training examples, which are of another model.")
-        examples = Examples(examples.log)
+        examples = Examples(examples.log).mark_uncaptured_labels()
     log = update_label_log(
         examples.log, graph, previous, model.class_count, settings.label_delay_days
     )
     segments, cohort_time = list(examples.segments), examples.cohort_time
     if log.window is not None and graph.account_count:
-        segments += _capture_new_labels(examples, log, graph, previous, model)
+        segments += _capture_pending_labels(examples, log, graph, previous, model)
         if cutoffs := _schedule_cohorts(log, cohort_time):
             source, cohort_time = _create_source(graph, log, log, model), cutoffs[-1]
             late = log.entries[log.entries["is_late"]]
@@ -114,14 +162,29 @@ def advance_examples(
                 segments.append(source.capture_segment(cutoff, late["key"][is_case], size))
 
     expiry_time = time.time() - settings.retention_days * DAY_SECONDS
-    segments = [
-        each.remove_examples(
-            (each.examples["captured_at"] < expiry_time) | find_touched_examples(each, incidents)
-        )
-        for each in segments
-    ]
-    kept = limit_segments([each for each in segments if len(each.examples)], log)
-    return Examples(remove_unused_labels(log, kept), kept, cohort_time, model)
+    segments = _report_deletions(
+        segments,
+        [each.remove_examples(each.examples["captured_at"] < expiry_time) for each in segments],
+        f"are older than retention_days ({settings.retention_days:g})",
+    )
+    segments = _report_deletions(
+        segments,
+        [each.remove_examples(find_touched_examples(each, incidents)) for each in segments],
+        "a closed incident touches",
+    )
+    segments = _report_deletions(segments, limit_segments(segments, log), "exceed the size limit")
+    log = remove_unused_labels(log, segments)
+    return Examples(log, tuple(segments), cohort_time, model, origin=origin)
+
+
+def _report_deletions(
+    before: Sequence[Segment], after: Sequence[Segment], reason: str
+) -> list[Segment]:
+    """Log how many examples of `before` are not in `after`, and return its non-empty segments."""
+    before_count, count = (sum(len(each.examples) for each in group) for group in (before, after))
+    if deleted_count := before_count - count:
+        logger.info("Deleting %d training examples that %s; %d remain", deleted_count, reason, count)
+    return [each for each in after if len(each.examples)]
 
 
 def _create_source(
@@ -152,26 +215,46 @@ def _schedule_cohorts(log: LabelLog, cohort_time: float | None) -> list[float]:
     return sorted(np.linspace(window.end, window.end - span, count).tolist())
 
 
-def _capture_new_labels(
+def _capture_pending_labels(
     examples: Examples, log: LabelLog, graph: Graph, previous: Graph | None, model: ModelSpec
 ) -> Iterator[Segment]:
-    """Yield examples of the accounts that have a fraud label in `log` and not in `examples`."""
+    """Yield examples of the pending labels of `log` whose accounts have transfers.
+
+    It updates those entries in place. `log` is that of `graph`, and `examples` are of `previous`.
+    """
     assert log.window is not None
-    new = log.entries[np.isnan(examples.log.find_entries(log.entries["key"])["time"])]
-    if new["is_static"].any():
-        source = _create_source(graph, log, log, model)
-        yield source.capture_segment(
+    entries = log.entries
+    if (is_due := entries["is_pending"] & entries["is_static"]).any():
+        segment = _create_source(graph, log, log, model).capture_segment(
             log.window.end,
-            new["key"][new["is_static"]],
-            0 if len(examples.log.entries) else _MIN_COHORT_SIZE,
+            entries["key"][is_due],
+            0 if examples.segments else _MIN_COHORT_SIZE,
         )
-    late = new[new["is_late"]]
-    if len(late) == 0 or examples.log.window is None:
-        return
-    source = _create_source(previous or graph, examples.log if previous else log, log, model)
-    window, interval = source.window, _get_cohort_interval(log)
-    cutoffs = np.minimum(np.nextafter(late["time"], -np.inf), window.end)
+        # An example that ends after its label's time would not be trained on.
+        entries["time"][is_due & np.isin(entries["key"], segment.examples["key"])] = log.window.end
+        entries["is_pending"][is_due] = False
+        yield segment
+    sources = [(previous, examples.log)] if previous and examples.log.window else []
+    for snapshot, own_log in (*sources, (graph, log)):
+        due = np.flatnonzero(entries["is_pending"] & (entries["label"] > 0))
+        due = due[has_transfers(snapshot, find_account_rows(snapshot, entries["key"][due]))]
+        entries["is_pending"][due] = False
+        if examples.log.window:  # The first cohorts have the labels of the first snapshot.
+            yield from _capture_before_labels(entries[due], snapshot, own_log, log, model)
+
+
+def _capture_before_labels(
+    entries: NDArray[Any], graph: Graph, own_log: LabelLog, log: LabelLog, model: ModelSpec
+) -> Iterator[Segment]:
+    """Yield examples from `graph`, whose log is `own_log`, that end before the `entries`' times."""
+    assert own_log.window is not None
+    window, interval = own_log.window, _get_cohort_interval(log)
+    cutoffs = np.minimum(np.nextafter(entries["time"], -np.inf), window.end)
     groups = np.ceil((window.end - cutoffs) / interval)
     groups[cutoffs < window.start + interval] = np.nan
+    if not (groups >= 0).any():
+        return
+    source = _create_source(graph, own_log, log, model)
     for group in np.unique(groups[groups >= 0])[:_MAX_INITIAL_COHORT_COUNT]:
-        yield source.capture_segment(cutoffs[groups == group].min(), late["key"][groups == group])
+        is_member = groups == group
+        yield source.capture_segment(cutoffs[is_member].min(), entries["key"][is_member])

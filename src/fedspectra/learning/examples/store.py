@@ -21,9 +21,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
-from fedspectra.learning.examples.history import Examples
+from fedspectra.learning.examples.history import Examples, Origin
 from fedspectra.learning.examples.segment import Segment
-from fedspectra.learning.label_log import LabelLog
+from fedspectra.learning.label_log import ENTRY_DTYPE, LabelLog
 from fedspectra.learning.window import Window
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
@@ -32,7 +32,8 @@ from fedspectra.system.files import replace_atomically, sync_directory
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 lacks `origin`, and the label log's `retracted_at` and `is_pending`."""
 _INDEX_NAME = "index"
 
 
@@ -42,6 +43,7 @@ class _Header(Message, frozen=True):
     label_delay: float
     cohort_time: float | None
     model: ModelSpec | None
+    origin: Origin | None = None
 
 
 class ExampleStore:
@@ -71,7 +73,7 @@ class ExampleStore:
                     self._write_arrays(name, segment.export_arrays())
             log = examples.log
             header = _Header(
-                [*self._segments], log.window, log.label_delay, examples.cohort_time, examples.model
+                [*self._segments], log.window, log.label_delay, examples.cohort_time, examples.model, examples.origin
             )
             content = np.frombuffer(msgspec.json.encode(header), np.uint8)
             self._write_arrays(_INDEX_NAME, {"header": content, "labels": log.entries})
@@ -109,10 +111,14 @@ class ExampleStore:
             elif arrays := self._read_arrays(name):
                 segments.append(Segment.from_arrays(arrays, name))
         self._segments = {segment.name: segment for segment in segments}
-        log = LabelLog(index["labels"], header.window, header.label_delay)
+        is_outdated = int(index["format_version"]) == 1
+        entries = _upgrade_entries(index["labels"]) if is_outdated else index["labels"]
+        log = LabelLog(entries, header.window, header.label_delay)
         # Without a cohort time, the next snapshot refills the store from its whole window.
-        cohort_time = header.cohort_time if len(segments) == len(header.segment_names) else None
-        return Examples(log, tuple(segments), cohort_time, header.model)
+        is_complete = len(segments) == len(header.segment_names)
+        cohort_time = header.cohort_time if is_complete else None
+        examples = Examples(log, tuple(segments), cohort_time, header.model, origin=header.origin)
+        return examples.mark_uncaptured_labels() if is_outdated or not is_complete else examples
 
     def _read_arrays(self, name: str) -> dict[str, NDArray[Any]] | None:
         """Return the arrays of the file `name`, or warn and return None if it is damaged."""
@@ -127,7 +133,7 @@ class ExampleStore:
         except Exception as error:  # Damaged ZIP and NPY headers raise many types.
             logger.warning("%s is damaged, so its training examples are lost: %s", path, error)
             return None
-        if version != FORMAT_VERSION:
+        if version not in (1, FORMAT_VERSION):
             raise ConfigurationError(
                 f"{path} has format version {version}, but this release reads version "
                 f"{FORMAT_VERSION}. Install the release that wrote it."
@@ -149,3 +155,12 @@ class ExampleStore:
             yield
         finally:
             os.close(descriptor)
+
+
+def _upgrade_entries(stored: NDArray[Any]) -> NDArray[Any]:
+    """Return the label log of format version 1 as `ENTRY_DTYPE`."""
+    entries = np.zeros(len(stored), ENTRY_DTYPE)
+    for name in stored.dtype.names or ():
+        entries[name] = stored[name]
+    entries["retracted_at"] = entries["time"]
+    return entries

@@ -133,9 +133,13 @@ class StoredStratum:
 def _find_invalid_examples(examples: Examples) -> NDArray[np.bool_]:
     """Return whether each example shows a retracted label, or an incident touches it."""
     retracted = examples.log.entries["key"][examples.log.entries["label"] == 0]
-    return np.concatenate(
+    is_invalid = np.concatenate(
         [
             each.find_examples_showing(retracted) | find_touched_examples(each, examples.incidents)
             for each in examples.segments
         ]
     )
+    cutoffs = np.concatenate([each.examples["cutoff"] for each in examples.segments])
+    for start, end in examples.faulty_cutoffs:
+        is_invalid |= (cutoffs >= start) & (cutoffs <= end)
+    return is_invalid
