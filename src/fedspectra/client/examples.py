@@ -40,7 +40,9 @@ def record_examples(
     closed = [
         (incident.started_at, incident.ended_at)
         for incident in _list_incidents(model_version)
-        if not incident.is_open and incident.started_at is not None and incident.ended_at is not None
+        if not incident.is_open
+        and incident.started_at is not None
+        and incident.ended_at is not None
     ]
 
     def advance_store(stored: Examples | None) -> Examples:

@@ -73,7 +73,7 @@ class ScoredGraphs:
     def __init__(
         self, state_directory: Path, example_settings: ExampleSettings | None = None
     ) -> None:
-        self.store = GraphStore(state_directory / _STORE_NAME)
+        self.store = GraphStore(state_directory / _STORE_NAME, state_directory / "row-order")
         self.current: ScoredGraph | None = None
         self._unscored: tuple[Graph, Examples] | None = None
         self._record_path = state_directory / _RECORD_NAME

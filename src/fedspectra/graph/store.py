@@ -3,12 +3,14 @@
     arrays/     append-only raw arrays, shared between snapshots
     snapshots/  NUMBER-ID.json, one record per snapshot
     overlays/   SNAPSHOT_ID-VERSION.safetensors
+    row-order/  the order of transfer parts, labels and account updates, by default
     problems.json  what the latest ingest set aside or held, if anything
 
 A version exists once its file is renamed into place, which follows the fsync of everything that it
 refers to. Deletion takes the opposite order. A kill therefore leaves unreferenced bytes at worst.
 """
 
+import dataclasses
 import fcntl
 import weakref
 from collections.abc import Collection, Iterator
@@ -18,10 +20,25 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedspectra.graph.ingest.builder import SnapshotBuilder
-from fedspectra.graph.ingest.changes import IngestedSource, count_rows
+from fedspectra.graph.ingest.changes import (
+    TABLE_NAMES,
+    IngestedSource,
+    TableName,
+    count_rows,
+    has_corrections,
+    is_merged,
+)
+from fedspectra.graph.ingest.part_order import restore_part_order, save_part_order
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
-from fedspectra.graph.ingest.problems import InputProblem, read_problems, report_problems
+from fedspectra.graph.ingest.problems import (
+    InputProblem,
+    read_problems,
+    report_problems,
+    write_confirmation,
+)
 from fedspectra.graph.ingest.reading import apply_change, recycle_memory
+from fedspectra.graph.ingest.row_order import RowHistory
+from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
 from fedspectra.graph.storage.layout import READER_VERSION, iter_references
@@ -37,7 +54,7 @@ from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
-from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.errors import InputError, StorageError
 from fedspectra.system.files import sync_directory, try_lock_file
 from fedspectra.tables import BankSource
 
@@ -49,8 +66,10 @@ class GraphStore:
     starts and is published. A `Graph` stays valid whatever happens to the store.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, order_directory: Path | None = None) -> None:
+        """An `order_directory` outside `directory` keeps the order of rows through a rebuild."""
         self.directory = directory
+        self._order_directory = order_directory or directory / "row-order"
         self._arrays = directory / "arrays"
         self._snapshots = directory / "snapshots"
         self._overlays = directory / "overlays"
@@ -81,10 +100,18 @@ class GraphStore:
             record = self._read_latest_record()
             is_current = record is not None and record.layout.reader_version == READER_VERSION
             if is_confirmed := self._confirmation_path.exists():
-                self._plan, record = None, record and replace(record, peaks={})
+                self._plan = None
             ingested = record.source if record and is_current else IngestedSource()
             self._plan = plan = IngestPlan(source, ingested, self._plan)
             plan.must_reread = record is not None and record.retention.is_reread_due()
+            plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}
+            confirmed = read_problems(self._confirmation_path)
+            plan.confirmed_counts = {p.table: p.row_count or 0 for p in confirmed}
+            plan.unordered_tables = {
+                table
+                for table, history in self._open_histories(source).items()
+                if not history.exists()
+            }
             while True:
                 with suppress(PlanChangedError):
                     graph = self._ingest_plan(plan, record)
@@ -102,11 +129,11 @@ class GraphStore:
         return read_problems(self._problems_path)
 
     def confirm_shrinkage(self) -> list[InputProblem]:
-        """Return the problems of the shrunken tables, and have the next ingest accept those."""
+        """Return the shrunken tables' problems, and have the next ingest accept those sizes."""
         problems = [problem for problem in self.read_problems() if problem.cause == "shrunken"]
         if problems:
             with self._translate_errors():
-                self._confirmation_path.touch()
+                write_confirmation(self._confirmation_path, problems)
         return problems
 
     def get_latest(self) -> Graph | None:
@@ -129,7 +156,10 @@ class GraphStore:
                 self._records.read_record(record_path)
             )
             if overlay_path:
-                graph = graph.with_overlay(read_overlay(overlay_path))
+                try:
+                    graph = graph.with_overlay(read_overlay(overlay_path))
+                except (InputError, KeyError, TypeError, ValueError) as error:
+                    raise create_damage_error(overlay_path, f"is damaged ({error!r})") from error
                 if graph.version != version:
                     raise create_damage_error(overlay_path, "does not match its digest")
             return self._track_graph(graph)
@@ -199,14 +229,23 @@ class GraphStore:
         if not is_reread and all(table.is_empty for table in change.values()):
             return None
         base = self._open_latest(record).storage if record and not is_reread else None
+        if not transfers.kept:
+            added = restore_part_order(self._order_directory, transfers.added)
+            change["transfers"] = dataclasses.replace(transfers, added=added)
         if is_reread:
-            change = {name: table.reread_parts() for name, table in change.items()}
+            change = {
+                name: table.reread_parts(is_merged=is_merged(plan.source, name))
+                for name, table in change.items()
+            }
+        stored, histories = None, self._open_histories(plan.source)
+        if record and any(table.copied for table in change.values()):
+            stored = StoredRows(self._open_latest(record).storage, plan.ingested)
         # A killed process may have left arrays that use the space that this write needs.
         with self._lock_file("delete.lock", fcntl.LOCK_EX):
             self._delete_arrays_unless_compacting()
         with recycle_memory(change), self._write_arrays() as storage:
             builder = SnapshotBuilder(storage, base, accepts_updates=plan.source.account_updates)
-            ingested = apply_change(builder, plan, change, storage)
+            ingested = apply_change(builder, plan, change, storage, stored, histories)
             peaks = plan.check_sizes(record.peaks if record else {}, ingested)
             storage.start_sync()
             kept_names = {part.path for part in transfers.kept}
@@ -214,6 +253,13 @@ class GraphStore:
                 snapshot=record.layout.snapshot + 1 if record else 1,
                 new_row_start=count_rows([p for p in ingested.transfers if p.path in kept_names]),
             )
+        if not change["transfers"].is_empty:
+            save_part_order(self._order_directory, ingested.transfers)
+        for table in ("accounts", "labels"):
+            if table in histories and ingested.get_parts(table):
+                histories[table].save_rows(layout.snapshot)
+            else:
+                RowHistory(self._order_directory, table).delete_rows()
         retention = (record.retention if record else Retention()).add_snapshot(
             _list_versions(self._snapshots),
             removes_rows=is_reread or any(table.expired for table in change.values()),
@@ -223,6 +269,10 @@ class GraphStore:
         checksums = record.checksums if record else {}
         record = SnapshotRecord(layout, checksums, ingested, node_count, peaks, retention)
         return self._publish_record(record, storage, builder.get_indexes())
+
+    def _open_histories(self, source: BankSource) -> dict[TableName, RowHistory]:
+        tables = (table for table in TABLE_NAMES if has_corrections(source, table))
+        return {table: RowHistory(self._order_directory, table) for table in tables}
 
     def _publish_record(
         self, record: SnapshotRecord, storage: FileStorage, indexes: NodeIndexes

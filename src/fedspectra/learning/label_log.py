@@ -90,6 +90,12 @@ def update_label_log(
         first_times, last_times = _find_activity_spans(graph, rows[active])
         if _are_accounts_closed(first_times, last_times, window):
             entries["is_late"][active], entries["time"][active] = True, last_times.clip(*window)
+    if previous is not None:
+        # An undated label that precedes its account's first transfers arrives with those.
+        waiting = np.flatnonzero(entries["is_pending"] & ~is_new & ~is_dated)
+        waiting = waiting[has_transfers(graph, rows[waiting])]
+        had_transfers = has_transfers(previous, find_account_rows(previous, keys[waiting]))
+        entries["time"][waiting[~had_transfers]] = window.end
     entries["is_late"] |= is_dated
     entries["time"][is_new & is_dated] = np.nextafter(window.end, np.inf)
     np.copyto(entries["time"], dates, where=dates <= window.end)

@@ -19,15 +19,17 @@ def apply_updates(
     accounts: AccountsLayout,
     batches: Sequence[AccountBatch],
     account_rows: NDArray[np.int32],
+    order: NDArray[np.intp],
 ) -> AccountsLayout:
     """Return `accounts` with new arrays, in which each account has its last row of `batches`.
 
-    `account_rows` has the row of `accounts` that each row of `batches` replaces.
+    `account_rows` has the row of `accounts` that each row of `batches` replaces. `order` lists
+    the rows of `batches` that apply, from first to last.
     """
-    rows, reversed_indices = np.unique(account_rows[::-1], return_index=True)
+    rows, reversed_indices = np.unique(account_rows[order[::-1]], return_index=True)
 
     def copy_array(role: str, array: ArrayReference, columns: list[NDArray[Any]]) -> ArrayReference:
-        replacements = np.concatenate(columns)[::-1][reversed_indices]
+        replacements = np.concatenate(columns)[order[::-1][reversed_indices]]
         values = storage.load_array(array).reshape(accounts.nodes.length, *replacements.shape[1:])
         result = storage.create_array(role, array.dtype)
         for start in range(0, len(values), _CHUNK_ROW_COUNT):

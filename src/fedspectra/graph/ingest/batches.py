@@ -52,7 +52,7 @@ class AccountBatch(LabelBatch):
             labels=self.labels[is_selected],
             label_times=None if self.label_times is None else self.label_times[is_selected],
             ids=ids,
-            id_file=_serialize_ids(ids),
+            id_file=serialize_ids(ids),
             features=self.features[is_selected],
         )
 
@@ -89,7 +89,7 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
         labelled.labels,
         labelled.label_times,
         rows.account_ids,
-        _serialize_ids(rows.account_ids),
+        serialize_ids(rows.account_ids),
         rows.feature_names,
         rows.features,
     )
@@ -106,7 +106,7 @@ def convert_transfer_batch(
     return TransferBatch(origin, len(rows), src, dst, columns, rows.bank_codes, summaries)
 
 
-def _serialize_ids(ids: pa.Array) -> NDArray[np.uint8]:
+def serialize_ids(ids: pa.Array) -> NDArray[np.uint8]:
     """Return the bytes of an Arrow IPC file."""
     batch, file = pa.RecordBatch.from_arrays([ids], ["account_id"]), pa.BufferOutputStream()
     with pa.ipc.new_file(file, batch.schema) as writer:

@@ -48,6 +48,9 @@ class SnapshotBuilder:
     ) -> None:
         self._accepts_updates = accepts_updates
         self._updates: list[AccountBatch] = []
+        self._first_row_masks: list[NDArray[np.bool_]] = []
+        """For each batch of accounts, the rows that are not in `_updates`."""
+        self._account_ranks: NDArray[np.int64] | None = None
         self._storage = storage
         layout = base.layout if base else None
         self.accounts = layout.accounts if layout else None
@@ -122,6 +125,7 @@ class SnapshotBuilder:
             is_new = (
                 ~self.find_accounts(batch.keys) & pl.Series(nodes).is_first_distinct().to_numpy()
             )
+            self._first_row_masks.append(is_new)
             if not is_new.all():
                 self._updates.append(batch.select_rows(~is_new))
                 batch, nodes = batch.select_rows(is_new), nodes[is_new]
@@ -147,7 +151,18 @@ class SnapshotBuilder:
             storage.append_values(labels.keys, batch.keys),
             storage.append_values(labels.labels, batch.labels),
             self._append_label_times(labels, batch),
+            labels.ranks,
         )
+
+    def rank_rows(self, table: str, ranks: NDArray[np.int64]) -> None:
+        """Have the row of `table` with the highest of `ranks` apply to each id, not the last.
+
+        The table must have been empty before the batches that `ranks` describes.
+        """
+        if table == "accounts":
+            self._account_ranks = ranks
+        elif self.labels:
+            self.labels = replace(self.labels, ranks=self._storage.save_array("label_ranks", ranks))
 
     def add_transfers(self, batch: TransferBatch) -> None:
         storage = self._storage
@@ -188,7 +203,12 @@ class SnapshotBuilder:
                 np.concatenate([batch.keys for batch in self._updates])
             )
             rows = self._account_rows.values[nodes]
-            self.accounts = apply_updates(self._storage, self.accounts, self._updates, rows)
+            order = np.arange(len(rows))
+            if (ranks := self._account_ranks) is not None:
+                is_first = np.concatenate(self._first_row_masks)
+                order = np.argsort(ranks[~is_first])
+                order = order[(ranks[~is_first] > ranks[is_first][rows])[order]]
+            self.accounts = apply_updates(self._storage, self.accounts, self._updates, rows, order)
         return SnapshotLayout(
             snapshot,
             digest_key=secrets.token_bytes(32),

@@ -40,15 +40,15 @@ def check_capacity(
     if account_count + transfer_count < _MIN_CHECKED_ROW_COUNT:
         return
     byte_count = 0
-    if change["accounts"].added:
-        part = max(change["accounts"].added, key=attrgetter("size"))
+    if change["accounts"].added_files:
+        part = max(change["accounts"].added_files, key=attrgetter("size"))
         check_limit(part.name, "accounts", account_count, MAX_NODE_COUNT)
         with suppress(InputError):  # The table reader reports what is wrong with the file.
             columns = OpenPart(tables["accounts"], part).converter.number_columns
             feature_count = len(tables["accounts"].options.features or columns)
             byte_count += account_count * (_ACCOUNT_BYTES + 4 * feature_count)
-    if change["transfers"].added:
-        part = max(change["transfers"].added, key=attrgetter("size"))
+    if change["transfers"].added_files:
+        part = max(change["transfers"].added_files, key=attrgetter("size"))
         total_count = count_rows(change["transfers"].kept) + transfer_count
         check_limit(part.name, "transfers", total_count, MAX_TRANSFER_COUNT)
         with suppress(InputError):

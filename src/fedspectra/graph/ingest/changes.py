@@ -1,7 +1,7 @@
 """Comparison of a bank's current files with the files that a snapshot was built from."""
 
-from collections.abc import Container, Sequence
-from dataclasses import dataclass
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import dataclass, field
 from operator import attrgetter
 from pathlib import Path
 from typing import Literal, get_args
@@ -24,6 +24,10 @@ class IngestedPart(msgspec.Struct, frozen=True, gc=False):
 
     def is_same_file(self, part: Part) -> bool:
         return (self.size, self.modified_ns, self.changed_ns) == part[1:4]
+
+    def describe_file(self) -> Part:
+        """Return the file as it was when it was read."""
+        return Part(self.path, self.size, self.modified_ns, self.changed_ns)
 
 
 class IngestedSource(msgspec.Struct, frozen=True):
@@ -48,10 +52,31 @@ class TableChange:
     added: tuple[Part, ...] = ()
     kept_files: tuple[Part, ...] = ()
     """The current files of the `kept` parts, except those that have become invalid."""
+    copied: Mapping[Part, IngestedPart] = field(default_factory=dict)
+    """Those of `added` that have no usable file, so that their stored rows are copied."""
+    is_continued: bool = False
+    """Whether `added` begins with the parts that could have been kept."""
 
-    def reread_parts(self) -> "TableChange":
-        """Return the change that builds the same rows, in the same order, from an empty table."""
-        return TableChange(self.expired + self.kept, (), self.kept_files + self.added)
+    def reread_parts(self, *, is_merged: bool) -> "TableChange":
+        """Return the change that builds the same rows, in the same order, from an empty table.
+
+        If `is_merged`, the stored rows of the parts cannot be separated: all or none are copied.
+        """
+        if not self.kept:
+            return self
+        files = {get_absolute_name(part): part for part in self.kept_files}
+        if is_merged and len(files) < len(self.kept):
+            files = {}
+        copied = {old.describe_file(): old for old in self.kept if old.path not in files}
+        parts = tuple(files.get(old.path) or old.describe_file() for old in self.kept)
+        return TableChange(
+            self.expired + self.kept, (), parts + self.added, copied=copied, is_continued=True
+        )
+
+    @property
+    def added_files(self) -> tuple[Part, ...]:
+        """The parts of `added` that are read from their files."""
+        return tuple(part for part in self.added if part not in self.copied)
 
     @property
     def is_empty(self) -> bool:
@@ -63,7 +88,12 @@ SourceChange = dict[TableName, TableChange]
 
 def has_corrections(source: BankSource, table: TableName) -> bool:
     """Return whether a row of `table` can replace an earlier one, so that their order matters."""
-    return table == "labels" or (table == "accounts" and source.account_updates)
+    return table == "labels" or is_merged(source, table)
+
+
+def is_merged(source: BankSource, table: TableName) -> bool:
+    """Return whether `table` stores only the last row of each account."""
+    return table == "accounts" and source.account_updates
 
 
 def list_table(source: BankSource, table: TableName) -> list[Part]:
@@ -83,17 +113,20 @@ def compare_table(
     parts: Sequence[Part],
     ingested: tuple[IngestedPart, ...],
     invalid_parts: Container[Part],
+    *,
+    may_append: bool = True,
 ) -> TableChange:
     """Return what must be read and dropped to turn the `ingested` parts into the current `parts`.
 
     The stored rows are kept if no file with rows was rewritten and, of the transfers, only the
-    oldest are gone. A file that was rewritten as one of `invalid_parts` keeps its stored rows.
+    oldest are gone, and if `may_append`. A file that was rewritten as one of `invalid_parts` keeps
+    its stored rows in any case.
     """
     current = {get_absolute_name(part): part for part in parts}
     valid = {name: part for name, part in current.items() if part not in invalid_parts}
     kept: list[IngestedPart] = []
     expired: list[IngestedPart] = []
-    is_incremental, may_expire = True, table == "transfers"
+    is_incremental, may_expire = may_append, table == "transfers"
     for old in ingested:
         if old.path in current and (old.path not in valid or old.is_same_file(valid[old.path])):
             kept.append(old)
@@ -106,7 +139,11 @@ def compare_table(
     if has_corrections(source, table):
         is_incremental &= [*kept_files, *added.values()] == [*valid.values()]
     if not is_incremental:
-        return TableChange(ingested, (), tuple(valid.values()))
+        stored = {old.path: old for old in kept if old.path not in valid and old.row_count}
+        usable = valid | {name: old.describe_file() for name, old in stored.items()}
+        copied = {usable[name]: old for name, old in stored.items()}
+        files = tuple(usable[name] for name in current if name in usable)
+        return TableChange(ingested, (), files, copied=copied)
     return TableChange(tuple(expired), tuple(kept), tuple(added.values()), kept_files)
 
 

@@ -11,6 +11,7 @@ from fedspectra.graph.ingest.changes import (
     TableChange,
     TableName,
     compare_table,
+    is_merged,
     list_table,
 )
 from fedspectra.graph.ingest.problems import InputProblem, describe_error
@@ -43,6 +44,12 @@ class IngestPlan:
         """The tables that keep their stored rows."""
         self.must_reread = False
         """Whether to read every file, although the stored rows could be kept."""
+        self.unordered_tables: set[TableName] = set()
+        """The tables that must be read whole, because the order of their rows is not saved."""
+        self.confirmed_counts: dict[TableName, int] = {}
+        """The row counts that the bank has confirmed for shrunken tables."""
+        self.shrunken_tables: set[TableName] = set()
+        """The tables that an earlier ingest has held as shrunken."""
         for table in TABLE_NAMES:
             try:
                 self.parts[table] = list_table(source, table)
@@ -74,10 +81,7 @@ class IngestPlan:
                 problem := self.find_unusable(table, change[table])
             ):
                 self.hold_table(problem)
-        # New transfers without any stored ones renumber the nodes, which needs every table's files.
-        is_blocked = bool(self.held_tables) and "transfers" not in self.held_tables
-        is_blocked &= not change["transfers"].kept
-        held = TABLE_NAMES if is_blocked else self.held_tables
+        held = self.held_tables
         return change | {table: TableChange(kept=self.ingested.get_parts(table)) for table in held}
 
     def check_sizes(
@@ -87,17 +91,23 @@ class IngestPlan:
         updated = {}
         for table in TABLE_NAMES:
             before, after = self.ingested.get_parts(table), result.get_parts(table)
-            peak = peaks.get(table, Peak()) if before and not self.source.is_final else Peak()
+            may_expire = table not in self.shrunken_tables
+            peak = peaks.get(table, Peak()).add_size(before, may_expire=may_expire)
+            if not before or self.source.is_final:
+                peak = Peak()
+            elif table in self.confirmed_counts and table not in self.held_tables:
+                peak = Peak(self.confirmed_counts[table], len(before))
+                may_expire = True
             if problem := find_shrinkage(table, peak, before, after):
                 self.hold_table(problem)
                 raise PlanChangedError
-            updated[table] = peak.add_size(after)
+            updated[table] = peak.add_size(after, may_expire=may_expire)
         return updated
 
     def find_unusable(self, table: TableName, change: TableChange) -> InputProblem | None:
         """Return the table's problem if all of its files are invalid, or most of a replacement."""
         parts = self.parts[table]
-        if table == "labels" and not self.ingested.labels:
+        if table in self.held_tables or (table == "labels" and not self.ingested.labels):
             return None
         invalid = [part for part in parts if part in self.invalid_parts]
         if table != "labels" and not any(part.size for part in parts):
@@ -105,13 +115,26 @@ class IngestPlan:
             return InputProblem(table, None, message, "incomplete")
         invalid_size = sum(part.size for part in invalid)
         valid_size = sum(part.size for part in parts) - invalid_size
-        if invalid and (valid_size == 0 or (not change.kept and invalid_size > valid_size)):
+        if invalid and (
+            valid_size == 0
+            or (not change.kept and not change.is_continued and invalid_size > valid_size)
+        ):
+            return replace(self.invalid_parts[invalid[0]], path=None)
+        if invalid and change.copied and not change.is_continued and is_merged(self.source, table):
+            # The stored rows of the invalid part cannot be separated from those that are replaced.
             return replace(self.invalid_parts[invalid[0]], path=None)
         return None
 
     def _compare_table(self, table: TableName) -> TableChange:
         ingested = self.ingested.get_parts(table)
-        return compare_table(self.source, table, self.parts[table], ingested, self.invalid_parts)
+        return compare_table(
+            self.source,
+            table,
+            self.parts[table],
+            ingested,
+            self.invalid_parts,
+            may_append=table not in self.unordered_tables,
+        )
 
     def _inherit_problems(self, previous: "IngestPlan") -> None:
         retried = {"unreadable"}

@@ -28,6 +28,8 @@ class InputProblem(msgspec.Struct, frozen=True):
     """The part that is set aside, or None if the whole table keeps its stored rows."""
     message: str
     cause: Cause
+    row_count: int | None = None
+    """What a shrunken table has left."""
 
     def create_error(self) -> InputError:
         return (IncompleteFileError if self.cause == "incomplete" else InputError)(self.message)
@@ -69,3 +71,8 @@ def report_problems(path: Path, problems: Sequence[InputProblem]) -> None:
         path.unlink(missing_ok=True)
     elif known != set(problems):
         write_atomically(path, msgspec.json.encode(_Report(tuple(problems))))
+
+
+def write_confirmation(path: Path, problems: Sequence[InputProblem]) -> None:
+    """Record at `path` that the bank accepts the sizes in `problems`."""
+    write_atomically(path, msgspec.json.encode(_Report(tuple(problems))))

@@ -1,6 +1,6 @@
 """Reading of changed part files into the next snapshot."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 
@@ -14,9 +14,12 @@ from fedspectra.graph.ingest.changes import (
     IngestedSource,
     SourceChange,
     TableName,
+    count_rows,
 )
 from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan
+from fedspectra.graph.ingest.row_order import RowHistory
+from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.system.allocator import retain_freed_memory
@@ -32,10 +35,16 @@ _append_pool = ThreadPoolExecutor(3, "append")
 
 
 def apply_change(
-    builder: SnapshotBuilder, plan: IngestPlan, change: SourceChange, storage: FileStorage
+    builder: SnapshotBuilder,
+    plan: IngestPlan,
+    change: SourceChange,
+    storage: FileStorage,
+    stored: StoredRows | None,
+    histories: Mapping[TableName, RowHistory],
 ) -> IngestedSource:
     """Apply `change` to `builder`, which writes to `storage`, and return the resulting parts.
 
+    `stored` has the parts that `change` copies, and `histories` the tables whose row order matters.
     Parts that prove invalid are recorded in `plan`, which can raise `PlanChangedError`.
     """
     if not change["accounts"].kept:
@@ -45,15 +54,22 @@ def apply_change(
     builder.expire_parts({part.path for part in change["transfers"].expired})
     tables = _create_tables(builder, plan)
     readers = {
-        name: TableReader(name, tables[name], change[name], builder, plan) for name in tables
+        name: TableReader(
+            name, tables[name], change[name], builder, plan, stored, histories.get(name)
+        )
+        for name in tables
     }
     streams = [stream for reader in readers.values() for stream in reader.list_streams()]
     pool = storage.pool if _is_large(change) else _append_pool
-    parts = [part for name in tables for part in change[name].added]
+    parts = [part for name in tables for part in change[name].added_files]
     with PageCacheAdvisor(parts) as advisor, ReadAhead(streams, pool) as results:
         # Numba's runtime then loads while the first files are read, instead of afterwards.
         builder.node_table.find_codes(np.empty(0, np.uint64))
-        counts = {name: estimate_row_count(change[name].added) for name in tables}
+        counts = {
+            name: estimate_row_count(change[name].added_files)
+            + count_rows([*change[name].copied.values()])
+            for name in tables
+        }
         check_capacity(tables, change, counts, storage.directory)
         builder.node_table.reserve(counts["accounts"])
         ingested = [readers[name].add_parts(results, counts[name], advisor) for name in tables]

@@ -4,6 +4,7 @@ import time
 from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from fedspectra.graph.ingest.changes import IngestedPart, TableName, count_rows
 from fedspectra.graph.ingest.problems import InputProblem
@@ -22,11 +23,20 @@ class Peak(msgspec.Struct, frozen=True):
     row_count: int = 0
     part_count: int = 0
     reached_at: float = 0
+    """The latest Unix time at which the table is known to have had this size."""
+    successors: tuple["Peak", ...] = ()
+    """The later sizes that become the largest as this one ages, descending."""
 
-    def add_size(self, parts: Sequence[IngestedPart]) -> "Peak":
-        row_count, now = count_rows(parts), time.time()
-        is_replaced = row_count >= self.row_count or now - self.reached_at > _PEAK_SECONDS
-        return Peak(row_count, len(parts), now) if is_replaced else self
+    def add_size(self, parts: Sequence[IngestedPart], *, may_expire: bool = True) -> "Peak":
+        """Return the peak of the last hour, given that the table consists of `parts` now."""
+        latest = Peak(count_rows(parts), len(parts), time.time())
+        first, *successors = [
+            size
+            for size in (replace(self, successors=()), *self.successors)
+            if size.row_count > latest.row_count
+            and not (may_expire and latest.reached_at - size.reached_at > _PEAK_SECONDS)
+        ] + [latest]
+        return replace(first, successors=tuple(successors))
 
 
 def find_shrinkage(
@@ -55,4 +65,4 @@ def find_shrinkage(
         f"{len(before):,} to {len(after):,} files. Complete the table or, if it is right, run "
         "`fedspectra confirm-input BANK_TOML`."
     )
-    return InputProblem(table, None, message, "shrunken")
+    return InputProblem(table, None, message, "shrunken", row_count)

@@ -3,22 +3,33 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
+from itertools import groupby
 
 import polars as pl
 
 from fedspectra.graph.ingest.batches import (
     Batch,
+    LabelBatch,
     TransferBatch,
     convert_account_batch,
     convert_label_batch,
     convert_transfer_batch,
 )
 from fedspectra.graph.ingest.builder import SnapshotBuilder
-from fedspectra.graph.ingest.changes import IngestedPart, TableChange, TableName, get_absolute_name
+from fedspectra.graph.ingest.changes import (
+    IngestedPart,
+    TableChange,
+    TableName,
+    get_absolute_name,
+    is_merged,
+)
 from fedspectra.graph.ingest.endpoints import EndpointChecker
 from fedspectra.graph.ingest.groups import group_parts, read_group
 from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
+from fedspectra.graph.ingest.problems import describe_error
+from fedspectra.graph.ingest.row_order import RowHistory
+from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.protocol.errors import InputError
@@ -43,12 +54,19 @@ class TableReader:
         change: TableChange,
         builder: SnapshotBuilder,
         plan: IngestPlan,
+        stored: StoredRows | None,
+        history: RowHistory | None,
     ) -> None:
         self._name, self._table, self._change = name, table, change
         self._builder, self._plan = builder, plan
-        added = change.added
-        self._groups = [*group_parts(added)] if name == "transfers" else [[part] for part in added]
-        self._formats = SharedFormats((part.path, part.formats) for part in change.kept)
+        self._stored, self._history = stored, history
+        self._groups: list[list[Part]] = []
+        for is_copied, run in groupby(change.added, change.copied.__contains__):
+            parts = [*run]
+            is_grouped = name == "transfers" and not is_copied
+            self._groups += group_parts(parts) if is_grouped else ([part] for part in parts)
+        stored_parts = (*change.kept, *change.copied.values())
+        self._formats = SharedFormats((part.path, part.formats) for part in stored_parts)
         self._endpoints = EndpointChecker(builder, table)
         self._added: list[IngestedPart] = []
         self._is_builder_valid = True
@@ -59,6 +77,7 @@ class TableReader:
         return [
             iter([partial(read_parts, group)]) if len(group) > 1 else self._iter_tasks(group[0])
             for group in self._groups
+            if group[0] not in self._change.copied
         ]
 
     def add_parts(
@@ -70,6 +89,9 @@ class TableReader:
             return kept
         progress = ProgressLog(f"Reading {self._name}", estimated_row_count)
         for group in self._groups:
+            if old := self._change.copied.get(group[0]):
+                self._copy_part(old)
+                continue
             with closing(results.iter_next_stream()) as stream:
                 if len(group) == 1:
                     self._add_part(group[0], stream, progress)
@@ -83,7 +105,53 @@ class TableReader:
             plan.must_reread = True
         if not self._is_builder_valid or plan.find_unusable(self._name, self._change):
             raise PlanChangedError
+        if self._history:
+            self._order_rows(self._history)
         return (*kept, *self._added)
+
+    @property
+    def _is_merged(self) -> bool:
+        return is_merged(self._plan.source, self._name)
+
+    def _order_rows(self, history: RowHistory) -> None:
+        merged_count = len(self._change.copied) if self._is_merged else 0
+        if earlier := (*self._change.kept, *self._added[:merged_count]):
+            history.append_rows(earlier, self._added[merged_count:])
+            return
+        try:
+            ranks = history.order_rows(self._added)
+        except InputError as error:
+            if self._name in self._plan.held_tables:
+                raise
+            self._plan.hold_table(describe_error(self._name, None, error))
+            raise PlanChangedError from error
+        if ranks is not None:
+            self._builder.rank_rows(self._name, ranks)
+
+    def _add_batch(self, batch: Batch, *, is_ordered: bool = True) -> None:
+        getattr(self._builder, f"add_{self._name}")(batch)
+        if self._history and is_ordered and isinstance(batch, LabelBatch):
+            self._history.add_batch(batch)
+
+    def _copy_part(self, part: IngestedPart) -> None:
+        """Add the stored rows of `part`, or hold the table if they conflict with the others."""
+        assert self._stored is not None
+        summaries: list[RowSummary] = []
+        try:
+            for batch in self._stored.iter_batches(
+                self._name, part.path, is_merged=self._is_merged
+            ):
+                summaries += getattr(batch, "summaries", [])
+                self._add_batch(batch, is_ordered=not self._is_merged)
+        except InputError as error:
+            if self._name in self._plan.held_tables:
+                raise
+            if self._is_builder_valid:
+                self._plan.hold_table(describe_error(self._name, None, error))
+            raise PlanChangedError from error
+        if self._name == "transfers":
+            self._builder.finish_part(part.path, summaries)
+        self._added.append(part)
 
     def _iter_tasks(self, part: Part) -> Iterator[Callable[[], _Result]]:
         def read_batch(read_chunk: Callable[[], Chunk]) -> _Result:
@@ -109,7 +177,7 @@ class TableReader:
                         self._endpoints.check_transfers(chunk.frame, part.name)
                     self._formats.add_file(part.name, formats := chunk.formats)
                 summaries += getattr(batch, "summaries", [RowSummary(batch.row_count)])
-                getattr(self._builder, f"add_{self._name}")(batch)
+                self._add_batch(batch)
                 progress.add_items(batch.row_count)
             check_unchanged(part)
         except InputError as error:

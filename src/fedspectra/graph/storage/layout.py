@@ -58,6 +58,8 @@ class LabelsLayout(msgspec.Struct, frozen=True):
     keys: ArrayReference
     labels: ArrayReference
     label_times: ArrayReference | None = None
+    ranks: ArrayReference | None = None
+    """The order of the leading rows, if it is not that of their files. Later rows follow them."""
 
 
 class TransfersLayout(msgspec.Struct, frozen=True):

@@ -18,8 +18,8 @@ from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.base import compute_digest
 from fedspectra.system.files import replace_atomically, write_atomically
 
-FORMAT_VERSION = 2
-"""Version 1 lacks only fields that have defaults."""
+FORMAT_VERSION = 3
+"""Versions 1 and 2 lack only fields that have defaults."""
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True):
@@ -61,7 +61,7 @@ def _read_record(path: Path) -> SnapshotRecord:
         envelope = msgspec.json.decode(path.read_bytes(), type=_Envelope)
     except msgspec.DecodeError as error:
         raise create_damage_error(path, f"is not a snapshot record ({error})") from error
-    if envelope.format_version not in (1, FORMAT_VERSION):
+    if envelope.format_version not in (1, 2, FORMAT_VERSION):
         raise create_damage_error(
             path, f"has format version {envelope.format_version}, not {FORMAT_VERSION}"
         )

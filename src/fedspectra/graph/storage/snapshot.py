@@ -82,6 +82,10 @@ class LoadedSnapshot:
             row_times = arrays[table.label_times]
             times = np.full(len(classes), np.nan) if times is None else times
         rows = LabelRows(arrays[table.keys], arrays[table.labels], row_times)
+        if table.ranks:
+            order = np.arange(table.keys.length)
+            order[: table.ranks.length] = np.argsort(arrays[table.ranks])
+            rows = LabelRows(rows.keys[order], rows.classes[order], rows.times[order])
         return apply_label_rows(Labels(classes, times), rows, self.find_accounts)
 
     def find_accounts(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:

@@ -27,7 +27,13 @@ from fedspectra.learning.examples.eviction import (
     remove_unused_labels,
 )
 from fedspectra.learning.examples.segment import Segment
-from fedspectra.learning.label_log import DEFAULT_LABEL_DELAY_DAYS, LabelLog, find_account_rows, has_transfers, update_label_log
+from fedspectra.learning.label_log import (
+    DEFAULT_LABEL_DELAY_DAYS,
+    LabelLog,
+    find_account_rows,
+    has_transfers,
+    update_label_log,
+)
 from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.model import ModelSpec
@@ -183,7 +189,9 @@ def _report_deletions(
     """Log how many examples of `before` are not in `after`, and return its non-empty segments."""
     before_count, count = (sum(len(each.examples) for each in group) for group in (before, after))
     if deleted_count := before_count - count:
-        logger.info("Deleting %d training examples that %s; %d remain", deleted_count, reason, count)
+        logger.info(
+            "Deleting %d training examples that %s; %d remain", deleted_count, reason, count
+        )
     return [each for each in after if len(each.examples)]
 
 
@@ -239,8 +247,9 @@ def _capture_pending_labels(
         due = np.flatnonzero(entries["is_pending"] & (entries["label"] > 0))
         due = due[has_transfers(snapshot, find_account_rows(snapshot, entries["key"][due]))]
         entries["is_pending"][due] = False
-        if examples.log.window:  # The first cohorts have the labels of the first snapshot.
-            yield from _capture_before_labels(entries[due], snapshot, own_log, log, model)
+        if examples.log.window is None:  # The first cohorts have the labels after their cutoffs.
+            due = due[entries["time"][due] <= min(_schedule_cohorts(log, None), default=np.inf)]
+        yield from _capture_before_labels(entries[due], snapshot, own_log, log, model)
 
 
 def _capture_before_labels(

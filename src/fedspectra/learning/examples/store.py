@@ -73,7 +73,12 @@ class ExampleStore:
                     self._write_arrays(name, segment.export_arrays())
             log = examples.log
             header = _Header(
-                [*self._segments], log.window, log.label_delay, examples.cohort_time, examples.model, examples.origin
+                [*self._segments],
+                log.window,
+                log.label_delay,
+                examples.cohort_time,
+                examples.model,
+                examples.origin,
             )
             content = np.frombuffer(msgspec.json.encode(header), np.uint8)
             self._write_arrays(_INDEX_NAME, {"header": content, "labels": log.entries})

@@ -1,0 +1,40 @@
+"""The order in which transfer parts were delivered, which a full read and a rebuild keep.
+
+Repair locates an incident by that order. The order of the paths differs from it where several
+jobs write their own directories.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedspectra.graph.ingest.changes import IngestedPart, get_absolute_name
+from fedspectra.system.files import write_atomically
+from fedspectra.tables import Part
+
+_FILE_NAME = "transfers.json"
+
+
+class _Record(msgspec.Struct, frozen=True):
+    paths: list[str]
+    format_version: Literal[1] = 1
+
+
+def save_part_order(directory: Path, parts: Sequence[IngestedPart]) -> None:
+    directory.mkdir(mode=0o700, exist_ok=True)
+    record = _Record([part.path for part in parts])
+    write_atomically(directory / _FILE_NAME, msgspec.json.encode(record))
+
+
+def restore_part_order(directory: Path, parts: Sequence[Part]) -> tuple[Part, ...]:
+    """Return `parts` in their saved order. Any other part follows its predecessor in `parts`."""
+    try:
+        paths = msgspec.json.decode((directory / _FILE_NAME).read_bytes(), type=_Record).paths
+    except (FileNotFoundError, ValueError):
+        return tuple(parts)
+    saved_indices, index, indices = {path: index for index, path in enumerate(paths)}, -1, {}
+    for part in parts:
+        indices[part] = index = saved_indices.get(get_absolute_name(part), index)
+    return tuple(sorted(parts, key=indices.__getitem__))

@@ -1,0 +1,198 @@
+"""The order of rows that replace each other: those of the labels table, and account updates.
+
+A row has the modification time of the file in which it was first read. Rewriting, copying or
+compacting a file changes that file's time, so the times of the rows are kept in a directory:
+
+    TABLE.npz                       the rows of the latest full read in order, and a generation
+    TABLE-GENERATION-SNAPSHOT.npz   the rows that a later snapshot appended
+
+A row is identified by a hash of its id and values. Nothing else in the graph store refers to these
+files, so they can outlive it.
+"""
+
+import io
+import logging
+import secrets
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import polars as pl
+import xxhash
+from numpy.typing import NDArray
+
+from fedspectra.arrays import Int64Array, UInt64Array
+from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch
+from fedspectra.graph.ingest.changes import IngestedPart, TableName
+from fedspectra.protocol.errors import InputError
+from fedspectra.system.files import replace_atomically, sync_directory
+from fedspectra.tables.delta_rewrites import find_rewritten_files
+from fedspectra.tables.keys import mix_codes
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+_COLUMNS = ("row_hash", "path_hash", "modified_ns")
+_TYPES = (pl.UInt64, pl.UInt64, pl.Int64)
+
+
+class RowHistory:
+    """Orders the rows that one ingest reads of `table`, by what earlier ingests have saved."""
+
+    def __init__(self, directory: Path, table: TableName) -> None:
+        self._directory, self._table = directory, table
+        self._path = directory / f"{table}.npz"
+        self._batches: list[pl.DataFrame] = []
+        self._rows: pl.DataFrame | None = None
+        self._is_append = False
+
+    def exists(self) -> bool:
+        return self._path.exists()
+
+    def add_batch(self, batch: LabelBatch) -> None:
+        """Record the next rows that are read."""
+        is_dated = np.isfinite(batch.get_label_times()) & (self._table == "labels")
+        columns = {"key": batch.keys, "row_hash": _hash_rows(batch), "is_dated": is_dated}
+        self._batches.append(pl.DataFrame(columns))
+
+    def append_rows(self, kept: Sequence[IngestedPart], added: Sequence[IngestedPart]) -> None:
+        """Put the recorded rows, those of the parts `added`, after all earlier ones."""
+        if self._batches:
+            self._rows, self._is_append = self._list_rows(kept, added), True
+
+    def order_rows(self, parts: Sequence[IngestedPart]) -> Int64Array | None:
+        """Return the rank of each recorded row of the whole table, or None for their own order."""
+        if not self._batches:
+            self._rows = pl.DataFrame(schema=dict(zip(_COLUMNS, _TYPES, strict=True)))
+            return None
+        rows, earlier = self._list_rows((), parts).with_row_index("row"), self._load_rows()
+        if earlier is None:
+            _check_known_order(rows, parts)
+        else:
+            rows = rows.join(_match_rows(rows, earlier), "row", "left", maintain_order="left")
+            rows = rows.with_columns(modified_ns=pl.min_horizontal("modified_ns", "earlier_ns"))
+            rows = rows.sort("modified_ns", "position", "row", nulls_last=True)
+        self._rows = rows.select(_COLUMNS)
+        return None if rows["row"].is_sorted() else rows["row"].arg_sort().cast(int).to_numpy()
+
+    def save_rows(self, snapshot: int) -> None:
+        """Store the result of `append_rows` or `order_rows`, before `snapshot` is published."""
+        if self._rows is None:
+            return
+        arrays = {name: self._rows[name].to_numpy() for name in _COLUMNS}
+        if not self._is_append:
+            self._directory.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(self._directory.parent)
+            _write_arrays(self._path, arrays | {"generation": np.array(secrets.token_hex(8))})
+            self._delete_files(f"{self._table}-*")
+        elif base := _read_arrays(self._path, ("generation",)):
+            name = f"{self._table}-{base['generation']}-{snapshot:010}.npz"
+            _write_arrays(self._directory / name, arrays)
+        else:
+            self._path.unlink(missing_ok=True)  # The next ingest reads the whole table.
+
+    def delete_rows(self) -> None:
+        """Delete the history of a table that no longer has rows that replace each other."""
+        self._delete_files(f"{self._table}*")
+
+    def _delete_files(self, pattern: str) -> None:
+        for path in (*self._directory.glob(pattern), *self._directory.glob(".*.tmp")):
+            path.unlink()
+
+    def _list_rows(
+        self, kept: Sequence[IngestedPart], added: Sequence[IngestedPart]
+    ) -> pl.DataFrame:
+        # The files of several locations are not in the order of their times.
+        times = np.maximum.accumulate([part.modified_ns for part in (*kept, *added)])[len(kept) :]
+        hashes = np.array([_hash_text(part.path) for part in added], np.uint64)
+        counts = [part.row_count for part in added]
+        return pl.concat(self._batches).with_columns(
+            path_hash=hashes.repeat(counts), modified_ns=times.repeat(counts)
+        )
+
+    def _load_rows(self) -> pl.DataFrame | None:
+        """Return the saved rows in order, or None if there are none or a file is damaged."""
+        if not self.exists() or not (base := _read_arrays(self._path, (*_COLUMNS, "generation"))):
+            return None
+        paths = sorted(self._directory.glob(f"{self._table}-{base.pop('generation')}-*.npz"))
+        groups = [base, *(_read_arrays(path, _COLUMNS) for path in paths)]
+        return pl.concat(map(pl.DataFrame, groups)) if all(groups) else None
+
+
+def _hash_rows(batch: LabelBatch) -> UInt64Array:
+    """Return a hash of each row's id and values, which does not depend on the columns' order."""
+    times = np.nan_to_num(batch.get_label_times(), nan=np.inf)
+    hashes = mix_codes(mix_codes(batch.keys ^ times.view(np.uint64)) + batch.labels.view(np.uint16))
+    if isinstance(batch, AccountBatch):
+        for name, values in zip(batch.feature_names, batch.features.T, strict=True):
+            words = np.where(np.isnan(values), np.float32(np.inf), values).view(np.uint32)
+            hashes += words * np.uint64(_hash_text(name) | 1)
+    return hashes
+
+
+def _hash_text(text: str) -> int:
+    return xxhash.xxh3_64_intdigest(text.encode(errors="surrogateescape"))
+
+
+def _match_rows(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
+    """Return the `row`, `position` and `earlier_ns` of each of `rows` that is among `earlier`.
+
+    An earlier row has at most one match, if possible in its own file. So a value that a new part
+    repeats is a new row, unless its earlier row has left its file.
+    """
+    earlier = earlier.rename({"modified_ns": "earlier_ns"}).with_row_index("position").reverse()
+    rows, matches = rows.select("row", "row_hash", "path_hash"), []
+    for names in (["row_hash", "path_hash"], ["row_hash"]):
+        left, right = (_number_repeats(each, names) for each in (rows, earlier))
+        found = left.join(right, [*names, "repeat"]).select("row", "position", "earlier_ns")
+        matches.append(found)
+        rows = rows.join(found, "row", "anti", maintain_order="left")
+        earlier = earlier.join(found, "position", "anti", maintain_order="left")
+    return pl.concat(matches)
+
+
+def _number_repeats(rows: pl.DataFrame, names: list[str]) -> pl.DataFrame:
+    """Return `rows` with `repeat`, the number of earlier rows that are equal in `names`."""
+    rows, index = rows.sort(names, maintain_order=True), pl.int_range(pl.len())
+    is_first = pl.any_horizontal(pl.col(name).ne_missing(pl.col(name).shift()) for name in names)
+    return rows.with_columns(repeat=index - (index * is_first).cum_max())
+
+
+def _check_known_order(rows: pl.DataFrame, parts: Sequence[IngestedPart]) -> None:
+    """Raise `InputError` if an id's last row conflicts with another, and Delta has moved it."""
+    paths = {_hash_text(path): path for path in find_rewritten_files([p.path for p in parts])}
+    if not paths:
+        return
+    last_rows = rows.group_by("key").agg(
+        pl.col("path_hash", "is_dated").last(), value_count=pl.col("row_hash").n_unique()
+    )
+    is_rewritten = pl.col("path_hash").is_in(pl.Series([*paths], dtype=pl.UInt64).implode())
+    conflicts = last_rows.filter(is_rewritten, ~pl.col("is_dated"), pl.col("value_count") > 1)
+    if len(conflicts):
+        raise InputError(
+            f"{paths[conflicts['path_hash'][0]]}: {len(conflicts):,} ids have conflicting rows, "
+            "whose order is unknown because the Delta table has rewritten their files. Keep one "
+            "row per account, or give the labels table a labelled_at column."
+        )
+
+
+def _read_arrays(path: Path, names: Sequence[str]) -> dict[str, NDArray[Any]]:
+    """Return the arrays `names`, or warn and return none if the file is missing or damaged."""
+    # An error of the file system may be transient, so it must not count as damage.
+    content = io.BytesIO(path.read_bytes() if path.exists() else b"")
+    try:
+        archive = np.load(content)
+        if (version := int(archive["format_version"])) != FORMAT_VERSION:
+            raise ValueError(f"format version is {version}, expected {FORMAT_VERSION}")
+        return {name: archive[name] for name in names}
+    except MemoryError:
+        raise
+    except Exception as error:  # Damaged ZIP and NPY headers raise many types.
+        logger.warning("%s is damaged, so modification times order the rows: %s", path, error)
+        return {}
+
+
+def _write_arrays(path: Path, arrays: Mapping[str, Any]) -> None:
+    with replace_atomically(path) as temporary_path, temporary_path.open("wb") as file:
+        np.savez(file, format_version=FORMAT_VERSION, **arrays)

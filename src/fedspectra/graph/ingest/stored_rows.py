@@ -1,0 +1,82 @@
+"""The stored rows of a part whose file cannot be read, as batches for a new snapshot."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.graph.index.node_table import Lookup
+from fedspectra.graph.ingest.batches import (
+    AccountBatch,
+    Batch,
+    LabelBatch,
+    TransferBatch,
+    serialize_ids,
+)
+from fedspectra.graph.ingest.changes import IngestedSource, TableName
+from fedspectra.graph.storage.layout import ArrayReference
+from fedspectra.graph.storage.snapshot import LoadedSnapshot
+from fedspectra.tables.keys import export_values
+
+_BATCH_ROW_COUNT = 1 << 20
+
+
+class StoredRows:
+    """Reads `snapshot`, which was built from `source`, part by part."""
+
+    def __init__(self, snapshot: LoadedSnapshot, source: IngestedSource) -> None:
+        self._snapshot, self._source = snapshot, source
+
+    def iter_batches(self, table: TableName, path: str, *, is_merged: bool) -> Iterator[Batch]:
+        """Yield at least one batch with the rows of the part `path`.
+
+        If `is_merged`, the rows of the accounts table's parts have replaced each other. The first
+        part then stands for all stored rows.
+        """
+        parts = self._source.get_parts(table)
+        index = [part.path for part in parts].index(path)
+        start = sum(part.row_count for part in parts[:index])
+        stop = start + parts[index].row_count
+        if is_merged:
+            start, stop = 0, 0 if index else len(self._snapshot.account_nodes)
+        for first in range(start, stop, _BATCH_ROW_COUNT) or [start]:
+            rows = slice(first, min(first + _BATCH_ROW_COUNT, stop))
+            if table == "accounts":
+                yield self._read_accounts(path, rows)
+            elif table == "transfers":
+                yield self._read_transfers(path, rows, index if first == start else None)
+            elif labels := self._snapshot.layout.labels:
+                arrays, times = self._snapshot.arrays, self._read_times(labels.label_times, rows)
+                keys = arrays[labels.keys][rows]
+                yield LabelBatch(path, len(keys), keys, arrays[labels.labels][rows], times)
+
+    def _read_accounts(self, path: str, rows: slice) -> AccountBatch:
+        snapshot, layout = self._snapshot, self._snapshot.layout.accounts
+        ids = export_values(snapshot.account_ids.read_ids(np.arange(rows.start, rows.stop)))
+        return AccountBatch(
+            path,
+            len(ids),
+            snapshot.node_keys[snapshot.account_nodes[rows]],
+            snapshot.arrays[layout.labels][rows],
+            self._read_times(layout.label_times, rows),
+            ids,
+            serialize_ids(ids),
+            layout.feature_names,
+            snapshot.features[rows],
+        )
+
+    def _read_transfers(self, path: str, rows: slice, part_index: int | None) -> TransferBatch:
+        """The batch has the summary of the whole part `part_index`, if that is not None."""
+        snapshot = self._snapshot
+        columns = {name: values[rows] for name, values in snapshot.columns.items()}
+        src, dst = (
+            Lookup(np.empty_like(nodes), np.arange(len(nodes)), snapshot.node_keys[nodes])
+            for nodes in (columns.pop("src"), columns.pop("dst"))
+        )
+        codes = [*snapshot.layout.bank_codes]
+        bank_codes = {name: codes for name in columns if name in ("src_bank", "dst_bank")}
+        summaries = [] if part_index is None else [snapshot.layout.parts[part_index].rows]
+        return TransferBatch(path, len(src.nodes), src, dst, columns, bank_codes, summaries)
+
+    def _read_times(self, array: ArrayReference | None, rows: slice) -> NDArray[np.float64] | None:
+        return None if array is None else self._snapshot.arrays[array][rows]

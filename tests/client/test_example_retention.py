@@ -1,0 +1,186 @@
+"""Every fraud label gets its example, and no example is deleted without a known reason."""
+
+import logging
+
+import numpy as np
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.client import scored_graphs
+from fedspectra.client.examples import exclude_incidents, open_example_store
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.learning.bank_labels import read_bank_labels
+from fedspectra.learning.examples.stratum import StoredStratum
+from fedspectra.tables import BankSource
+from fedspectra.tables.keys import compute_node_keys
+from tests.client.test_examples import OPEN_INCIDENT, compute_delta, create_version
+from tests.learning.examples.streams import MODEL, get_time, list_examples
+
+
+class Bank:
+    """300 accounts with 28 days of transfers, and a client that restarts for each ingest."""
+
+    def __init__(self, directory):
+        self.state_directory, self.day = directory / "state", 0
+        paths = {name: directory / name for name in ("accounts", "transfers", "labels")}
+        for path in paths.values():
+            path.mkdir()
+        self.source, self.generator = BankSource(**paths), np.random.default_rng(0)
+        self.write_accounts(range(300))
+        self.add_days(28)
+
+    def write_accounts(self, ids, fraud_ids=()):
+        features = dict.fromkeys(MODEL.feature_names, pl.col("account_id").sin())
+        label = pl.col("account_id").is_in([*fraud_ids]).cast(int)
+        accounts = pl.DataFrame({"account_id": ids}).with_columns(label=label, **features)
+        accounts.write_parquet(self.source.accounts / "accounts.parquet")
+
+    def write_labels(self, ids, label=1, **columns):
+        labels = pl.DataFrame({"account_id": ids, "label": label, **columns})
+        labels.write_parquet(self.source.labels / "labels.parquet")
+
+    def add_days(self, count, account_count=300):
+        src = np.arange(count * account_count) % account_count
+        times = np.linspace(get_time(self.day), get_time(self.day + count), len(src)).astype(int)
+        rows = pl.DataFrame(
+            {"src": src, "dst": self.generator.permutation(src), "timestamp": times}
+        )
+        rows.write_parquet(self.source.transfers / f"{self.day}.parquet")
+        self.day += count
+
+    def ingest(self, *incidents):
+        graphs = ScoredGraphs.open_or_reset(self.state_directory)
+        graphs.ingest_snapshot(self.source, create_version(*incidents))
+        return graphs.current
+
+    def count_cases(self, ids, min_day=0):
+        """Return how many of `ids` have an example that can be trained on as fraud."""
+        examples = open_example_store(self.state_directory).load_examples()
+        if not examples.segments:
+            return 0
+        table = list_examples(examples)
+        entries = examples.log.find_entries(table["key"])
+        is_case = (entries["label"] > 0) & (entries["time"] >= table["cutoff"])
+        is_case &= (table["activity"] > 0) & (table["cutoff"] >= get_time(min_day))
+        return np.isin(compute_node_keys(pl.Series(ids)), table["key"][is_case]).sum()
+
+
+@pytest.fixture
+def bank(tmp_path):
+    return Bank(tmp_path)
+
+
+def count_trained_fraud(current, *incidents):
+    examples = exclude_incidents(current.derived.examples, create_version(*incidents))
+    labels = read_bank_labels(current.graph, 2, examples.log)
+    return StoredStratum(examples, current.graph, labels).fraud_count
+
+
+@pytest.mark.parametrize("kind", ["features", "duplicate"])
+def test_incident_without_onset_deletes_nothing_and_spares_earlier_examples(bank, kind):
+    bank.write_labels(range(25), labelled_at=[get_time(20)] * 20 + [get_time(29)] * 5)
+    before = bank.ingest()
+    times = {"started_at": None, "detected_at": get_time(28), "ended_at": get_time(28)}
+    incident = replace(OPEN_INCIDENT, kind=kind, closed_version=2, **times)
+    after = bank.ingest(incident)
+    assert after.derived.examples.count_examples() == before.derived.examples.count_examples()
+    assert count_trained_fraud(after, incident) > 20
+    assert compute_delta(after, incident) != compute_delta(after)
+
+
+def test_deletion_is_logged(bank, caplog):
+    caplog.set_level(logging.INFO)
+    bank.write_labels(range(20), labelled_at=get_time(20))
+    count = bank.ingest().derived.examples.count_examples()
+    closed = replace(OPEN_INCIDENT, closed_version=2, ended_at=get_time(27))
+    count -= bank.ingest(closed).derived.examples.count_examples()
+    assert f"Deleting {count} training examples that a closed incident touches" in caplog.text
+
+
+def test_damaged_segment_of_undated_labels_is_refilled(bank):
+    bank.write_accounts(range(300), fraud_ids=range(20))
+    (segment,) = bank.ingest().derived.examples.segments
+    bank.add_days(1)
+    bank.ingest()
+    (bank.state_directory / "examples" / f"{segment.name}.npz").write_bytes(b"damaged")
+    bank.ingest()
+    assert bank.count_cases(range(20)) == 20
+
+
+@pytest.mark.parametrize("is_dated", [False, True])
+@pytest.mark.parametrize("order", ["LAT", "LTA", "ALT", "TLA", "TAL"])
+def test_label_gets_an_example_in_any_order_of_delivery(bank, order, is_dated):
+    bank.write_labels(range(10), labelled_at=get_time(20))
+    bank.ingest()
+    new_ids = range(300, 320)
+    for table in order:
+        if table == "L":
+            times = [get_time(20)] * 10 + [get_time(29) if is_dated else None] * 20
+            bank.write_labels([*range(10), *new_ids], labelled_at=times)
+        elif table == "A":
+            bank.write_accounts(range(320))
+        else:
+            bank.add_days(1, account_count=320)
+        bank.ingest()
+    assert bank.count_cases(new_ids) == 20
+
+
+def test_fraud_after_a_corrected_export_is_new_and_earlier_fraud_keeps_its_time(bank):
+    bank.write_accounts(range(300), fraud_ids=range(20))
+    expected = bank.ingest().derived.examples.log.entries
+    bank.add_days(1)
+    bank.ingest()
+    for fraud_ids in (range(20, 300), range(20)):
+        bank.write_accounts(range(300), fraud_ids)
+        bank.ingest()
+    bank.add_days(2)
+    bank.ingest()
+    bank.write_accounts(range(300), fraud_ids=range(30))
+    log = bank.ingest().derived.examples.log
+    assert bank.count_cases(range(20, 30), min_day=30) == 10
+    np.testing.assert_array_equal(log.find_entries(expected["key"])["time"], expected["time"])
+
+
+@pytest.mark.parametrize("label", [0, None])
+def test_label_of_a_deleted_account_can_be_corrected(bank, label):
+    bank.write_labels(range(20), labelled_at=get_time(20))
+    bank.ingest()
+    bank.write_accounts(range(20, 300))
+    bank.ingest()
+    assert bank.count_cases(range(20)) == 20
+    bank.write_labels(range(20), pl.Series([label] * 5 + [1] * 15), labelled_at=get_time(20))
+    bank.ingest()
+    assert bank.count_cases(range(20)) == 15
+
+
+@pytest.mark.parametrize("earlier_count", [0, 10])
+def test_kill_during_an_ingest_leaves_the_examples_of_the_published_snapshot(
+    bank, monkeypatch, earlier_count
+):
+    def fail_write(*arguments):
+        raise OSError("killed")
+
+    bank.write_labels(range(20), [1] * earlier_count + [None] * (20 - earlier_count))
+    expected = compute_delta(bank.ingest())
+    bank.write_labels(range(20))
+    bank.add_days(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(scored_graphs, "write_atomically", fail_write)
+        with pytest.raises(OSError, match="killed"):
+            bank.ingest()
+    assert compute_delta(ScoredGraphs.open_or_reset(bank.state_directory).current) == expected
+    assert bank.ingest().graph.snapshot == 2
+    assert bank.count_cases(range(20)) == 20
+
+
+def test_store_of_format_version_1_opens_whole(bank):
+    bank.write_labels(range(20), labelled_at=get_time(20))
+    expected = bank.ingest()
+    for path in (bank.state_directory / "examples").iterdir():
+        arrays = dict(np.load(path)) | {"format_version": 1}
+        if "labels" in arrays:
+            names = ["key", "time", "label", "is_late", "is_static", "is_listed"]
+            arrays["labels"] = arrays["labels"][names]
+        np.savez(path, **arrays)
+    assert compute_delta(bank.ingest()) == compute_delta(expected)
