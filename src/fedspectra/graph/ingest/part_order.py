@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from fedspectra.graph.ingest.changes import IngestedPart, get_absolute_name
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.tables import Part
 
 _FILE_NAME = "transfers.json"
@@ -23,7 +23,7 @@ class _Record(msgspec.Struct, frozen=True):
 
 
 def save_part_order(directory: Path, parts: Sequence[IngestedPart]) -> None:
-    directory.mkdir(mode=0o700, exist_ok=True)
+    create_directory(directory, 0o700)
     record = _Record([part.path for part in parts])
     write_atomically(directory / _FILE_NAME, msgspec.json.encode(record))
 

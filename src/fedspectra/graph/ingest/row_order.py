@@ -26,7 +26,7 @@ from fedspectra.arrays import Int64Array, UInt64Array
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch
 from fedspectra.graph.ingest.changes import IngestedPart, TableName
 from fedspectra.protocol.errors import InputError
-from fedspectra.system.files import replace_atomically, sync_directory
+from fedspectra.system.files import create_directory, replace_atomically
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 from fedspectra.tables.keys import mix_codes
 
@@ -82,8 +82,7 @@ class RowHistory:
             return
         arrays = {name: self._rows[name].to_numpy() for name in _COLUMNS}
         if not self._is_append:
-            self._directory.mkdir(mode=0o700, exist_ok=True)
-            sync_directory(self._directory.parent)
+            create_directory(self._directory, 0o700)
             _write_arrays(self._path, arrays | {"generation": np.array(secrets.token_hex(8))})
             self._delete_files(f"{self._table}-*")
         elif base := _read_arrays(self._path, ("generation",)):
