@@ -68,10 +68,10 @@ def test_fault_is_one_incident_of_its_kind_that_closes_after_the_fix(name):
     assert max(run.trusts[incident.opened_version : 46]) == 0.01
 
 
-def test_dead_feed_loses_trust_within_30_minutes_and_is_stale_after_125_minutes():
+def test_dead_feed_loses_trust_within_30_minutes_and_is_stale_within_2_hours():
     run = replay_fault("dead_feed", 10, 72)
     assert run.trusts[12] == 1 and run.trusts[15] < 0.5
-    assert [(each.kind, each.opened_version) for each in run.incidents.values()] == [("stale", 34)]
+    assert [(each.kind, each.opened_version) for each in run.incidents.values()] == [("stale", 32)]
 
 
 def test_single_repeated_part_is_an_incident():

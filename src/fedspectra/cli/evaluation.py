@@ -95,11 +95,14 @@ def verify_versions(
         "signature, hash chain, model digests, quorum, exactly-once, flags and weights."
     )
     if earlier := verifier.earlier_versions:
-        from fedspectra.weighting.earlier_rules import EARLIER_RULES_COMMIT
+        from fedspectra.weighting.earlier_rules import EARLIER_RULES_COMMITS
 
+        commits = " or ".join(
+            EARLIER_RULES_COMMITS[each] for each in sorted(verifier.earlier_rules)
+        )
         print(
             f"Versions {earlier[0]} to {earlier[-1]} were weighed by earlier rules, and were "
-            f"checked from their recorded suspicions onward. Commit {EARLIER_RULES_COMMIT} "
+            f"checked from their recorded suspicions onward. Commit {commits} "
             "recomputes those suspicions."
         )
     print(f"Head manifest digest: {verifier.head_digest}")

@@ -43,6 +43,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the last report changed `latest_time`, and `jump`."""
     is_shifted: bool = False
     """Whether the last delivery's offset differs from the usual one by its jump."""
+    shift_counted_at: int | None = None
+    """The time of the last report that counted as evidence of a shift."""
 
 
 def observe_feed(
@@ -71,8 +73,13 @@ def observe_feed(
     if clock.has_delivered:
         scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if clock.is_shifted else _HEALTHY}
         if clock.is_shifted:
-            onset = template.start_time and template.start_time - max(clock.jump, 0)
-            return clock, replace(template, start_time=onset, scores=scores)
+            # A backfill delivers any number of parts while the other feeds stand still.
+            weight = float(now != clock.shift_counted_at)
+            onset = template.start_time and (
+                max(template.start_time, previous.latest_time or 0) - max(clock.jump, 0)
+            )
+            interval = replace(template, start_time=onset, weight=weight, scores=scores)
+            return replace(clock, shift_counted_at=now), interval
         weight = max(min(pause, period) / SLOT_SECONDS, 1.0)
         return clock, replace(template, start_time=template.end_time, weight=weight, scores=scores)
 

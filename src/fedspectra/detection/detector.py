@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from statistics import median_low
 
 from msgspec.structs import replace
@@ -73,8 +74,8 @@ class Detector:
             first_banks = create_first_banks(contributions, context.version)
             signatures = SignatureDetector(first_banks, context.threshold_factor)
         findings = signatures.assess_banks(banks, contributions, context.version)
-        shares = map(signatures.estimate_unrepaired_share, banks, contributions)
-        return list(map(self._decide_contribution, contributions, banks, findings, shares))
+        decide = partial(self._decide_contribution, signatures)
+        return list(map(decide, contributions, banks, findings))
 
     def advance_state(
         self, contributors: Mapping[ClientId, BankState], accepted_baselines: Collection[ClientId]
@@ -109,10 +110,10 @@ class Detector:
 
     def _decide_contribution(
         self,
+        signatures: SignatureDetector,
         contribution: Contribution,
         bank: BankState,
         other_findings: Sequence[Finding],
-        unrepaired_share: float,
     ) -> Decision:
         """Add `contribution` to `bank`, and return the decision."""
         context, previous_time = self._context, bank.data_time
@@ -143,6 +144,7 @@ class Detector:
                 evidence=incident.evidence,
             )
         suspicion = INCIDENT_SUSPICION * max((finding.level for finding in findings), default=0.0)
+        unrepaired_share = signatures.estimate_unrepaired_share(bank, contribution)
         trust = compute_trust(bank, findings, contribution, unrepaired_share, self._policy)
         return Decision(suspicion, trust, diagnosis, bank)
 

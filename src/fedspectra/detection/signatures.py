@@ -3,8 +3,10 @@
 from collections.abc import Collection, Sequence
 
 from fedspectra.detection.accounts import AccountDetector, AccountRecord, accept_accounts
-from fedspectra.detection.incidents import Finding
+from fedspectra.detection.incidents import Finding, get_open_incident
+from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
 from fedspectra.detection.state import BankState
+from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.window.detector import WindowDetector
 from fedspectra.detection.window.margins import MARGINS
 from fedspectra.detection.window.record import WindowRecord, add_window
@@ -38,13 +40,27 @@ class SignatureDetector:
         if not scores or bank.accounts.alarms:
             return 1.0
         if UNREPAIRED_SHARE in scores:
-            return scores[UNREPAIRED_SHARE]
+            return 1.0 if _has_alarm_of_other_kind(bank) else scores[UNREPAIRED_SHARE]
         return 0.0 if bank.window.kind and self._windows.is_repaired(bank.window, scores) else 1.0
 
     def accept_bank(self, bank: BankState) -> None:
         """Make the latest signature of `bank` its baseline."""
         bank.window = self._windows.accept_window(bank.window)
         bank.accounts = accept_accounts(bank.accounts)
+
+
+def _has_alarm_of_other_kind(bank: BankState) -> bool:
+    """Return whether `bank` has a fault besides the kind of its incident, which alone it repairs.
+
+    Reconciliation counts copies as extra rows too, so that alarm is no second fault.
+    """
+    incident = get_open_incident(bank.incidents)
+    alarmed = [STATISTICS[name] for name, each in bank.accumulators.items() if each.is_alarmed]
+    return incident is not None and any(
+        each.kind != incident.kind
+        and not (each.kind == "phantom" and each.source in RECONCILIATION_SOURCES)
+        for each in alarmed
+    )
 
 
 def create_first_banks(contributions: Sequence[Contribution], version: int) -> list[BankState]:

@@ -196,9 +196,9 @@ CLOCK_STATISTICS = (
         kind="stale",
         advice="Check that the export job runs, and the client's log for a failed ingest.",
         source=CLOCK_SOURCE,
-        threshold=23.0,
+        threshold=21.0,
         closing_slots=1.0,
-        half_trust_level=0.165,
+        half_trust_level=0.18,
     ),
     Statistic(
         name="clock_offset",

@@ -51,6 +51,8 @@ class ChainVerifier:
         """Digest of the last verified manifest, which commits to all earlier ones."""
         self.earlier_versions = range(0)
         """The versions under earlier rules, whose suspicions were not recomputed."""
+        self.earlier_rules: set[int] = set()
+        """The `weighting_rules` of those versions."""
         self._earlier_rules = EarlierRulesChecker()
         self._parent: Manifest | None = None
         self._parent_state = create_initial_state()
@@ -99,7 +101,8 @@ class ChainVerifier:
             if is_current or manifest.policy.weighting.aggregation != "fidelity":
                 yield from _check_weights(manifest, state, parent, self._parent_state)
             else:
-                yield from self._earlier_rules.find_problems(manifest)
+                yield from self._earlier_rules.find_problems(manifest, state, self._parent_state)
+                self.earlier_rules.add(manifest.weighting_rules)
                 first_version = self.earlier_versions.start or manifest.version
                 self.earlier_versions = range(first_version, manifest.version + 1)
         elif manifest.contributors or ((parent or is_current) and state != self._parent_state):

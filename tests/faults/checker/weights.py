@@ -19,7 +19,7 @@ def find_size_cap(sizes: list[float], max_size_share: float) -> float:
 class WeightModel:
     """Replays the manifests in order, from version 1.
 
-    The checker lacks the detector of release 0.1, so after such a version trust is as published.
+    The checker lacks the detectors of earlier rules, so after such a version trust is as published.
     """
 
     def __init__(self) -> None:
@@ -35,7 +35,7 @@ class WeightModel:
         norms = {entry["client_id"]: entry["update_norm"] for entry in entries}
         positive = [n for n in (norms if manifest["version"] == 1 else self._norms).values() if n]
         is_released = "absent_account_counts" not in manifest
-        self._has_released_versions |= is_released
+        self._has_released_versions |= is_released or manifest.get("weighting_rules") == 2
         compute_median = statistics.median if is_released else statistics.median_low
         bound = settings["clip_multiple"] * compute_median(positive) if positive else math.inf
         self._norms |= norms

@@ -58,6 +58,9 @@ class WindowDetector:
             record = bank.window if bank.window.is_appending else archived[id(bank.window)]
             bank.window = add_window(record, contribution, version)
         for bank, contribution in pairs:
+            if "accounts" in contribution.scores and bank.window.latest != contribution.scores:
+                # The accounts table has changed under the same transfers.
+                bank.window = replace(bank.window, latest=contribution.scores)
             if self._is_export(bank.window, contribution, version):
                 bank.window = replace(bank.window, delivery="exports")
         findings = self._create_findings([bank.window for bank in banks])

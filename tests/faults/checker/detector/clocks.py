@@ -17,6 +17,7 @@ class Clock:
     has_delivered: bool = False
     offset: int | None = None
     is_shifted: bool = False
+    shift_counted_at: int | None = None
 
     def observe_feed(
         self, feed: dict, has_delivered: bool, now: int, interval: dict
@@ -28,8 +29,11 @@ class Clock:
         period = statistics.median_low(self.pauses) if len(self.pauses) >= 2 else 3600
         if self.has_delivered and self.is_shifted:
             start_time = interval["start_time"]
+            start_time = start_time and max(start_time, self.previous_feed.get("latest_time") or 0)
+            weight, self.shift_counted_at = int(now != self.shift_counted_at), now
             return interval | {
                 "scores": {"feed_age": HEALTHY, "clock_offset": FAULTY},
+                "weight": weight,
                 "start_time": start_time and start_time - max(feed.get("clock_jump", 0), 0),
             }
         if self.has_delivered:

@@ -143,7 +143,7 @@ class EvidenceRecord:
         findings = []
         for name, each in sorted(self.accumulators.items()):
             statistic, level = STATISTICS[name], ratios[name]
-            half_level = 0.165 if name == "feed_age" else 0.8
+            half_level = 0.18 if name == "feed_age" else 0.8
             if "supporting" in statistic.marks:
                 trust, level = (
                     clip_value(1.5 - level / half_level, 0.5, 1),

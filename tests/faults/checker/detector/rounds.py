@@ -127,6 +127,9 @@ def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, fac
         window.archive_latest(*results, reference.shift)
     for window, entry in changed:
         window.record_entry(entry, version)
+    for bank, entry in zip(banks, entries, strict=True):
+        if "accounts" in entry["scores"]:
+            bank.window.latest = entry["scores"]
     if not reference.is_streaming:
         for bank, entry in zip(banks, entries, strict=True):
             bank.window.confirm_export(entry["snapshot"], version)
@@ -142,6 +145,11 @@ def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, fac
     if not (scores := entry["repaired_scores"]) or bank.accounts.alarms:
         return 1
     if "unrepaired_share" in scores:
+        for name, each in bank.accumulators.items():
+            kind, source = STATISTICS[name][:2]
+            is_surplus = kind == "phantom" and "reconciliation" in source
+            if each.is_alarmed and kind != bank.incidents[-1].kind and not is_surplus:
+                return 1
         return clip_value(scores["unrepaired_share"], 0, 1)
     repaired = replace(bank.window, latest=bank.window.latest | scores)
     return not bank.window.kind or reference.compute_levels([repaired], factor)[0].max() >= 0.7
