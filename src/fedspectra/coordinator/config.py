@@ -106,9 +106,18 @@ class ReplicaConfig:
             self.address.peer_port,
         )
 
-    def create_peer_pools(self, peers: Sequence[ReplicaAddress] = ()) -> PeerPools:
-        """Return a pool for each of `peers`, by default the other replicas. They use no proxy."""
-        context = create_client_context(self.kit_directory, self.configuration.get_revoked_digests)
+    def create_peer_pools(
+        self, peers: Sequence[ReplicaAddress] = (), *, allows_new_keys: bool = False
+    ) -> PeerPools:
+        """Return a pool for each of `peers`, by default the other replicas. They use no proxy.
+
+        With `allows_new_keys`, they also accept a key that the configuration does not list yet.
+        """
+        store = self.configuration
+        context = create_client_context(
+            self.kit_directory,
+            store.get_revoked_digests if allows_new_keys else store.get_refused_server_digests,
+        )
         return PeerPools(
             lambda: peers or self.peers,
             lambda peer: ConnectionPool(

@@ -21,7 +21,7 @@ _EXIT_DELAY = 1.0
 
 async def follow_configuration(config: ReplicaConfig, is_ready: Callable[[], bool]) -> None:
     """Keep `config.configuration` current and durable until cancelled, also without etcd."""
-    store, pools = config.configuration, config.create_peer_pools()
+    store, pools = config.configuration, config.create_peer_pools(allows_new_keys=True)
     requests: dict[str, asyncio.Task[None]] = {}
     async with contextlib.aclosing(pools), asyncio.TaskGroup() as tasks:
         tasks.create_task(_exit_on_revocation(config))

@@ -23,8 +23,8 @@ async def write_replica_kit(
 ) -> KeySet:
     """Write every file of the replica's `kit` but its private key, which made the request.
 
-    Return `keys` with the requested key added. Once they are published, that key can decrypt the
-    signing key. No written file is secret.
+    Return `keys` with the requested key added. Only once they are published is the kit admitted,
+    and can that key decrypt the signing key. No written file is secret.
     """
     public_key = read_request(request_path)
     key_digest, encoded_key = compute_key_digest(public_key), encode_public_key(public_key)
@@ -44,9 +44,15 @@ async def write_replica_kit(
         raise InputError(
             f"{output_directory} holds the kit of replica {other.name!r}. Pass another --output."
         )
+    other_names = [each.name for each in kit.replicas if each.name != kit.name]
+    replica_keys = await find_replica_keys(operator, keys, other_names)
     [address] = [each for each in kit.replicas if each.name == kit.name]
     certificate = Authority.load(operator.kit_directory).issue_certificate(
-        public_key, "replica", kit.name, (address.host, address.peer_endpoint[0])
+        public_key,
+        "replica",
+        kit.name,
+        (address.host, address.peer_endpoint[0]),
+        needs_pinned_key=True,
     )
     files = await operator.fetch_replica_files(encode_certificate(certificate))
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -54,7 +60,7 @@ async def write_replica_kit(
     write_public_files(output_directory, kit, certificate, operator.kit_directory)
     return replace(
         keys,
-        replica_keys=keys.replica_keys and keys.replica_keys | {kit.name: encoded_key},
+        replica_keys=replica_keys | {kit.name: encoded_key},
         encrypted_signing_keys={key_digest: files.encrypted_signing_key}
         | keys.encrypted_signing_keys,
     )
@@ -69,7 +75,8 @@ async def revoke_replica_keys(
 ) -> KeySet:
     """Return `keys` with every key of replica `name` revoked, except the PEM `successor_key`.
 
-    `other_names` are all other replicas, whose keys etcd then accepts.
+    `other_names` are all other replicas, whose keys are then the only other ones admitted. That
+    also excludes a key of `name` that was never registered, and so has no known digest.
     """
     replica_keys = await find_replica_keys(operator, keys, other_names)
     revoked_digests = {

@@ -62,13 +62,14 @@ class Authority:
         name: str,
         hosts: Sequence[str] = (),
         lifetime: timedelta | None = None,
+        *,
+        needs_pinned_key: bool = False,
     ) -> x509.Certificate:
         """Return a client certificate, which is also a server certificate for any `hosts`."""
         lifetime = lifetime or CERTIFICATE_LIFETIME
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        builder = _create_builder(
-            create_subject(role, name), self.certificate.subject, public_key, lifetime
-        )
+        subject = create_subject(role, name, needs_pinned_key)
+        builder = _create_builder(subject, self.certificate.subject, public_key, lifetime)
         if hosts:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             names = x509.SubjectAlternativeName(map(_create_general_name, dict.fromkeys(hosts)))
@@ -89,7 +90,13 @@ class Authority:
         if identity.role == "replica":
             names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
             hosts = [str(name.value) for name in names.value]
-        return self.issue_certificate(certificate.public_key(), identity.role, identity.name, hosts)
+        return self.issue_certificate(
+            certificate.public_key(),
+            identity.role,
+            identity.name,
+            hosts,
+            needs_pinned_key=identity.needs_pinned_key,
+        )
 
     def sign_content(self, content: bytes) -> bytes:
         """Return the signature of `content` that `is_signed_by_authority` accepts."""

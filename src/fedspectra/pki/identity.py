@@ -1,7 +1,8 @@
 """The role and name that a certificate carries.
 
 The subject's common name is the role, because etcd restricts its peers by common name. The
-subject's user id is the name.
+subject's user id is the name. A replica's certificate from after `init` has another common name,
+so that neither port accepts it before the configuration lists its key.
 """
 
 import asyncio
@@ -15,6 +16,8 @@ from cryptography.x509.oid import NameOID
 from fedspectra.pki.keys import compute_key_digest
 from fedspectra.pki.role import Role
 
+_PINNED_REPLICA_NAME = "pinned-replica"
+
 
 @dataclass(frozen=True)
 class Identity:
@@ -26,13 +29,15 @@ class Identity:
     """Digest of the public key. A renewal keeps it; a new key under the same name does not."""
     expires_at: float
     """Unix time."""
+    needs_pinned_key: bool = False
+    """Whether this replica certificate is valid only while `KeySet.replica_keys` has its key."""
 
 
-def create_subject(role: Role, name: str) -> x509.Name:
+def create_subject(role: Role, name: str, needs_pinned_key: bool = False) -> x509.Name:
     """Return the certificate subject of `name` in `role`."""
-    return x509.Name(
-        [x509.NameAttribute(NameOID.COMMON_NAME, role), x509.NameAttribute(NameOID.USER_ID, name)]
-    )
+    common_name = _PINNED_REPLICA_NAME if needs_pinned_key else role
+    attributes = {NameOID.COMMON_NAME: common_name, NameOID.USER_ID: name}
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])
 
 
 def get_identity(certificate: x509.Certificate) -> Identity:
@@ -40,11 +45,13 @@ def get_identity(certificate: x509.Certificate) -> Identity:
     subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     if NameOID.COMMON_NAME not in subject or NameOID.USER_ID not in subject:
         raise ValueError(f"subject {certificate.subject.rfc4514_string()!r} lacks CN or UID")
+    needs_pinned_key = subject[NameOID.COMMON_NAME] == _PINNED_REPLICA_NAME
     return Identity(
-        role=cast(Role, subject[NameOID.COMMON_NAME]),
+        role="replica" if needs_pinned_key else cast(Role, subject[NameOID.COMMON_NAME]),
         name=subject[NameOID.USER_ID],
         key_digest=compute_key_digest(certificate.public_key()),
         expires_at=certificate.not_valid_after_utc.timestamp(),
+        needs_pinned_key=needs_pinned_key,
     )
 
 

@@ -9,8 +9,8 @@ class KeySet(Message, frozen=True, kw_only=True, omit_defaults=True):
     revoked_key_digests: frozenset[Digest] = frozenset()
     """Former TLS keys of replicas and of the operator. Every party refuses them."""
     replica_keys: dict[str, bytes] = {}
-    """By replica name, the only PEM public keys that etcd accepts from its peers. It is empty
-    until a replica's key is revoked, and etcd then accepts every replica certificate."""
+    """By replica name, the only PEM public keys that any party accepts from a replica. Until the
+    first change of a replica it is empty, and admits the certificates from `init`."""
     operator_key_digest: Digest | None = None
     """The operator's latest key, which an older copy of the operator's kit must also revoke."""
     verification_key: bytes | None = None

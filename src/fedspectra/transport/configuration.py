@@ -2,14 +2,19 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+from collections.abc import Container
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
 from fedspectra.pki import layout
 from fedspectra.pki.authority import is_signed_by_authority, read_certificate
-from fedspectra.pki.identity import get_identity
+from fedspectra.pki.identity import Identity, get_identity
+from fedspectra.pki.keys import compute_key_digest
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.configuration import (
@@ -20,6 +25,7 @@ from fedspectra.protocol.configuration import (
     SignedConfiguration,
 )
 from fedspectra.protocol.errors import ConfigurationError, ProtocolError
+from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import decode_reply
@@ -28,6 +34,23 @@ from fedspectra.transport.pool import ConnectionPool
 from fedspectra.transport.proxy import find_proxy
 
 logger = logging.getLogger(__name__)
+
+
+@functools.lru_cache(maxsize=64)
+def _compute_pem_digest(public_key: bytes) -> str:
+    return compute_key_digest(load_pem_public_key(public_key))
+
+
+@dataclass(frozen=True, slots=True)
+class _RefusedServerKeys:
+    """The digests that `keys` revokes or, if it pins the replicas' keys, does not list."""
+
+    keys: KeySet
+
+    def __contains__(self, key_digest: object) -> bool:
+        if pinned_keys := self.keys.replica_keys:
+            return all(_compute_pem_digest(key) != key_digest for key in pinned_keys.values())
+        return key_digest in self.keys.revoked_key_digests
 
 
 class ConfigurationStore:
@@ -49,6 +72,19 @@ class ConfigurationStore:
     def get_revoked_digests(self) -> frozenset[str]:
         """Return the digests of the TLS keys that the current configuration refuses."""
         return self.current.keys.revoked_key_digests
+
+    def get_refused_server_digests(self) -> Container[str]:
+        """Return the digests of the keys with which no current replica serves."""
+        return _RefusedServerKeys(self.current.keys)
+
+    def is_current_replica(self, identity: Identity) -> bool:
+        """Return whether the replica certificate `identity` has a current name and its key."""
+        if identity.name not in self.current.names:
+            return False
+        if not (pinned_keys := self.current.keys.replica_keys):
+            return not identity.needs_pinned_key
+        key = pinned_keys.get(identity.name)
+        return key is not None and _compute_pem_digest(key) == identity.key_digest
 
     def is_header_signed(self, content: bytes, signature: bytes) -> bool:
         """Return whether the current signing key made `signature` of the header `content`."""
@@ -83,6 +119,10 @@ class ConfigurationStore:
         sequence = self.current.sequence
         if self.signed.signature:
             self._path.parent.mkdir(parents=True, exist_ok=True)
+            key = self.current.keys.verification_key
+            if key and self._path.parent == self._kit_directory:
+                write_atomically(key_path := self._kit_directory / layout.VERIFICATION_KEY, key)
+                key_path.chmod(0o644)
             write_atomically(self._path, msgspec.json.encode(self.signed))
             self._path.chmod(0o644)
         self.saved_sequence = sequence

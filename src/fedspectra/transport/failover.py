@@ -83,7 +83,9 @@ class Transport:
         self.kit = read_kit(kit_directory)
         self.configuration = ConfigurationStore(kit_directory, state_directory)
         self._replica_url = replica_url
-        self._context = create_client_context(kit_directory, self.configuration.get_revoked_digests)
+        self._context = create_client_context(
+            kit_directory, self.configuration.get_refused_server_digests
+        )
         self._pools: list[ConnectionPool] = []
         self._pools_by_url: dict[str, ConnectionPool] = {}
         self._select_pools()
@@ -225,6 +227,8 @@ class Transport:
                 ):
                     # Only a replica of this release can tell that an update is invalid.
                     cause = f"the replica needs an upgrade: {_describe_failure(response)}"
+                elif pool not in self._pools:
+                    cause = "the process is no longer a replica"
                 elif sequence != (own_sequence := self.configuration.current.sequence):
                     # The reply may have the signature of another key than the one to check.
                     cause = f"the replica has configuration {sequence}, not {own_sequence}"

@@ -24,7 +24,8 @@ async def get_progress(context: ApiContext, request: Request) -> Response:
 async def post_replica_probe(context: ApiContext, request: Request) -> Response:
     """Reply with the reason why the peer address in the body does not work, or with no text."""
     address = decode_message(await request.read_body(), ReplicaAddress)
-    async with contextlib.aclosing(context.replica.config.create_peer_pools([address])) as pools:
+    pools = context.replica.config.create_peer_pools([address], allows_new_keys=True)
+    async with contextlib.aclosing(pools):
         try:
             found = (await fetch_progress(pools[address.name])).address
         except UnavailableError as error:
