@@ -15,8 +15,8 @@ from fedspectra.cli.operator import (
     TimeoutOption,
     call_operator,
 )
-from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.protocol.policy import RETIRED_SETTINGS, Policy
+from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.policy import RETIRED_SETTINGS, Policy, validate_policy
 
 
 def init_consortium(
@@ -80,8 +80,9 @@ def read_policy(path: Path) -> Policy:
         for name in RETIRED_SETTINGS:
             if name in settings.get("weighting", {}):
                 raise ValueError(f"{name} no longer exists; remove it, or set false_incident_rate")
+        validate_policy(policy)
         return policy
-    except (ValueError, ConfigurationError) as error:
+    except (ValueError, ConfigurationError, InputError) as error:
         raise ConfigurationError(
             f"{path}: {error}. docs/operator-guide.md lists the settings."
         ) from error

@@ -106,8 +106,14 @@ class VersionClient:
 
     async def download_after_round(self, round_number: int) -> Download:
         """Wait until `round_number` has committed, and return the latest version."""
-        known = self.known
-        path = f"/v1/versions/next/bundle?round={round_number}"
+        return await self._download_next(f"round={round_number}")
+
+    async def download_after_version(self, version: int) -> Download:
+        """Wait for a version above `version`, and return the latest one."""
+        return await self._download_next(f"after={version}")
+
+    async def _download_next(self, query: str) -> Download:
+        known, path = self.known, f"/v1/versions/next/bundle?{query}"
         while (response := await self.request("GET", path)).status == 204:
             pass
         download = await self._verify_download(response, None)

@@ -1,6 +1,7 @@
 """The bank's side of the round protocol."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
@@ -26,6 +27,8 @@ from fedspectra.transport import Transport, Upload
 logger = logging.getLogger(__name__)
 
 _FETCH_TIMEOUT = 60.0
+_MIN_POLLED_DELAY = 2.0
+"""A shorter wait is not worth the connection that a cancelled long poll closes."""
 
 
 class Participant:
@@ -91,8 +94,9 @@ class Participant:
                 model_version = await self._add_average(download)
                 if observe_version:
                     observe_version(model_version)
-                if (start_delay := download.round_starts_at - time.monotonic()) > 0:
-                    await asyncio.sleep(start_delay)
+                if later_download := await self._wait_for_round_start(download):
+                    download = later_download
+                    continue
                 record = self._create_record(download, await produce_update(model_version))
                 try:
                     await asyncio.to_thread(self._outbox.save, record)
@@ -100,6 +104,21 @@ class Participant:
                     # After a restart the bank would train again, and only one update would count.
                     logger.warning("%s: %s; sending it unsaved", self.client_id, error)
                 download = await self._deliver_update(record, download.needs_admission)
+
+    async def _wait_for_round_start(self, download: Download) -> Download | None:
+        """Return None at the round's start, or else a version that is published before it.
+
+        That is a rollback or a new policy, which can also move the start.
+        """
+        start_delay = download.round_starts_at - time.monotonic()
+        if start_delay > _MIN_POLLED_DELAY:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(start_delay):
+                    version = download.model_version.version
+                    return await self._versions.download_after_version(version)
+        elif start_delay > 0:
+            await asyncio.sleep(start_delay)
+        return None
 
     async def _add_average(self, download: Download) -> ModelVersion:
         if self._averager is None:

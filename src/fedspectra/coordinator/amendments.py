@@ -10,9 +10,7 @@ from fedspectra.coordinator.pipeline.publication import VersionContent, create_p
 from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import AuditRecord
-from fedspectra.protocol.policy import Policy, list_policy_changes
-
-MIN_QUORUM_PERCENT = 60
+from fedspectra.protocol.policy import Policy, list_policy_changes, validate_policy
 
 
 def check_policy_change(current: Policy, new: Policy) -> None:
@@ -22,9 +20,7 @@ def check_policy_change(current: Policy, new: Policy) -> None:
             f"the model of a running consortium cannot change: {', '.join(changes)}. "
             "Keep the [model] section as it is."
         )
-    percent = new.rounds.quorum_percent
-    if percent != current.rounds.quorum_percent and percent < MIN_QUORUM_PERCENT:
-        raise InputError(f"quorum_percent is {percent}; use {MIN_QUORUM_PERCENT} to 100.")
+    validate_policy(new)
 
 
 async def publish_amendment(
@@ -52,9 +48,7 @@ async def publish_amendment(
         # Another replica may apply a retry at any time. If it does so later, `basis` is outdated.
         if (records := await audit.find_operation(gateway, operation_id)) is not None:
             return int(records[0].subject.split()[1]) if records else latest.header.version
-        if policy == latest.policy or (
-            latest.header.origin == "rollback" and model == latest.model
-        ):
+        if policy == latest.policy or (latest.is_rollback and model == latest.model):
             # Otherwise a delayed copy of this request could undo a later change.
             await audit.record_operation(gateway, operation_id)
             return latest.header.version
@@ -72,8 +66,13 @@ async def publish_amendment(
         )
         publication = create_publication(content, parent)
         await store.store_blobs(publication.blobs)
+        replica.driver.clock.observe_state(replica.state)
+        start_delay = max(-replica.driver.clock.get_elapsed(), 0.0)
         head = msgspec.structs.replace(
-            parent, header=publication.header, header_digest=publication.header_digest
+            parent,
+            header=publication.header,
+            header_digest=publication.header_digest,
+            start_delay=min(start_delay, content.policy.rounds.round_interval),
         )
         entry = audit.create_audit_entry(
             operation_id, [create_record(f"version {content.version}")]

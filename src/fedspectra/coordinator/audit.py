@@ -1,15 +1,18 @@
 """The audit log: one etcd key per operator change, written in the change's own transaction."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
 import msgspec
 
-from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.concurrency import Signal
+from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.operations import Compare, KeyValue, Put
 from fedspectra.protocol.operator import AuditRecord
 
 _AUDIT_PREFIX = "/fedspectra/audit/"
+_REFRESH_INTERVAL = 1.0
 
 
 class AuditLog:
@@ -21,19 +24,30 @@ class AuditLog:
         self.revision = 0
         """The etcd revision of the copy, or 0 before the first `refresh`."""
         self._gateway = gateway
-        self._lock = asyncio.Lock()
 
-    async def refresh(self) -> None:
-        """Add the records that the member has applied since the previous call."""
-        async with self._lock:
-            result = await self._gateway.read_range(
-                _AUDIT_PREFIX, prefix=True, min_mod_revision=self.revision + 1
-            )
-            self.records += (records := _decode_records(result.items))
-            self.revoked_observers |= {
-                each.subject for each in records if each.action == "revoke-observer"
-            }
-            self.revision = max(self.revision, result.revision)
+    async def refresh(self, *, serializable: bool = False) -> None:
+        """Add the records that the member has applied since the previous call.
+
+        A `serializable` read needs no majority.
+        """
+        result = await self._gateway.read_range(
+            _AUDIT_PREFIX, True, min_mod_revision=self.revision + 1, serializable=serializable
+        )
+        # A concurrent call may have added some of the items.
+        items = [item for item in result.items if item.mod_revision > self.revision]
+        self.records += (records := _decode_records(items))
+        self.revoked_observers |= {
+            each.subject for each in records if each.action == "revoke-observer"
+        }
+        self.revision = max(self.revision, result.revision)
+
+    async def follow_commits(self, committed: Signal) -> None:
+        """Refresh at each notification of `committed` and periodically, until cancelled."""
+        while True:
+            with contextlib.suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(_REFRESH_INTERVAL):
+                    await self.refresh(serializable=True)
+            await committed.wait(_REFRESH_INTERVAL)
 
 
 def create_audit_entry(operation_id: str, records: Sequence[AuditRecord]) -> Put:

@@ -25,7 +25,7 @@ from fedspectra.protocol.kit import (
     list_public_addresses,
     validate_name,
 )
-from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.policy import Policy, validate_policy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, encode_tensors
 from fedspectra.system.files import write_atomically
 
@@ -52,6 +52,7 @@ def create_consortium(
             f"{len(replicas)} replicas were given. Use 3 or 5, or 1 without fault tolerance."
         )
     validate_addresses(replicas)
+    validate_policy(policy)
     public_addresses = list_public_addresses(replicas)
     for client_id in banks:
         validate_name(client_id)

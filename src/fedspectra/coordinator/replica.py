@@ -132,6 +132,7 @@ class Replica:
                 tasks.create_task(self._pack_versions())
                 tasks.create_task(self.incidents.run())
                 tasks.create_task(self.certificates.run())
+                tasks.create_task(self.audit_log.follow_commits(self.chain.advanced))
                 raise VerificationError(await self._halt_reasons.get())
         finally:
             await self.store.peers.close()

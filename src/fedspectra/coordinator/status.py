@@ -4,10 +4,14 @@ from fedspectra.coordinator.rounds.sealing import SealDecision, find_overdue_cli
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.upgrade import UPGRADE_REASON
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.policy import RoundPolicy
+from fedspectra.protocol.policy import MIN_QUORUM_PERCENT, RoundPolicy
 from fedspectra.protocol.status import RoundStatus
 
 _NAMED_CLIENT_COUNT = 10
+_UNTRAINED_TEXTS = {
+    "failed": "Training has failed, and counts toward no quorum, at",
+    "unlabelled": "There are no labels to train on at",
+}
 
 
 def describe_round(
@@ -20,9 +24,11 @@ def describe_round(
     """Return the status of the round in `state`, `elapsed` seconds after its start."""
     counts, enrolled = state.account_counts, max(state.enrolled_account_count, 1)
     missing = sorted(counts.keys() - state.updates.keys(), key=lambda key: (-counts[key], key))
-    missing_share = max(
-        policy.quorum_percent * enrolled - 100 * state.reported_account_count, 0
-    ) / (100 * enrolled)
+    quorum_percent = max(policy.quorum_percent, MIN_QUORUM_PERCENT)
+    contributor_count = min(policy.min_contributors, len(counts))
+    missing_share = max(quorum_percent * enrolled - 100 * state.reported_account_count, 0) / (
+        100 * enrolled
+    )
 
     def name_clients(client_ids: list[ClientId]) -> str:
         named = client_ids[:_NAMED_CLIENT_COUNT]
@@ -41,14 +47,14 @@ def describe_round(
     elif not counts:
         reason = "No bank is enrolled."
     elif phase == "quorum" and not missing_share:
-        reason = (
-            f"The round has {len(state.updates)} of the "
-            f"{min(policy.min_contributors, len(counts))} contributors that it needs. "
-            f"Waiting for {name_clients(missing)}."
-        )
+        needed = f"{len(state.quorum_clients)} of the {contributor_count} contributors"
+        if len(state.quorum_clients) >= contributor_count:
+            needed = "1 of the 2 trained updates"
+        awaited = name_clients(missing) or "another bank with labels"
+        reason = f"The round has {needed} that it needs. Waiting for {awaited}."
     elif phase == "quorum":
         reason = (
-            f"The {policy.quorum_percent}% quorum lacks {max(missing_share, 1e-4):.2%} of the "
+            f"The {quorum_percent}% quorum lacks {max(missing_share, 1e-4):.2%} of the "
             f"enrolled accounts. Waiting for {name_clients(missing)}."
         )
     elif phase == "overdue_client":
@@ -62,6 +68,15 @@ def describe_round(
         reason = f"The quorum holds. Waiting up to {remaining:.0f} s for {name_clients(missing)}."
     else:
         reason = "Every bank has reported, and the round is being sealed."
+    untrained_reasons = {
+        key: state.untrained_reasons.get(key) if key in state.updates else state.deferrals.get(key)
+        for key in sorted(counts)
+    }
+    for untrained_reason, text in _UNTRAINED_TEXTS.items():
+        if client_ids := [
+            key for key, each in untrained_reasons.items() if each == untrained_reason
+        ]:
+            reason += f" {text} {name_clients(client_ids)}."
     return RoundStatus(
         number=state.round,
         phase=phase,

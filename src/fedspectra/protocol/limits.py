@@ -11,14 +11,14 @@ MAX_UPDATE_NORM = 1e9
 """Far above any real update, and low enough that a sum of updates cannot overflow float32."""
 
 REQUEST_RATE = 200.0
-"""Tokens per second that one bank may spend at one replica."""
+"""Tokens per second that one bank or observer may spend at one replica."""
 REQUEST_BURST = 400.0
 LOOKUP_TOKENS = 20.0
 """Cost of a request that a round does not need, which may read the disk. The others cost 1."""
 BYTES_PER_TOKEN = 256 << 10
 """A request costs one more token for this many bytes in either direction."""
 MAX_CONCURRENT_REQUESTS = 8
-"""Requests that one bank may have in progress at one replica."""
+"""Requests that one bank or observer may have in progress at one replica."""
 
 LONG_POLL_TIMEOUT = 30.0
 PROGRESS_INTERVAL = 0.3

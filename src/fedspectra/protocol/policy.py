@@ -6,10 +6,26 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from fedspectra.protocol.base import Message
+from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 
 Aggregation = Literal["fidelity", "fedavg", "fedsdr"]
 RETIRED_SETTINGS = ("flag_threshold", "release_threshold", "rebaseline_snapshots")
+MIN_QUORUM_PERCENT = 60
+MAX_POLICY_INTEGER = 2**63 - 1
+_MAX_DURATION = 366 * 86_400
+_MIN_TRUST = 1e-9
+_SETTING_RANGES: dict[tuple[str, str], tuple[float, float]] = {
+    ("rounds", "round_interval"): (0, _MAX_DURATION),
+    ("rounds", "round_deadline"): (0, _MAX_DURATION),
+    ("rounds", "quorum_percent"): (MIN_QUORUM_PERCENT, 100),
+    ("rounds", "staleness_limit"): (0, MAX_POLICY_INTEGER),
+    ("rounds", "payload_retention"): (0, MAX_POLICY_INTEGER),
+    ("rounds", "min_contributors"): (1, MAX_POLICY_INTEGER),
+    ("weighting", "flagged_trust"): (_MIN_TRUST, 1),
+    ("weighting", "repaired_trust"): (_MIN_TRUST, 1),
+}
+"""For new policies. The decoder is more lenient, because stored versions can have other values."""
 
 
 class RoundPolicy(Message, frozen=True, kw_only=True):
@@ -31,7 +47,9 @@ class RoundPolicy(Message, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         if not 1 <= self.quorum_percent <= 100:
-            raise ValueError(f"quorum_percent is {self.quorum_percent}; use 1 to 100")
+            raise ValueError(
+                f"quorum_percent is {self.quorum_percent}; use {MIN_QUORUM_PERCENT} to 100"
+            )
         for name in ("round_interval", "round_deadline", "staleness_limit", "payload_retention"):
             if not 0 <= getattr(self, name) < float("inf"):
                 raise ValueError(f"{name} is {getattr(self, name)}; use a finite value from 0")
@@ -63,6 +81,21 @@ class Policy(Message, frozen=True, kw_only=True):
     training: TrainingSpec = TrainingSpec()
     rounds: RoundPolicy = RoundPolicy()
     weighting: WeightingPolicy = WeightingPolicy()
+
+
+def is_quorum_share(reported_count: int, enrolled_count: int, quorum_percent: int) -> bool:
+    """Return whether `reported_count` of `enrolled_count` accounts are a quorum.
+
+    An earlier release may have stored a percentage below `MIN_QUORUM_PERCENT`, which then applies.
+    """
+    return 0 < max(quorum_percent, MIN_QUORUM_PERCENT) * enrolled_count <= 100 * reported_count
+
+
+def validate_policy(policy: Policy) -> None:
+    """Raise `InputError` unless `init` and `set-policy` accept the settings in `policy`."""
+    for (section, name), (minimum, maximum) in _SETTING_RANGES.items():
+        if not minimum <= (value := getattr(getattr(policy, section), name)) <= maximum:
+            raise InputError(f"{section}.{name} is {value}; use {minimum} to {maximum}")
 
 
 def list_policy_changes(current: Policy, new: Policy) -> list[str]:

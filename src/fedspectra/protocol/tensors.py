@@ -16,6 +16,7 @@ Tensors = dict[str, NDArray[np.float32]]
 _LENGTH_BYTES = 8
 """A safetensors file starts with the length of its JSON header."""
 _MAX_ROUNDING_ERROR = 1e-3
+_NETWORK_PREFIX = "network."
 
 
 def encode_tensors(tensors: Tensors) -> bytes:
@@ -100,6 +101,16 @@ class TensorLayout:
     def byte_count(self) -> int:
         """Length of a file with this layout."""
         return len(self.header) + np.dtype(self.value_type).itemsize * self.value_count
+
+    @cached_property
+    def network_ranges(self) -> list[slice]:
+        """Where `get_values` has the tensors of the network, which only labels train."""
+        size = np.dtype(self.value_type).itemsize
+        return [
+            slice(*(offset // size for offset in entry["data_offsets"]))
+            for name, entry in json.loads(self.header[_LENGTH_BYTES:]).items()
+            if name.startswith(_NETWORK_PREFIX)
+        ]
 
     def select_precision(self, update: bytes) -> "TensorLayout":
         """Return this layout in float16 if `update` starts with that header, or else itself."""

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import defaultdict
-from functools import partial
 
 from fedspectra.coordinator.api import (
     configuration,
@@ -17,6 +16,7 @@ from fedspectra.coordinator.api import (
     updates,
     versions,
 )
+from fedspectra.coordinator.api.access import AccessControl
 from fedspectra.coordinator.api.context import ApiContext, Handler, Route
 from fedspectra.coordinator.api.limits import RateLimiter
 from fedspectra.coordinator.api.progress import ProgressReporter
@@ -25,7 +25,6 @@ from fedspectra.coordinator.dashboard import routes as dashboard
 from fedspectra.coordinator.http.messages import Request, Response, create_error_response
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.upgrade import check_release_supported, check_upgraded
-from fedspectra.pki.identity import Identity
 from fedspectra.protocol.configuration import CONFIGURATION_HEADER, CONFIGURATION_PATH
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
@@ -66,7 +65,6 @@ _PATHS_WITHOUT_MAJORITY = (
     "/metrics",
     "/dashboard/",
 )
-_PATHS_FOR_FORMER_REPLICAS = ("/healthz", "/readyz", CONFIGURATION_PATH)
 _RATE_LIMIT_DELAY = 0.5
 
 
@@ -77,17 +75,17 @@ class Application:
         self.progress = ProgressReporter()
         self._steering = BankSteering(replica.config.name, replica.load.slowness)
         self._replica = replica
+        self._access = AccessControl(replica)
         self._context = ApiContext(replica)
         self._limiters: defaultdict[str, RateLimiter] = defaultdict(RateLimiter)
 
     async def handle_request(self, request: Request) -> Response:
         try:
-            self._check_key(request)
-            if request.identity.role == "bank":
+            self._access.check_key(request)
+            if request.identity.role in ("bank", "observer"):
                 response = await self._handle_limited(request)
             else:
                 response = await self._call_handler(request)
-            self._check_key(request)  # A long poll may outlast the key.
         except RejectedError as error:
             response = create_error_response(error)
         except (InputError, ProtocolError) as error:
@@ -104,18 +102,9 @@ class Application:
         self._context.response_counts[response.status] += 1
         return response
 
-    def _check_key(self, request: Request) -> None:
-        """Refuse a revoked key, except for the request from which it learns that it is revoked."""
-        identity, revoked_digests = request.identity, self._replica.keys.revoked_key_digests
-        if identity.key_digest in revoked_digests and request.path != CONFIGURATION_PATH:
-            raise RejectedError(
-                "forbidden",
-                f"key {identity.key_digest} of {identity.name!r} is revoked. Use the current kit.",
-            )
-
     async def _handle_limited(self, request: Request) -> Response:
         limiter = self._limiters[request.identity.key_digest]
-        if not limiter.start_request(request.path):
+        if not limiter.start_request(request.path, request.identity.role):
             # The delay keeps a client that ignores the reply from spinning on its connection.
             await asyncio.sleep(_RATE_LIMIT_DELAY)
             raise RejectedError(
@@ -138,77 +127,33 @@ class Application:
         is_bank = request.identity.role == "bank"
 
         def check_availability() -> None:
+            if needs_state and (exclusion := replica.config.describe_exclusion()):
+                raise UnavailableError(exclusion)
             if needs_state and not (replica.is_ready if needs_majority else replica.is_caught_up):
                 raise UnavailableError(replica.describe_unreadiness())
             if needs_majority and is_bank:
                 self._steering.check_bank(request.identity.name)
 
-        is_member = request.identity.name in replica.config.configuration.current.names
-        if (
-            request.identity.role == "replica"
-            and not is_member
-            and request.path not in _PATHS_FOR_FORMER_REPLICAS
-        ):
-            raise RejectedError("forbidden", f"{request.identity.name!r} is not a current replica")
         check_availability()
         known_sequence = decode_message(request.headers.get(CONFIGURATION_HEADER, "0"), int)
         if known_sequence > replica.config.configuration.current.sequence:
             raise UnavailableError(f"{replica.config.name} lacks configuration {known_sequence}")
         if is_bank and (instance_id := request.headers.get(INSTANCE_HEADER)):
             replica.duplicates.observe_request(request.identity.name, instance_id)
-        if needs_state and request.identity.role == "observer":
-            handler = partial(self._handle_observer, handler)
         is_change = needs_state and request.method not in ("GET", "HEAD")
         if is_change and is_bank:
             check_release_supported(replica.state, request.release)
         elif is_change:
             check_upgraded(replica.state)
-        response = (
-            self._handle_enrolled(request, handler)
-            if needs_state and is_bank
-            else handler(self._context, request)
-        )
+        response = self._handle_authorized(request, handler)
         return await self.progress.await_response(request, response, check_availability)
 
-    async def _handle_observer(
-        self, handler: Handler, context: ApiContext, request: Request
-    ) -> Response:
-        audit_log = self._replica.audit_log
-        if self._replica.is_ready:
-            await audit_log.refresh()
-        elif not audit_log.revision:
-            raise UnavailableError(self._replica.describe_unreadiness())
-        if request.identity.name in audit_log.revoked_observers:
-            raise RejectedError(
-                "forbidden",
-                f"observer {request.identity.name!r} is revoked. Create one with another name.",
-            )
-        return await handler(context, request)
-
-    async def _handle_enrolled(self, request: Request, handler: Handler) -> Response:
-        if not self._is_enrolled(request.identity):
-            if self._replica.is_ready:  # Another replica may just have enrolled it.
-                await self._replica.metadata.write_barrier()
-            self._check_enrolled(request.identity)
+    async def _handle_authorized(self, request: Request, handler: Handler) -> Response:
+        await self._access.authorize_party(request)
+        request.check_access = self._access.check_party
         response = await handler(self._context, request)
-        self._check_enrolled(request.identity)  # A long poll may outlast the enrollment.
+        await self._access.authorize_party(request)  # A long poll may outlast a revocation.
         return response
-
-    def _is_enrolled(self, identity: Identity) -> bool:
-        enrollment = self._replica.state.enrollments.get(identity.name)
-        return (
-            enrollment is not None
-            and not enrollment.revoked
-            and enrollment.key_digest == identity.key_digest
-        )
-
-    def _check_enrolled(self, identity: Identity) -> None:
-        if not self._is_enrolled(identity):
-            raise RejectedError(
-                "forbidden",
-                f"the certificate of {identity.name!r} is not enrolled, or is revoked. "
-                "Ask the operator to run `fedspectra enroll`.",
-            )
 
 
 def _find_handler(request: Request) -> Handler:

@@ -1,8 +1,9 @@
-"""Per-bank request limits, which keep one client from delaying the others."""
+"""Limits on each bank's and observer's requests, which keep one client from delaying the others."""
 
 import time
 from dataclasses import dataclass, field
 
+from fedspectra.pki.role import Role
 from fedspectra.protocol.limits import (
     BYTES_PER_TOKEN,
     LOOKUP_TOKENS,
@@ -23,14 +24,15 @@ class RateLimiter:
     _refilled_at: float = field(default_factory=time.monotonic)
     _active_count: int = 0
 
-    def start_request(self, path: str) -> bool:
+    def start_request(self, path: str, role: Role = "bank") -> bool:
         """Return whether a request may start. If so, `finish_request` must follow."""
         now = time.monotonic()
         self._tokens = min(self._tokens + (now - self._refilled_at) * REQUEST_RATE, REQUEST_BURST)
         self._refilled_at = now
         if self._tokens < 1 or self._active_count >= MAX_CONCURRENT_REQUESTS:
             return False
-        self._tokens -= 1 if path.startswith(_ROUND_PATHS) else LOOKUP_TOKENS
+        # An observer's `verify` reads four blobs per version.
+        self._tokens -= 1 if role == "observer" or path.startswith(_ROUND_PATHS) else LOOKUP_TOKENS
         self._active_count += 1
         return True
 

@@ -9,7 +9,11 @@ from fedspectra.coordinator.api.peers import COMPRESSION_SUFFIX, receive_file
 from fedspectra.coordinator.http.messages import JSON_TYPE, Request, Response, create_json_response
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.coordinator.storage.totals import read_totals_file
-from fedspectra.detection.reconciliation.records import NAME_PATTERN
+from fedspectra.detection.reconciliation.records import (
+    NAME_PATTERN,
+    RETAINED_VERSION_COUNT,
+    get_file_version,
+)
 from fedspectra.protocol.wire import RejectedError
 
 ROUTES = RouteTable()
@@ -40,7 +44,12 @@ async def get_record_names(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", f"/v1/totals/{_NAME}", "operator")
 async def get_totals_file(context: ApiContext, request: Request) -> Response:
-    return Response([await _read_file(context, request.path_parameters["name"])])
+    name, state = request.path_parameters["name"], context.replica.state
+    # A search would need every peer's answer to report the absence.
+    is_old = get_file_version(name) <= state.version - RETAINED_VERSION_COUNT
+    if is_old and name not in state.head.totals_records:
+        raise RejectedError("not_found", f"the totals file {name} has expired")
+    return Response([await _read_file(context, name)])
 
 
 @ROUTES.add_route("PUT", f"/peer/totals/{_NAME}{COMPRESSION_SUFFIX}", "replica")

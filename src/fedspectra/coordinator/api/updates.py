@@ -1,11 +1,13 @@
 """The endpoint to which banks send their updates."""
 
 import asyncio
+import contextlib
 
 from fedspectra.coordinator.api.context import UPLOAD_BUDGET_BYTES, ApiContext, RouteTable
 from fedspectra.coordinator.api.versions import check_known_version, get_number
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.pipeline import validation
+from fedspectra.coordinator.pipeline.acceptor import DeferredUpdateError
 from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_MODEL_BYTES, MAX_TOTALS_BYTES
@@ -52,11 +54,14 @@ async def post_update(context: ApiContext, request: Request) -> Response:
 
         def validate_parts() -> validation.ValidatedUpdate:
             body, parts[:] = b"".join(parts), []
-            return validation.validate_update(body, layout, client_id)
+            return validation.validate_update(body, layout, client_id, request.identity.key_digest)
 
         is_small = length <= _INLINE_VALIDATION_BYTES
         update = validate_parts() if is_small else await asyncio.to_thread(validate_parts)
-        return create_json_response(await replica.acceptor.accept_update(update))
+        with contextlib.suppress(DeferredUpdateError):
+            return create_json_response(await replica.acceptor.accept_update(update))
+    # Outside the budget, which the updates that end this wait need.
+    return create_json_response(await replica.acceptor.accept_deferred_update(update))
 
 
 def _get_announced_length(context: ApiContext, request: Request) -> int:

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import logging
 import re
 
 import msgspec
@@ -30,6 +31,8 @@ from fedspectra.protocol.wire import (
     VersionHeader,
     decode_message,
 )
+
+logger = logging.getLogger(__name__)
 
 ROUTES = RouteTable()
 
@@ -127,10 +130,13 @@ async def post_proof(context: ApiContext, request: Request) -> Response:
     content = signed.header.encode()
     verifier = HeaderVerifier(replica.config.kit_directory, replica.keys.verification_key)
     if not verifier.is_valid(content, signed.signature):
-        raise ProtocolError(
+        message = (
             "the version header is not signed by this consortium. Check that the state "
             "directory belongs to this start-up kit."
         )
+        if report := await _report_possible_loss(replica, request, content):
+            message = f"{report} Otherwise, {message}"
+        raise ProtocolError(message)
     version = decode_message(content, VersionHeader).version
     if await _is_on_chain(replica, version, compute_digest(content)):
         return Response(status=204)
@@ -141,6 +147,25 @@ async def post_proof(context: ApiContext, request: Request) -> Response:
     )
     replica.halt(reason)
     raise UnavailableError(reason)
+
+
+async def _report_possible_loss(replica: Replica, request: Request, header: bytes) -> str | None:
+    """Log and return the loss that `header` shows if a replaced key has signed it.
+
+    That key may have leaked, so its signature must halt no replica.
+    """
+    if replica.keys.verification_key is None:
+        return None
+    version = decode_message(header, VersionHeader).version
+    if await _is_on_chain(replica, version, compute_digest(header)):
+        return None
+    report = (
+        f"{request.identity.name} holds a header of version {version} that this cluster lacks. "
+        "If a replaced signing key has signed it, committed data was lost: restore a backup with "
+        f"a version floor of at least {version}."
+    )
+    logger.error("%s", report)
+    return report
 
 
 async def check_known_version(replica: Replica, request: Request) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -50,6 +50,8 @@ class Request:
         self.path_parameters: dict[str, str] = {}
         self.headers = request.headers
         self.content_length = self.unread_bytes = request.content_length or 0
+        self.check_access: Callable[[Request], None] = lambda request: None
+        """Called once the body has arrived, because the key may have been revoked meanwhile."""
         self._content = request.content
         self._transport = request.transport
 
@@ -83,6 +85,7 @@ class Request:
             message = f"{self.content_length} bytes did not arrive within {timeout:.0f} s"
             raise UnavailableError(message) from None
         self.unread_bytes = 0
+        self.check_access(self)
         return parts
 
     def send_interim_reply(self, status: HTTPStatus) -> None:

@@ -81,6 +81,8 @@ class Notifier:
 
     async def _list_conditions(self) -> list[Notification]:
         replica, conditions = self._replica, []
+        if replica.config.describe_exclusion():
+            return []
         if not replica.health.has_majority:
             version = replica.chain.versions[-1] if replica.chain.versions else "unknown"
             text = f"No round can commit at this replica: {replica.describe_unreadiness()}."

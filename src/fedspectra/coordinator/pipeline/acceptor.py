@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import time
 from collections import deque
+from collections.abc import Set
 from typing import NamedTuple
 
 from fedspectra.coordinator.concurrency import Signal
@@ -13,11 +14,14 @@ from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
 from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
-from fedspectra.coordinator.rounds.records import Batch, StaleRejection, StoredUpdate
+from fedspectra.coordinator.rounds.deferral import is_deferred
+from fedspectra.coordinator.rounds.records import Batch, Deferral, StaleRejection, StoredUpdate
+from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import create_segment_name
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import Receipt, RejectedError
 
@@ -36,6 +40,26 @@ _MIN_DISK_BOUND_SHARE = 0.1
 _POLL_INTERVAL = 0.05
 _MAX_BATCH_LENGTH = 512
 _REJECTION_RECORD_TIMEOUT = 1.0
+DEFERRAL_TIMEOUT = 10.0
+"""After this, a deferred update is refused, so that its bank can try to train again."""
+_DEFERRAL_POLL_INTERVAL = 0.1
+_MAX_DEFERRED_BYTES = 128 << 20
+
+
+class DeferredUpdateError(RejectedError):
+    """The open round cannot use an update yet. The refusal is not final."""
+
+    def __init__(self, update: ValidatedUpdate) -> None:
+        cause = {
+            "failed": "is zero, as after failed training, and the round has no quorum without it",
+            "unlabelled": "has not trained the network, and the round lacks two updates that have",
+            None: "would be the only trained one in its round",
+        }[update.untrained_reason]
+        super().__init__(
+            "pending",
+            f"the update of {update.key.client_id} on base version {update.key.base_version} "
+            f"{cause}. Train on the latest version, and send the result.",
+        )
 
 
 class _Submission(NamedTuple):
@@ -62,17 +86,21 @@ class Acceptor:
         self._batch_may_start = Signal()
         self._queue: deque[_Submission] = deque()
         self._queued = asyncio.Event()
+        self._deferred_bytes = 0
+        self._first_deferral = (0, 0.0)
+        """The latest round in which this replica has deferred an update, and when it first did."""
 
     async def accept_update(self, update: ValidatedUpdate) -> Receipt:
         """Return the receipt once the update is durable on a majority and recorded in a round.
 
         The answer always comes from the replicated state, never from the outcome of a write, so
-        a write that timed out or lost a race needs no handling of its own.
+        a write that timed out or lost a race needs no handling of its own. Raise
+        `DeferredUpdateError` if the open round cannot use the update yet.
         """
         if update.key.base_version > self._metadata.view.state.version:
             await self._metadata.write_barrier()
         while True:
-            match self._decide_admission(await self._get_consistent_view(), update.key):
+            match self._decide_recording(await self._get_consistent_view(), update):
                 case Receipt() as receipt:
                     return receipt
                 case RejectedError() as error:
@@ -88,6 +116,30 @@ class Acceptor:
                 self._batch_may_start.notify()
             await attempted
 
+    async def accept_deferred_update(self, update: ValidatedUpdate) -> Receipt:
+        """Repeat `accept_update` until the round can use `update`, or `DEFERRAL_TIMEOUT`."""
+        client_id, reason = update.key.client_id, update.untrained_reason
+        deadline = time.monotonic() + DEFERRAL_TIMEOUT * (
+            self._deferred_bytes < _MAX_DEFERRED_BYTES
+        )
+        self._deferred_bytes += len(update.body)
+        try:
+            while True:
+                basis = await self._get_open_view()
+                if self._first_deferral[0] != basis.state.round:
+                    self._first_deferral = basis.state.round, time.monotonic()
+                if reason and basis.state.deferrals.get(client_id) != reason:
+                    await self._metadata.append_record(basis, Deferral(client_id, reason))
+                else:
+                    await self._metadata.changed.wait(_DEFERRAL_POLL_INTERVAL)
+                try:
+                    return await self.accept_update(update)
+                except DeferredUpdateError:
+                    if time.monotonic() > deadline:
+                        raise
+        finally:
+            self._deferred_bytes -= len(update.body)
+
     async def find_receipt(self, key: UpdateKey) -> Receipt | None:
         """Return the receipt of the bank's latest accepted update, if that update is `key`."""
         decision = self._decide_admission(await self._get_consistent_view(), key)
@@ -99,15 +151,42 @@ class Acceptor:
             for _ in range(_WORKER_COUNT):
                 tasks.create_task(self._record_batches())
 
+    def _decide_recording(
+        self, basis: StateView, update: ValidatedUpdate
+    ) -> Receipt | RejectedError | Admission:
+        """Like `_decide_admission`, with the conditions on the sender's key and on the delta."""
+        state, policy = basis.state, self._chain.latest.policy.rounds
+        if (decision := self._decide_admission(basis, update.key)) is not Admission.RECORD:
+            return decision
+        if error := admission.check_enrollment(state, update.key.client_id, update.key_digest):
+            return error
+        if (
+            state.is_upgraded
+            and not state.head.seal
+            and is_deferred(
+                state, policy, update.untrained_reason, self._get_awaited_clients(state)
+            )
+        ):
+            return DeferredUpdateError(update)
+        return decision
+
+    def _get_awaited_clients(self, state: RoundState) -> Set[ClientId]:
+        """Return the clients whose trained updates the deferred unlabelled ones wait for."""
+        latest, (round_number, deferred_at) = self._chain.latest, self._first_deferral
+        deadline = deferred_at + latest.policy.rounds.round_deadline
+        if round_number == state.round and time.monotonic() > deadline:
+            return frozenset()
+        return latest.punctual_clients or state.account_counts.keys()
+
     def _decide_admission(
         self, basis: StateView, key: UpdateKey
     ) -> Receipt | RejectedError | Admission:
-        entry = self._chain.entries.get(key.client_id)
+        entry, latest = self._chain.entries.get(key.client_id), self._chain.latest
         decision = admission.decide_admission(
             basis.state,
             entry.update if entry else None,
             key,
-            self._chain.latest.policy.rounds.staleness_limit,
+            latest.header.version - latest.min_base_version,
         )
         is_skipped_by_restore = self._chain.find_header_digest(key.base_version) is None
         if decision is Admission.RECORD and is_skipped_by_restore:
@@ -191,7 +270,7 @@ class Acceptor:
             submission = self._queue.popleft()
             if submission.attempted.cancelled():
                 continue
-            if self._decide_admission(basis, submission.update.key) is Admission.RECORD:
+            if self._decide_recording(basis, submission.update) is Admission.RECORD:
                 submissions.append(submission)
                 byte_count += len(submission.update.body)
             else:
@@ -208,6 +287,11 @@ class Acceptor:
                 StoredUpdate(*update.key, update.norm, offset, len(update.body), update.checksum)
                 for update, offset in zip(updates, offsets, strict=False)
             ),
+            {
+                update.key.digest: update.untrained_reason
+                for update in updates
+                if update.untrained_reason and basis.state.is_upgraded
+            },
         )
         bodies = [update.body for update in updates]
         if self._load.needs_admission():
@@ -237,7 +321,7 @@ class Acceptor:
         return RejectedError(
             "stale",
             f"base_version {key.base_version} is too old: the latest version is "
-            f"{self._chain.versions[-1]} and staleness_limit is "
-            f"{self._chain.latest.policy.rounds.staleness_limit}, or a later update of "
+            f"{self._chain.versions[-1]}, and staleness_limit and rollbacks allow bases from "
+            f"{self._chain.latest.min_base_version}, or a later update of "
             f"{key.client_id} has counted. Train on the latest version.",
         )

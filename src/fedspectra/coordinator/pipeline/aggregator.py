@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from fedspectra.coordinator.pipeline import aggregation
@@ -26,6 +27,7 @@ from fedspectra.coordinator.weighting.messages import PendingUpdate, StartRound
 from fedspectra.coordinator.weighting.process import WeightingProcess
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, unwrap_exception_group
+from fedspectra.protocol.policy import MAX_POLICY_INTEGER, Policy
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +105,7 @@ class Aggregator:
             start = StartRound(
                 parent_state=await self._store.read_blob(parent.header.detector_state_digest),
                 parent_version=parent.header.version,
-                policy=parent.policy,
+                policy=_clamp_integers(parent.policy),
                 revoked_clients=revoked_clients,
             )
             await self.process.start_round(start)
@@ -160,3 +162,14 @@ class Aggregator:
         with contextlib.closing(reader):
             step = aggregation.sum_updates(coefficients, read_delta, parent.layout.value_count)
         return aggregation.apply_step(parent.model, optimizer_state, step, parent.policy.training)
+
+
+def _clamp_integers(policy: Policy) -> Policy:
+    """Return `policy` within MessagePack's range, which earlier releases did not enforce."""
+    settings = asdict(policy.rounds).items()
+    changes = {
+        name: MAX_POLICY_INTEGER
+        for name, value in settings
+        if isinstance(value, int) and value > MAX_POLICY_INTEGER
+    }
+    return replace(policy, rounds=replace(policy.rounds, **changes))

@@ -42,6 +42,10 @@ class RoundClock:
                 )
             self._round, self._starts_at = state.round, time.monotonic() + delay
             self.arrivals, self.sealed_at, self._update_count = Arrivals(0.0, 0.0), None, 0
+        if self.get_elapsed() < 0 and state.version in self._chain.versions[-1:]:
+            # A new policy can have shortened the interval since the round's start was set.
+            interval = self._chain.latest.policy.rounds.round_interval
+            self._starts_at = min(self._starts_at, time.monotonic() + interval)
         elapsed = max(self.get_elapsed(), 0.0)
         if len(state.updates) > self._update_count:
             # The round does not wait for stragglers, so their updates must not prolong it.
@@ -52,5 +56,7 @@ class RoundClock:
             elif punctual_clients is None or not punctual_clients.isdisjoint(new_clients):
                 self.arrivals = Arrivals(self.arrivals.first, elapsed)
             self._update_count = len(state.updates)
-        if state.head.seal and self.sealed_at is None:
+        if state.head.seal is None:
+            self.sealed_at = None
+        elif self.sealed_at is None:
             self.sealed_at = self.get_elapsed()

@@ -20,6 +20,7 @@ from fedspectra.coordinator.rounds.sealing import SealDecision
 from fedspectra.coordinator.rounds.state import (
     RoundState,
     create_committed_head,
+    create_reopened_head,
     create_sealed_head,
 )
 from fedspectra.coordinator.storage.chain import VersionChain
@@ -118,6 +119,11 @@ class RoundDriver:
     async def _commit_round(self, basis: StateView, seal: Seal) -> None:
         state, parent, started_at = basis.state, self._chain.latest, time.monotonic()
         if parent.header.version != state.version:
+            return
+        if not sealing.can_seal(state, parent.policy.rounds):
+            # An earlier release has sealed it, or a sole trained update has raced with the seal.
+            logger.info("reopening round %d, whose updates do not suffice", state.round)
+            await self._metadata.seal_round(basis, create_reopened_head(state.head))
             return
         self.clock.observe_state(state)
         round_started_at = started_at - self.clock.get_elapsed()

@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.coordinator.rounds.admission import UpdateKey
+from fedspectra.coordinator.rounds.records import UntrainedReason
 from fedspectra.coordinator.storage.disk import compute_checksum
-from fedspectra.protocol.base import ClientId, compute_digest
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.limits import MAX_UPDATE_NORM
 from fedspectra.protocol.signature import validate_signature
@@ -29,9 +30,14 @@ class ValidatedUpdate:
     body: bytes
     norm: float
     checksum: str
+    key_digest: Digest
+    """Of the sender's certificate."""
+    untrained_reason: UntrainedReason | None
 
 
-def validate_update(body: bytes, layout: TensorLayout, client_id: ClientId) -> ValidatedUpdate:
+def validate_update(
+    body: bytes, layout: TensorLayout, client_id: ClientId, key_digest: Digest
+) -> ValidatedUpdate:
     """Return the update that `client_id` sent as `body`, or raise `ProtocolError`."""
     layout = layout.select_precision(body)
     if not body.startswith(layout.header) or len(body) < layout.byte_count:
@@ -46,11 +52,22 @@ def validate_update(body: bytes, layout: TensorLayout, client_id: ClientId) -> V
         )
     check_graph_version(metadata)
     _check_report(metadata)
-    norm = compute_norm(layout.get_values(body))
+    norm = compute_norm(values := layout.get_values(body))
     if not norm <= MAX_UPDATE_NORM:
         raise ProtocolError(_describe_bad_values(body, layout, norm))
     key = UpdateKey(client_id, metadata.base_version, compute_digest(body))
-    return ValidatedUpdate(key, body, norm, compute_checksum(body))
+    reason = _find_untrained_reason(values, layout, norm)
+    return ValidatedUpdate(key, body, norm, compute_checksum(body), key_digest, reason)
+
+
+def _find_untrained_reason(
+    values: NDArray[np.float32], layout: TensorLayout, norm: float
+) -> UntrainedReason | None:
+    if norm == 0:
+        return "failed"
+    # Without labels, a bank still trains the link head.
+    ranges = layout.network_ranges
+    return "unlabelled" if ranges and not any(values[each].any() for each in ranges) else None
 
 
 def check_graph_version(metadata: UpdateMetadata) -> None:

@@ -74,6 +74,20 @@ def decide_admission(
     return Admission.RECORD
 
 
+def check_enrollment(
+    state: RoundState, client_id: ClientId, key_digest: Digest
+) -> RejectedError | None:
+    """Return the refusal, unless `state` enrolls `client_id` with the key `key_digest`."""
+    enrollment = state.enrollments.get(client_id)
+    if enrollment and not enrollment.revoked and enrollment.key_digest == key_digest:
+        return None
+    return RejectedError(
+        "forbidden",
+        f"the certificate of {client_id!r} is not enrolled, or is revoked. "
+        "Ask the operator to run `fedspectra enroll`.",
+    )
+
+
 def answer_retry(counted: CountedUpdate, key: UpdateKey) -> Receipt | RejectedError:
     """Return the original receipt for the same bytes, and a conflict for other bytes."""
     update_id = format_update_id(key.client_id, key.base_version)

@@ -1,5 +1,7 @@
 """The records that etcd holds for the rounds."""
 
+from typing import Literal
+
 import msgspec
 
 from fedspectra.protocol.base import ClientId, Digest, Message
@@ -9,6 +11,10 @@ HEAD_FORMAT_VERSION = 4
 """Covers every record here, and the layout of segments."""
 EARLIER_HEAD_FORMAT_VERSIONS: dict[str | None, int] = {None: 2, "0.2.0": 3}
 """The head format of each earlier release. The key of release 0.1, which sends no name, is None."""
+
+
+UntrainedReason = Literal["failed", "unlabelled"]
+"""`failed`: the whole delta is zero. `unlabelled`: the network's part of it is."""
 
 
 class StoredUpdate(Message, frozen=True, array_like=True):
@@ -23,7 +29,7 @@ class StoredUpdate(Message, frozen=True, array_like=True):
     checksum: str
 
 
-class Batch(Message, frozen=True, tag="batch"):
+class Batch(Message, frozen=True, tag="batch", omit_defaults=True):
     """Updates whose bodies are durable on a majority, in the file `segment`.
 
     Two replicas may record the same client concurrently. The earlier record counts.
@@ -31,6 +37,8 @@ class Batch(Message, frozen=True, tag="batch"):
 
     segment: str
     updates: tuple[StoredUpdate, ...]
+    untrained_reasons: dict[Digest, UntrainedReason] = {}
+    """By the digest of each update that has not trained the network."""
 
 
 class StaleRejection(Message, frozen=True, tag="rejection"):
@@ -40,7 +48,14 @@ class StaleRejection(Message, frozen=True, tag="rejection"):
     base_version: int
 
 
-RoundRecord = Batch | StaleRejection
+class Deferral(Message, frozen=True, tag="deferral"):
+    """A note that a client has offered an untrained update, which the round could not use yet."""
+
+    client_id: ClientId
+    reason: UntrainedReason
+
+
+RoundRecord = Batch | StaleRejection | Deferral
 
 
 class OverdueClient(Message, frozen=True):

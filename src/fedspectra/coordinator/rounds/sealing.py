@@ -17,6 +17,10 @@ _MIN_FAILOVER_SHARE = 0.1
 _MIN_QUIET_PERIOD = 0.05
 _FAILOVER_QUIET_PERIOD = 3.0
 _OVERDUE_REJECTION_COUNT = 2
+_DEFERRED_QUIET_PERIOD = 1.0
+"""Lets a replica that holds a deferred update notice the quorum, and record the update."""
+_MIN_PRIVATE_BANK_COUNT = 3
+"""With two banks, each can compute the other's update in any case."""
 
 
 class Arrivals(NamedTuple):
@@ -33,6 +37,20 @@ class SealDecision(NamedTuple):
     due: float
 
 
+def needs_two_trained_updates(state: RoundState, policy: RoundPolicy) -> bool:
+    """Return whether a version must not result from exactly one trained update."""
+    return policy.min_contributors > 1 and len(state.account_counts) >= _MIN_PRIVATE_BANK_COUNT
+
+
+def can_seal(state: RoundState, policy: RoundPolicy) -> bool:
+    """Return whether the accepted updates may become a version."""
+    return (
+        len(state.quorum_clients) >= min(policy.min_contributors, len(state.account_counts))
+        and has_quorum(state, policy.quorum_percent)
+        and not (state.trained_count == 1 and needs_two_trained_updates(state, policy))
+    )
+
+
 def decide_seal(
     state: RoundState,
     policy: RoundPolicy,
@@ -45,12 +63,11 @@ def decide_seal(
     for: any other client is known to be slow or down, or is still training on an older version.
     """
     missing = state.account_counts.keys() - state.updates.keys()
-    lacks_contributors = missing and len(state.updates) < policy.min_contributors
-    if lacks_contributors or not has_quorum(state, policy.quorum_percent):
+    if not can_seal(state, policy):
         return SealDecision("quorum", math.inf)
     if not missing:
         return SealDecision("clients", 0.0)
-    if state.head.header.origin == "initial":
+    if state.head.header.round == 0:
         # Version 1 takes the detector's reference from its own contributors, and the banks may
         # start long after the replicas.
         return SealDecision("clients", arrivals.first + policy.round_deadline)
@@ -59,9 +76,13 @@ def decide_seal(
     if find_overdue_clients(state, policy.staleness_limit) & missing:
         return SealDecision("overdue_client", policy.round_deadline)
     expected = state.account_counts.keys() if punctual_clients is None else punctual_clients
-    if not (late_count := len(missing.intersection(expected))):
+    quiet_period = _DEFERRED_QUIET_PERIOD if missing & state.deferrals.keys() else 0.0
+    if late_count := len(missing.intersection(expected)):
+        late_share = late_count / len(expected)
+        quiet_period = max(quiet_period, compute_quiet_period(late_share, arrivals.latest))
+    if not quiet_period:
         return SealDecision("clients", 0.0)
-    due = arrivals.latest + compute_quiet_period(late_count / len(expected), arrivals.latest)
+    due = arrivals.latest + quiet_period
     # In the first quarter of a paced round, waiting does not delay the next one.
     return SealDecision("clients", min(max(due, policy.round_interval / 4), policy.round_deadline))
 

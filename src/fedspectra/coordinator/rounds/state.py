@@ -10,15 +10,18 @@ import msgspec
 from fedspectra.coordinator.rounds.records import (
     HEAD_FORMAT_VERSION,
     Batch,
+    Deferral,
     Head,
     OverdueClient,
     RoundRecord,
     Seal,
     StaleRejection,
     StoredUpdate,
+    UntrainedReason,
 )
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.policy import is_quorum_share
 from fedspectra.protocol.wire import VersionHeader
 
 
@@ -38,6 +41,7 @@ class RoundState:
     batches: tuple[Batch, ...] = ()
     rejections: tuple[StaleRejection, ...] = ()
     updates: Mapping[ClientId, AcceptedUpdate] = field(default_factory=dict)
+    deferrals: Mapping[ClientId, UntrainedReason] = field(default_factory=dict)
 
     @property
     def version(self) -> int:
@@ -74,14 +78,32 @@ class RoundState:
         return sum(self.account_counts.values())
 
     @cached_property
+    def untrained_reasons(self) -> dict[ClientId, UntrainedReason]:
+        """The clients whose accepted update has not trained the network."""
+        return {
+            client_id: reason
+            for client_id, (batch, stored) in self.updates.items()
+            if (reason := batch.untrained_reasons.get(stored.digest))
+        }
+
+    @cached_property
+    def quorum_clients(self) -> set[ClientId]:
+        """The clients with an accepted update, except those whose training has failed."""
+        return {key for key in self.updates if self.untrained_reasons.get(key) != "failed"}
+
+    @property
+    def trained_count(self) -> int:
+        return len(self.updates) - len(self.untrained_reasons)
+
+    @cached_property
     def reported_account_count(self) -> int:
-        return sum(map(self.account_counts.__getitem__, self.updates))
+        return sum(map(self.account_counts.__getitem__, self.quorum_clients))
 
 
 def has_quorum(state: RoundState, quorum_percent: int) -> bool:
     """Return whether the accepted updates hold `quorum_percent` of the enrolled accounts."""
     reported, enrolled = state.reported_account_count, state.enrolled_account_count
-    return bool(state.updates) and 100 * reported >= quorum_percent * enrolled
+    return is_quorum_share(reported, enrolled, quorum_percent)
 
 
 def apply_head(state: RoundState, head: Head) -> RoundState:
@@ -94,14 +116,24 @@ def apply_head(state: RoundState, head: Head) -> RoundState:
 def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundState:
     """Return `state` with `records`, which are in revision order. No update is ever replaced."""
     batches, rejections, updates = list(state.batches), list(state.rejections), dict(state.updates)
+    deferrals = dict(state.deferrals)
     for record in records:
+        if isinstance(record, Deferral):
+            deferrals[record.client_id] = record.reason
+            continue
         if isinstance(record, StaleRejection):
             rejections.append(record)
             continue
         batches.append(record)
         for stored in record.updates:
             updates.setdefault(stored.client_id, AcceptedUpdate(record, stored))
-    return replace(state, batches=tuple(batches), rejections=tuple(rejections), updates=updates)
+    return replace(
+        state,
+        batches=tuple(batches),
+        rejections=tuple(rejections),
+        updates=updates,
+        deferrals=deferrals,
+    )
 
 
 def create_sealed_head(state: RoundState) -> Head:
@@ -125,6 +157,21 @@ def create_sealed_head(state: RoundState) -> Head:
         seal=seal,
         baseline_acceptance_counts=head.baseline_acceptance_counts | acceptance_counts,
         dropped_clients=tuple(sorted(dropped_clients)),
+    )
+
+
+def create_reopened_head(head: Head) -> Head:
+    """Return the sealed `head` without its seal, whose operator changes are pending again."""
+    seal, counts = head.seal, head.baseline_acceptance_counts
+    assert seal is not None
+    return msgspec.structs.replace(
+        head,
+        seal=None,
+        baseline_acceptance_counts=counts
+        | {key: counts[key] - 1 for key in seal.accepted_baselines},
+        dropped_clients=tuple(
+            key for key in head.dropped_clients if key not in seal.revoked_clients
+        ),
     )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import itertools
 import math
 from array import array
 from collections import deque
@@ -78,6 +79,10 @@ class LatestVersion:
     layout: TensorLayout
     policy: Policy
     punctual_clients: frozenset[ClientId] | None
+    min_base_version: int
+    """A new update on an earlier base is stale. This never decreases."""
+    is_rollback: bool
+    """Unlike the header's `origin`, this is false for a change of the policy."""
 
 
 class VersionChain:
@@ -123,6 +128,7 @@ class VersionChain:
             for client_id, entry in latest_entries.items()
             if entry.version - 1 - entry.update.base_version <= PUNCTUAL_STALENESS
         )
+        min_base_version, is_rollback = await self._find_min_base_version(links, limit)
         # Nothing below awaits, so other tasks see the chain advance in one step.
         if len(links) > limit + 1:
             self.entries.clear()  # A version that was not read may have superseded any of them.
@@ -138,6 +144,8 @@ class VersionChain:
             TensorLayout.from_model(model),
             policy,
             punctual_clients or None,
+            min_base_version,
+            is_rollback,
         )
         self.advanced.notify()
 
@@ -212,6 +220,30 @@ class VersionChain:
                 self._amended_policies[version] = (await self.read_policy(version)).rounds
             limit = max(limit, self._amended_policies[version].staleness_limit)
         return limit
+
+    async def _find_min_base_version(self, links: list[Link], limit: int) -> tuple[int, bool]:
+        """Return `min_base_version` and `is_rollback` of the last of the new `links`.
+
+        `limit` is its `staleness_limit`. A rollback excludes every earlier base, and a change of
+        the policy those that the previous limit has excluded.
+        """
+        minimum, rollback_version = max(links[-1].version - limit, 0), None
+        if self.versions:
+            minimum = max(minimum, self.latest.min_base_version)
+            end_digest = self.get_header_digest(len(self.versions) - 1)
+            links = [Link(self.versions[-1], self._rounds[-1], end_digest), *links]
+        for parent, link in itertools.pairwise(links[-limit - 2 :]):
+            if link.round == parent.round:
+                previous, policy = [await self._read_link_policy(each) for each in (parent, link)]
+                if policy == previous:
+                    minimum, rollback_version = max(minimum, link.version), link.version
+                else:
+                    minimum = max(minimum, parent.version - previous.rounds.staleness_limit)
+        return minimum, rollback_version == links[-1].version
+
+    async def _read_link_policy(self, link: Link) -> Policy:
+        header = decode_message(await self._store.read_blob(link.header_digest), VersionHeader)
+        return (await self._read_outline(header))[0]
 
     async def _read_new_links(self, head: Head) -> list[Link]:
         """Return the versions after the chain's end up to `head`, oldest first."""

@@ -100,6 +100,9 @@ class DiskStore:
         # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
         sync_directory(data_directory / "packs")
         self.packs = PackDirectory(data_directory / "packs")
+        for name in ("blobs", "packs", "segments", "totals", "staging"):
+            if (data_directory / name).stat().st_mode & 0o077:
+                (data_directory / name).chmod(0o700)
 
     def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""

@@ -77,6 +77,10 @@ class StateView:
     revision: int
     guard_revisions: Mapping[str, int]
 
+    @property
+    def head_revision(self) -> int:
+        return self.guard_revisions[_HEAD_KEY]
+
     def compare_guards(self, *keys: str) -> list[Compare]:
         return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
 

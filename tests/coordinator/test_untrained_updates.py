@@ -1,0 +1,114 @@
+"""Updates without training neither complete a round nor keep their bank from completing it."""
+
+import asyncio
+import contextlib
+import dataclasses
+import random
+
+import numpy as np
+import pytest
+
+from fedspectra.coordinator.pipeline import acceptor
+from fedspectra.coordinator.rounds.admission import UpdateKey
+from fedspectra.coordinator.rounds.deferral import is_deferred
+from fedspectra.coordinator.rounds.records import Batch, Deferral
+from fedspectra.coordinator.rounds.sealing import can_seal
+from fedspectra.coordinator.rounds.state import apply_records
+from fedspectra.protocol.policy import RoundPolicy
+from tests.client.test_participant import Bank
+from tests.coordinator.cluster import Cluster, create_update
+from tests.coordinator.rounds.states import create_batch, create_state
+from tests.polling import TIMEOUT, wait_until
+
+PARAMETERS = {name: np.zeros(3, np.float32) for name in ("link_head.bias", "network.bias", "prior")}
+DELTAS = {"trained": (1, 1, 1), "unlabelled": (1, 0, 0), "failed": (0, 0, 0)}
+
+
+def set_training(bank, result):
+    delta = {
+        name: np.full(3, value, np.float32)
+        for name, value in zip(PARAMETERS, DELTAS[result], strict=True)
+    }
+    bank.update = dataclasses.replace(create_update(), delta=delta)
+
+
+@contextlib.asynccontextmanager
+async def run_banks(directory, results, replica_count=1):
+    """Yield the cluster and one running bank of equal size per training result."""
+    names = [f"bank-{index}" for index in range(len(results))]
+    options = {"min_contributors": 3}
+    cluster = Cluster(directory, dict.fromkeys(names, 1), replica_count, options, PARAMETERS)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(cluster.close)
+        await cluster.start_replicas(*range(replica_count))
+        banks = [Bank(cluster, name) for name in names]
+        for bank, result in zip(banks, results, strict=True):
+            set_training(bank, result)
+            await stack.enter_async_context(bank.run())
+        yield cluster, banks
+
+
+@pytest.mark.parametrize(
+    ("results", "text"),
+    [
+        (["trained", "failed", "failed"], "Training has failed"),
+        (["failed", "failed", "failed"], "Training has failed"),
+        (["trained", "unlabelled", "unlabelled"], "no labels"),
+    ],
+)
+async def test_round_waits_for_training_and_resumes_with_it(tmp_path, monkeypatch, results, text):
+    monkeypatch.setattr(acceptor, "DEFERRAL_TIMEOUT", 0.2)
+    async with run_banks(tmp_path, results) as (cluster, banks):
+        await wait_until(lambda: all(len(bank.versions) > 2 for bank in banks[1:]))
+        status = await cluster.get_status()
+        assert status.head.version == 0
+        assert all(name in status.round.reason.split(text)[1] for name in ("bank-1", "bank-2"))
+
+        for bank in banks:
+            set_training(bank, "trained")
+        manifest = await cluster.wait_for_manifest(1)
+        assert [each.update_norm for each in manifest.contributors] == [3, 3, 3]
+
+
+@pytest.mark.parametrize(
+    "results",
+    [
+        ["trained", "trained", "trained", "failed"],
+        ["trained", "trained", "unlabelled"],
+        ["unlabelled", "unlabelled", "unlabelled"],
+        ["trained", "unlabelled"],
+    ],
+)
+async def test_untrained_update_counts_in_a_round_that_may_commit(tmp_path, results):
+    async with run_banks(tmp_path, results, replica_count=3) as (cluster, _):
+        async with asyncio.timeout(TIMEOUT):
+            assert len((await cluster.wait_for_manifest(1)).contributors) == len(results)
+            await cluster.wait_for_manifest(3)
+
+
+def offer_update(state, client_id, reason, policy):
+    if client_id in state.updates:
+        return state
+    if is_deferred(state, policy, reason, state.account_counts.keys()):
+        return apply_records(state, [Deferral(client_id, reason)] if reason else [])
+    updates = create_batch(UpdateKey(client_id, 0, client_id)).updates
+    return apply_records(state, [Batch("segment", updates, {client_id: reason} if reason else {})])
+
+
+def test_no_arrival_order_exposes_an_update_or_blocks_the_round():
+    generator, policy = random.Random(0), RoundPolicy()
+    for _ in range(2000):
+        counts = {f"b{index}": generator.randint(1, 9) for index in range(generator.randint(3, 6))}
+        reasons = {key: generator.choice([None, "failed", "unlabelled"]) for key in counts}
+        state = create_state(counts)
+        for client_id in generator.choices(list(counts), k=20):
+            state = offer_update(state, client_id, reasons[client_id], policy)
+            if can_seal(state, policy):
+                counted = [key for key in state.updates if reasons[key] != "failed"]
+                assert len(counted) >= 3
+                assert 5 * sum(counts[key] for key in counted) >= 3 * sum(counts.values())
+                assert sum(reasons[key] is None for key in counted) != 1
+        for client_id in [*counts, *counts]:
+            reason = None if None in reasons.values() else reasons[client_id]
+            state = offer_update(state, client_id, reason, policy)
+        assert can_seal(state, policy) or None not in reasons.values()
