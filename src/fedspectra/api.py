@@ -17,7 +17,7 @@ from fedspectra.graph.build import build_graph as build_canonical_graph
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture
 from fedspectra.operator.run_layout import RunLayout
-from fedspectra.operator.run_verification import verify_run
+from fedspectra.operator.run_verification import iter_signed_manifests, read_signed_head, verify_run
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
 from fedspectra.protocol.manifest import Manifest
@@ -79,18 +79,26 @@ def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None
 
 
 def load_model(run_directory: Path | str, version: int | None = None) -> ModelVersion:
-    """Return `version`, by default the last one, from the output directory of a simulation."""
+    """Return `version`, by default the last one, from the output directory of a simulation.
+
+    The hash chain from the signed head must lead to each model that is read.
+    """
     layout = RunLayout(Path(run_directory))
-    if version is None:
-        version = max(layout.list_versions(), default=0)
-    policy, recent = _read_manifest(layout, version).policy, []
-    for number in list_averaged_versions(version):
-        manifest, model_path = _read_manifest(layout, number), layout.get_model_path(number)
-        content = model_path.read_bytes()
+    _check_version_exists(layout, version or 0)
+    head = read_signed_head(layout)
+    version = head.version if version is None else version
+    versions, recent = list_averaged_versions(version), []
+    for manifest in iter_signed_manifests(layout, head):
+        if manifest.version > version:
+            continue
+        if manifest.version == version:
+            policy = manifest.policy
+        content = (model_path := layout.get_model_path(manifest.version)).read_bytes()
         if compute_digest(content) != manifest.model_digest:
             raise VerificationError(f"{model_path} does not match its manifest's model_digest.")
         recent.append(decode_tensors(content))
-        if manifest.origin != "training" or not layout.get_model_path(number - 1).exists():
+        is_last = manifest.version == versions[-1] or manifest.origin != "training"
+        if is_last or not layout.get_model_path(manifest.version - 1).exists():
             break
     average = average_parameters(recent)
     return ModelVersion(version, policy, recent[0], entry=None, averaged_parameters=average)
@@ -102,11 +110,11 @@ def verify_manifest(run_directory: Path | str, version: int) -> Manifest:
     The checks cover the hash chain, the model digests, the quorum and every flag and weight.
     """
     verify_run(Path(run_directory), first_version=max(0, version - 1))
-    return _read_manifest(RunLayout(Path(run_directory)), version)
+    _check_version_exists(layout := RunLayout(Path(run_directory)), version)
+    return decode_manifest(version, layout.get_manifest_path(version).read_bytes())
 
 
-def _read_manifest(layout: RunLayout, version: int) -> Manifest:
+def _check_version_exists(layout: RunLayout, version: int) -> None:
     path = layout.get_manifest_path(version)
-    if not path.is_file():
+    if version < 0 or not path.is_file():
         raise InputError(f"{path}: file not found. The run has no version {version}.")
-    return decode_manifest(version, path.read_bytes())

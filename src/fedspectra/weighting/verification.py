@@ -15,6 +15,7 @@ from fedspectra.protocol.manifest import (
     Contribution,
     Manifest,
 )
+from fedspectra.protocol.policy import MIN_QUORUM_PERCENT, is_quorum_share
 from fedspectra.protocol.wire import decode_message, format_update_id
 from fedspectra.weighting.earlier_rules import EarlierRulesChecker
 from fedspectra.weighting.weights import weigh_round
@@ -57,6 +58,8 @@ class ChainVerifier:
         self._parent: Manifest | None = None
         self._parent_state = create_initial_state()
         self._base_versions: dict[ClientId, int] = {}
+        self._model_digests: set[Digest] | None = set()
+        """Of all earlier versions, or None if the first verified version is not version 0."""
 
     def verify_version(
         self, manifest: Manifest, digest: Digest, model: bytes, state: bytes
@@ -68,6 +71,10 @@ class ChainVerifier:
             problem = f"the weights cannot be recomputed: {error}"
         if problem:
             raise VerificationError(f"version {manifest.version}: {problem}")
+        if self._parent is None and manifest.version > 0:
+            self._model_digests = None
+        if self._model_digests is not None:
+            self._model_digests.add(manifest.model_digest)
         self._parent, self._parent_state, self.head_digest = manifest, state, digest
         self._base_versions |= {each.client_id: each.base_version for each in manifest.contributors}
         self.version_count += 1
@@ -107,6 +114,22 @@ class ChainVerifier:
                 self.earlier_versions = range(first_version, manifest.version + 1)
         elif manifest.contributors or ((parent or is_current) and state != self._parent_state):
             yield f"origin {manifest.origin} allows no contributors and no new detector state"
+        if (manifest.origin == "initial") != (parent is None):
+            yield f"origin is {manifest.origin}, but version 0 and no other is initial"
+        if parent:
+            yield from self._check_inheritance(manifest, parent)
+
+    def _check_inheritance(self, manifest: Manifest, parent: Manifest) -> Iterator[str]:
+        """Only training creates a model, and only the operator's amendment changes the policy."""
+        is_amendment = manifest.origin == "rollback"
+        if manifest.policy != parent.policy and not is_amendment:
+            yield f"origin {manifest.origin} allows no other policy than the parent's"
+        if manifest.origin == "training" or manifest.model_digest == parent.model_digest:
+            return
+        if not is_amendment or manifest.policy != parent.policy:
+            yield "a restore or a change of the policy allows no other model than the parent's"
+        if self._model_digests is not None and manifest.model_digest not in self._model_digests:
+            yield f"it is a rollback to model {manifest.model_digest}, which no earlier version has"
 
     def _check_exactly_once(self, manifest: Manifest, parent: Manifest) -> Iterator[str]:
         if manifest.round <= parent.round:
@@ -127,10 +150,10 @@ class ChainVerifier:
 def _check_quorum(manifest: Manifest) -> Iterator[str]:
     reported = sum(each.account_count for each in manifest.contributors)
     enrolled, percent = manifest.enrolled_account_count, manifest.policy.rounds.quorum_percent
-    if not 0 < percent * enrolled <= 100 * reported <= 100 * enrolled:
+    if reported > enrolled or not is_quorum_share(reported, enrolled, percent):
         yield (
             f"the contributors hold {reported} of {enrolled} enrolled accounts; "
-            f"the quorum needs {percent}% to 100%"
+            f"the quorum needs {max(percent, MIN_QUORUM_PERCENT)}% to 100%"
         )
     if manifest.weighting_rules == 1:
         return

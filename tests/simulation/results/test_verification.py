@@ -88,14 +88,15 @@ def test_consistent_forgery_without_the_signing_key_is_detected(example_run):
         verify_run(example_run)
 
 
-def test_finished_run_has_no_version_after_the_signed_head(example_run):
+def test_run_has_no_version_after_the_signed_head(example_run):
     layout = RunLayout(example_run)
     content = layout.get_manifest_path(HEAD - 1).read_bytes()
     write_manifest(layout, msgspec.json.decode(content, type=Manifest))
     with pytest.raises(VerificationError, match=f"covers only the versions up to {HEAD - 1}"):
         verify_run(example_run)
     layout.decisions_path.unlink()
-    assert verify_run(example_run).version_count == HEAD + 1
+    with pytest.raises(VerificationError, match=f"covers only the versions up to {HEAD - 1}"):
+        verify_run(example_run)
 
 
 def test_hidden_flag_is_detected(example_run):

@@ -8,6 +8,7 @@ import polars as pl
 
 from fedspectra.learning.validation import compute_average_precision
 from fedspectra.operator.run_layout import RunLayout, read_run_table
+from fedspectra.operator.run_verification import iter_signed_manifests, read_signed_head
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import list_banks, read_labels, read_snapshot_truth
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
@@ -71,6 +72,7 @@ def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
     truth = read_snapshot_truth(dataset)
     decisions = read_run_table(RunLayout(run_directory).decisions_path)
     snapshots = _join_decisions(truth, decisions, run_directory)
+    _check_snapshot_numbers(truth, decisions, RunLayout(run_directory))
     reported = snapshots.drop_nulls("flagged")
     corrupted = reported.filter("corrupted")
     healthy = reported.filter(~pl.col("corrupted"))
@@ -142,6 +144,24 @@ def _join_decisions(
         .sort("bank_id", "snapshot")
         .with_columns(corrupted=pl.col("fault_mode").is_not_null())
     )
+
+
+def _check_snapshot_numbers(
+    truth: pl.DataFrame, decisions: pl.DataFrame, layout: RunLayout
+) -> None:
+    """Compare the snapshots' names, which only the dataset maps to the manifests' numbers."""
+    named = decisions.select("version", "bank_id", snapshot_name="snapshot")
+    rows = named.join(truth, on=["bank_id", "snapshot_name"]).partition_by("version", as_dict=True)
+    for manifest in iter_signed_manifests(layout, read_signed_head(layout)):
+        numbers = {each.client_id: each.snapshot for each in manifest.contributors}
+        if (table := rows.get((manifest.version,))) is None:
+            continue
+        for bank_id, number in table.select("bank_id", "snapshot").iter_rows():
+            if number != numbers.get(bank_id):
+                raise InputError(
+                    f"{layout.decisions_path} has snapshot {number} of {bank_id} in version "
+                    f"{manifest.version}, but the manifest has {numbers.get(bank_id)}."
+                )
 
 
 def _list_outcomes(snapshots: pl.DataFrame) -> list[BankOutcome]:
