@@ -98,6 +98,17 @@ def restore_without_a_backed_up_version(editor):
     editor.events.append(history.Restore(1, 3, 2, editor.record.final_read.time))
 
 
+def count_update_from_before_a_rollback(editor):
+    editor.events.append(history.Rollback(0, 1))
+    editor.alter_entry(base_version=0)
+    editor.events = [
+        replace(event, time=editor.record.final_read.time)
+        if isinstance(event, history.Submission)
+        else event
+        for event in editor.events
+    ]
+
+
 def serve_dropped_version(editor):
     editor.events.append(history.Restore(1, 3, 1, 0))
 
@@ -233,6 +244,7 @@ def seal_with_too_few_contributors(editor):
         (keep_old_cursor, "exactly_once", "has the cursors {}"),
         (count_interval_twice, "exactly_once", "again"),
         (count_evidence_of_later_graph, "quorum", "from after its graph version"),
+        (count_update_from_before_a_rollback, "exactly_once", "after the rollback in version 1"),
         (invent_absent_bank, "quorum", "wrong absent_account_counts"),
         (invent_revocation, "quorum", "lists a as revoked"),
         (seal_with_too_few_contributors, "quorum", "1 contributors, expected 2"),

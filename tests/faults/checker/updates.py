@@ -33,6 +33,13 @@ def check_uniqueness(record: Record) -> Iterator[str]:
             submission = record.submissions.get(entry["update_digest"])
             if submission is None or submission.client != entry["client_id"]:
                 yield f"version {version} counts update {key}, whose bytes the client never sent"
+            for rollback in itertools.filterfalse(record.is_lost, record.rollbacks):
+                # Only an update that the open round had accepted outlasts a rollback.
+                if entry["base_version"] < rollback <= version and (
+                    manifest["round"] != record.get_round(rollback) + 1
+                    or (submission and submission.time > record.first_seen_at[rollback])
+                ):
+                    yield f"update {key} was accepted after the rollback in version {rollback}"
 
 
 def check_receipts(record: Record) -> Iterator[str]:

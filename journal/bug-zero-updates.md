@@ -1,0 +1,30 @@
+# Untrained updates completed a round
+
+`model/zero_updates_count_toward_quorum`. Found by a model testing the model.
+
+**Symptom.** With two of three banks failing to train, or unlabelled, a version revealed the third bank's
+update.
+
+**Cause.** The seal counted every update.
+
+**Fix.** The replica classifies each delta: all zero is `failed`, and zero in the `network.*` tensors is
+`unlabelled`. That needs nothing from the bank, so it covers earlier releases. Failed updates count toward
+neither minimum, and no version of three or more banks has exactly one trained update unless
+`min_contributors` is 1.
+
+Changing only the seal would deadlock: an accepted update is final and its bank waits for the round, so a
+repaired bank could never complete it. An untrained update is therefore held outside the round until the round
+no longer depends on its bank. After 10 s it gets `pending` without a round, on which every release trains
+again. A note in etcd names the bank for `status`. A round that a race leaves with one trained update is
+reopened.
+
+One case still needs the operator: unlabelled updates that suffice are being recorded when the first trained
+one arrives. That round waits for a second bank with labels, or for `min_contributors = 1`. `verify` does not
+check these rules: a manifest does not show an unlabelled update, and a round that an earlier release began
+counts its updates as before.
+
+**Cost.** A consortium with one labelled bank among three or more waits. A round waits up to 1 s longer for a
+held update. A round without any trained update waits until the deadline for a punctual bank that has stopped.
+Batches have a new field, and there is a new round record, both under head format 4.
+
+**Test.** `tests/coordinator/test_untrained_updates.py`
