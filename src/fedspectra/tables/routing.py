@@ -1,15 +1,16 @@
 """Converts the columns that say how a transfer was routed: bank codes and the channel."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.protocol.bank_codes import normalize_bank_code
-from fedspectra.tables.identifiers import expand_scientific_ids
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.identifiers import convert_account_ids, expand_scientific_ids
 from fedspectra.tables.keys import canonicalize_ids
-from fedspectra.tables.source import CHANNELS
+from fedspectra.tables.source import CHANNELS, TableOptions
 from fedspectra.tables.text import clean_text, normalize_value
 
 _RAIL_NAMES = {
@@ -45,3 +46,17 @@ def qualify_ids(ids: pl.Series, banks: pl.Series) -> pl.Series:
     indices, codes = encode_bank_codes(banks)
     prefixes = pl.Series([f"{code}/" for code in codes], dtype=pl.String).gather(indices)
     return (prefixes + canonicalize_ids(ids)).alias(ids.name)
+
+
+def normalize_id_arguments(account_ids: Iterable[str | int], options: TableOptions) -> pl.Series:
+    """Return ids from a command or a call in the form that an ingest under `options` gives them.
+
+    With `account_bank` mapped, each is "BANK/ID". A missing marker such as "NULL" gives null.
+    """
+    text = pl.Series("account_id", [str(each) for each in account_ids], pl.String)
+    context = FileContext("the requested ids", options)
+    if not options.columns.get("account_bank"):
+        return convert_account_ids(text, context)
+    context.reject_values(text, ~text.str.contains("/"), "has no bank code. Write it as BANK/ID.")
+    banks, ids = text.str.splitn("/", 2).struct.unnest()
+    return qualify_ids(convert_account_ids(ids.alias(text.name), context), banks)

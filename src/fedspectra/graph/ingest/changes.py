@@ -9,6 +9,7 @@ from typing import Literal, get_args
 import msgspec
 
 from fedspectra.tables import BankSource, Part, list_parts
+from fedspectra.tables.context import PARTITION_FORMAT
 
 TableName = Literal["accounts", "labels", "transfers"]
 TABLE_NAMES: tuple[TableName, ...] = get_args(TableName)
@@ -23,6 +24,10 @@ class IngestedPart(msgspec.Struct, frozen=True, gc=False):
     formats: dict[str, str] = msgspec.field(default_factory=dict)
 
     def is_same_file(self, part: Part) -> bool:
+        """Return whether `part` is unchanged, and so are the columns that its table adds to it."""
+        names = self.formats.get(PARTITION_FORMAT)
+        if names is not None and names != part.hash_partition_names():
+            return False
         return (self.size, self.modified_ns, self.changed_ns) == part[1:4]
 
     def describe_file(self) -> Part:

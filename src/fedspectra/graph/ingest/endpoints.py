@@ -1,4 +1,4 @@
-"""Checks of a sample of transfers against the accounts table."""
+"""Checks of a sample of transfers or labels against the accounts table."""
 
 import re
 from collections.abc import Iterable, Sequence
@@ -41,12 +41,7 @@ class EndpointChecker:
                 )
             misspelled = self._find_misspelled(sample[role])
             if len(misspelled) >= max(_MIN_ROW_COUNT, _MIN_SHARE * len(sample)):
-                raise EndpointError(
-                    f"{origin}: {len(misspelled) / len(sample):.0%} of the {role} ids are accounts "
-                    f"only under another spelling, such as {misspelled[0]}. Pass --id-matching "
-                    "loose to disregard case, punctuation and leading zeros, or --id-matching "
-                    "exact if these ids are different."
-                )
+                raise _create_spelling_error(origin, role, misspelled, len(sample))
         # A later, small part can consist of refunds.
         if self._is_first() and "amount" in sample.columns and not self._options.negative_amounts:
             count = np.count_nonzero(sample["amount"].to_numpy() < 0)
@@ -57,6 +52,13 @@ class EndpointChecker:
                     f"{origin}: {count / len(sample):.0%} of the amounts are negative and one "
                     f"endpoint column has only the bank's own accounts, {STATEMENT_ADVICE}"
                 )
+
+    def check_labels(self, labels: pl.DataFrame, origin: str) -> None:
+        """Raise `EndpointError` for misspelled account ids, whose labels would never apply."""
+        sample = _sample_rows(labels, [len(labels)], _SAMPLE_SIZE)["account_id"]
+        misspelled = self._find_misspelled(sample) if self._builder.accounts else []
+        if misspelled and len(misspelled) >= _MIN_SHARE * len(sample):
+            raise _create_spelling_error(origin, "labelled", misspelled, len(sample))
 
     def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:
         """Return whether the parts in `transfers`, of `row_counts` rows, need a check each."""
@@ -75,11 +77,19 @@ class EndpointChecker:
             return []
         unmatched = ids.filter(~self._find_accounts(ids)).cast(pl.String).to_list()
         pairs = [
-            (text, new) for text in {*unmatched} for new in _list_spellings(text, self._templates)
+            (text, prefix + new)
+            for text in {*unmatched}
+            for prefix, own_id in [self._split_bank(text)]
+            for new in _list_spellings(own_id, self._templates)
         ]
         is_account = self._find_accounts(pl.Series([new for _, new in pairs], dtype=pl.String))
         accounts = dict(compress(pairs, is_account))
         return [f"{text!r} for {accounts[text]!r}" for text in unmatched if text in accounts]
+
+    def _split_bank(self, text: str) -> tuple[str, str]:
+        """Return the "BANK/" of a bank-qualified id, or "", and the rest of `text`."""
+        length = text.find("/") + 1 if self._options.columns.get("account_bank") else 0
+        return text[:length], text[length:]
 
     def _find_accounts(self, ids: pl.Series) -> NDArray[np.bool_]:
         return self._builder.find_accounts(compute_node_keys(ids))
@@ -91,8 +101,18 @@ class EndpointChecker:
     @cached_property
     def _templates(self) -> list[str]:
         """Some account ids that differ in their length or punctuation."""
-        ids = self._account_ids.cast(pl.String)
+        ids = [self._split_bank(text)[1] for text in self._account_ids.cast(pl.String)]
         return list({re.sub(r"[^\W_]", "0", text): text for text in ids}.values())[:_SHAPE_LIMIT]
+
+
+def _create_spelling_error(
+    origin: str, kind: str, misspelled: Sequence[str], sample_size: int
+) -> EndpointError:
+    return EndpointError(
+        f"{origin}: {len(misspelled) / sample_size:.0%} of the {kind} ids are accounts only under "
+        f"another spelling, such as {misspelled[0]}. Pass --id-matching loose to disregard case, "
+        "punctuation and leading zeros, or --id-matching exact if these ids are different."
+    )
 
 
 def _sample_rows(frame: pl.DataFrame, row_counts: Sequence[int], size: int) -> pl.DataFrame:

@@ -140,6 +140,8 @@ class IngestPlan:
         retried = {"unreadable"}
         if self.parts["accounts"] != previous.parts["accounts"]:
             retried.add("unmatched")
+        if self.ingested.transfers != previous.ingested.transfers:
+            retried.add("ambiguous")  # One of the new parts may have determined the format.
         for table in {problem.table for problem in previous.list_problems()}:
             parts, known = self.parts[table], previous.invalid_parts
             inherited = {part: known[part] for part in parts if part in known}

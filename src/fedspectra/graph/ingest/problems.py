@@ -11,15 +11,16 @@ from fedspectra.graph.ingest.changes import TableName
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 from fedspectra.system.files import write_atomically
 from fedspectra.tables import Part
+from fedspectra.tables.context import AmbiguityError
 
 logger = logging.getLogger(__name__)
 
-Cause = Literal["invalid", "incomplete", "unreadable", "unmatched", "shrunken"]
+Cause = Literal["invalid", "incomplete", "unreadable", "unmatched", "ambiguous", "shrunken"]
 _LOGGED_PROBLEM_LIMIT = 10
 
 
 class EndpointError(InputError):
-    """A part's endpoints do not fit the accounts table, so a change of either can correct it."""
+    """A part's ids do not fit the accounts table, so a change of either can correct it."""
 
 
 class InputProblem(msgspec.Struct, frozen=True):
@@ -48,6 +49,8 @@ def describe_error(table: TableName, part: Part | None, error: InputError) -> In
         cause = "incomplete"
     elif isinstance(error, EndpointError):
         cause = "unmatched"
+    elif isinstance(error, AmbiguityError):
+        cause = "ambiguous"
     return InputProblem(table, part.name if part else None, str(error), cause)
 
 

@@ -175,6 +175,8 @@ class TableReader:
                 if batch.row_count:
                     if self._name == "transfers" and not formats:
                         self._endpoints.check_transfers(chunk.frame, part.name)
+                    elif self._name == "labels":
+                        self._endpoints.check_labels(chunk.frame, part.name)
                     self._formats.add_file(part.name, formats := chunk.formats)
                 summaries += getattr(batch, "summaries", [RowSummary(batch.row_count)])
                 self._add_batch(batch)

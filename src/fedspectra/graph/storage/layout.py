@@ -13,7 +13,7 @@ import msgspec
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.transfers import Direction
 
-READER_VERSION = 2
+READER_VERSION = 3
 """Increase it when the same files can give other values. A store then reads its files again."""
 
 
