@@ -67,16 +67,20 @@ def run_coordinator(
 def restore_cluster(
     kit_directory: ReplicaKitArgument,
     version_floor: Annotated[
-        int,
+        int | None,
         typer.Option(
             min=0,
             max=MAX_VERSION_FLOOR,
             help="At least the highest version that any bank has seen.",
+            show_default="the Unix time in milliseconds",
         ),
-    ],
+    ] = None,
     backup: Annotated[
         Path | None,
-        typer.Option(help="Directory of `fedspectra backup`.", show_default="the replica's data"),
+        typer.Option(
+            help="Directory of `fedspectra backup`, or one of its backup*.json files.",
+            show_default="the replica's data",
+        ),
     ] = None,
     discard_later_data: Annotated[
         bool,
@@ -100,6 +104,6 @@ def restore_cluster(
     )
     print(
         f"Restored version {restored.version}. Start {config.name}, then the other replicas; "
-        f"they publish it as version {version_floor + 1}. "
+        f"they publish it as version {restored.version_floor + 1}, with {restored.detail}. "
         "Repeat any revocation or enrollment that `fedspectra audit` then lacks."
     )

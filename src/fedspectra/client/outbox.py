@@ -9,7 +9,7 @@ import xxhash
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.wire import SignedHeader
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +39,8 @@ class Outbox:
         """Replace the saved update durably."""
         content = msgspec.msgpack.encode(record)
         try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
+            if not self._path.parent.exists():
+                create_directory(self._path.parent)
             write_atomically(self._path, xxhash.xxh3_64_digest(content) + content)
         except OSError as error:
             raise StorageError(f"{self._path}: cannot save the update: {error}") from error

@@ -74,6 +74,18 @@ async def read_audit_log(gateway: EtcdGateway, first_revision: int = 0) -> tuple
     return _decode_records(result.items)
 
 
+async def read_audit_snapshot(gateway: EtcdGateway) -> tuple[tuple[AuditRecord, ...], int]:
+    """Return every record in commit order, and the etcd revision at which they were read."""
+    result = await gateway.read_range(_AUDIT_PREFIX, prefix=True)
+    return _decode_records(result.items), result.revision
+
+
+async def wait_for_record(gateway: EtcdGateway, revision: int) -> None:
+    """Return once the log has a record from after the etcd `revision`."""
+    async with contextlib.aclosing(gateway.watch(_AUDIT_PREFIX, revision + 1)) as watch:
+        await anext(watch)
+
+
 def _decode_records(items: Sequence[KeyValue]) -> tuple[AuditRecord, ...]:
     return tuple(
         record

@@ -11,7 +11,6 @@ from fedspectra.coordinator.etcd.member_rule import PLACEHOLDER_URL
 from fedspectra.coordinator.etcd.membership import list_members, remove_members
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.recovery import Recovery
-from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.protocol.errors import StorageError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -27,7 +26,6 @@ class ChangeFollower:
         config: ReplicaConfig,
         member: EtcdMember,
         metadata: MetadataStore,
-        store: ReplicatedStore,
         recovery: Recovery,
     ) -> None:
         self.synchronized_sequence = 0
@@ -35,7 +33,6 @@ class ChangeFollower:
         self._config = config
         self._member = member
         self._metadata = metadata
-        self._store = store
         self._recovery = recovery
 
     async def run(self) -> None:
@@ -62,10 +59,6 @@ class ChangeFollower:
         sequence = self._config.configuration.current.sequence
         await self._metadata.write_barrier()
         await self._recovery.catch_up()
-        if totals := self._metadata.view.state.head.totals:
-            for name in filter(None, (*totals.record_names, totals.disagreements_name)):
-                with contextlib.suppress(BlobNotFoundError):
-                    await self._store.read_totals_file(name)
         self.synchronized_sequence = sequence
 
     async def _remove_former_members(self) -> None:

@@ -15,12 +15,21 @@ MAX_BANK_CODE_COUNT = 256
 MAX_BANK_CODE_LENGTH = 64
 
 _KEY_PREFIX = "key "
+_ENROLLED_KEY_PATTERN = re.compile("[0-9]+ accounts, key ([0-9a-f]{64})")
 
 
 def find_revoked_keys(audit_log: Iterable[AuditRecord]) -> dict[Digest, ClientId]:
-    """Return the digest of each key that `audit_log` revokes, with the bank that had it."""
-    records = (record for record in audit_log if record.action == "revoke")
-    return {record.detail.removeprefix(_KEY_PREFIX): record.subject for record in records}
+    """Return the digest of each key that `audit_log` revokes, with the bank that had it.
+
+    Release 0.1 could enroll a revoked key again, which ends its revocation.
+    """
+    keys = {}
+    for record in audit_log:
+        if record.action == "revoke":
+            keys[record.detail.removeprefix(_KEY_PREFIX)] = record.subject
+        elif record.action == "enroll" and (match := _ENROLLED_KEY_PATTERN.match(record.detail)):
+            keys.pop(match[1], None)
+    return keys
 
 
 def validate_enrollment(

@@ -10,6 +10,8 @@ from fedspectra.coordinator.pipeline.publication import (
     VersionContent,
     create_publication,
 )
+from fedspectra.coordinator.restore.publication import continue_restored_head
+from fedspectra.coordinator.restore.record import RestoredGenesis
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
@@ -41,6 +43,9 @@ async def initialize_cluster(
             if enrollment.baseline_acceptance_count
         },
     )
+    if isinstance(genesis, RestoredGenesis):
+        seal = create_empty_seal(genesis.enrollments)
+        head = await continue_restored_head(head, genesis.record, seal, store)
     await metadata.initialize(guard, head, genesis.enrollments)
 
 

@@ -72,9 +72,7 @@ class Replica:
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
         self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
-        self._changes = ChangeFollower(
-            config, self.member, self.metadata, self.store, self._recovery
-        )
+        self._changes = ChangeFollower(config, self.member, self.metadata, self._recovery)
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
     @property
@@ -121,6 +119,7 @@ class Replica:
                 await _retry_until_done("checking revocations", revocations.repeat_lost_revocations)
                 tasks.create_task(revocations.run())
                 tasks.create_task(self._follow_head())
+                tasks.create_task(self._recovery.save_heads())
                 await _retry_until_done("catching up", self._recovery.catch_up)
                 await _retry_until_done("registering its key", self.certificates.register_replica)
                 await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)

@@ -1,67 +1,167 @@
 """Incremental backup of a running cluster."""
 
 import asyncio
+import contextlib
 import logging
+import os
+import re
+from collections.abc import Awaitable, Iterator
 from pathlib import Path
 
 import msgspec
 
+from fedspectra.detection.reconciliation.records import NAME_PATTERN, is_intact_file
 from fedspectra.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
-from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, BACKUP_FILE, Backup, read_backup
+from fedspectra.protocol.errors import InputError, VerificationError
+from fedspectra.protocol.operator import (
+    BACKUP_BLOB_DIRECTORY,
+    BACKUP_FILE,
+    BACKUP_FORMAT_VERSION,
+    BACKUP_TOTALS_DIRECTORY,
+    Backup,
+    read_backup,
+)
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import create_directory, try_lock_file, write_atomically
 
 logger = logging.getLogger(__name__)
 
+PREVIOUS_BACKUP_FILE = "backup-previous.json"
+EARLIER_RELEASE_BACKUP_FILE = "backup-before-upgrade.json"
+
 
 async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
-    """Copy every version, the enrollments, the audit log and the configuration into `directory`.
+    """Copy all replicated state except the open round into `directory`.
 
-    Blobs that `directory` already has are verified and kept. The backup file is replaced last, so
-    an interrupted run leaves the previous backup usable.
+    Files that `directory` already has are verified and kept. The backup file is replaced last, so
+    an interrupted run leaves the previous backup usable. Raise `InputError`, and change nothing,
+    if the cluster lacks a version or an audit record of that backup.
     """
-    authority_digest = read_authority_digest(operator.kit_directory)
-    has_backup = (directory / BACKUP_FILE).exists()
-    if has_backup and read_backup(directory).authority_digest != authority_digest:
-        raise InputError(f"{directory} is the backup of another consortium. Pass a new directory.")
-    head = (await operator.get_signed_header()).header.encode()
-    backup = Backup(
-        authority_digest=authority_digest,
-        version=decode_message(head, VersionHeader).version,
-        header_digest=compute_digest(head),
-        enrollments=await operator.get_enrollments(),
-        audit_log=await operator.get_audit_log(),
-    )
-    blob_directory = directory / BACKUP_BLOB_DIRECTORY
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    blob_directory.mkdir(exist_ok=True)
+    create_directory(directory, 0o700)
+    with _lock_directory(directory):
+        previous = read_backup(directory) if (directory / BACKUP_FILE).exists() else None
+        if previous and previous.authority_digest != read_authority_digest(operator.kit_directory):
+            raise InputError(
+                f"{directory} is the backup of another consortium. Pass a new directory."
+            )
+        backup = await _fetch_backup(operator)
+        if previous and (loss := await _describe_loss(operator, previous, backup)):
+            raise InputError(
+                f"{directory} has {loss}, which the cluster lacks. The backup is unchanged. If the "
+                "cluster has lost data, restore this backup. Otherwise pass a new directory."
+            )
+        await _copy_totals(operator, backup, directory / BACKUP_TOTALS_DIRECTORY)
+        await _copy_versions(operator, backup, directory / BACKUP_BLOB_DIRECTORY)
+        if (signed := operator.configuration.signed).signature:
+            write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
+        if previous and previous != backup:
+            _keep_previous_backup(directory, previous)
+        write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
+        if previous and previous != backup:
+            _delete_expired_totals(directory, {*previous.totals_files, *backup.totals_files})
+    return backup
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    # NFS grants an exclusive lock only on a file that is open for writing.
+    descriptor = os.open(directory / ".lock", os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        if not try_lock_file(descriptor):
+            raise InputError(f"another `fedspectra backup` is writing to {directory}.")
+        yield
+    finally:
+        os.close(descriptor)
+
+
+async def _fetch_backup(operator: OperatorClient) -> Backup:
+    try:
+        backup = await operator.get_backup()
+    except RejectedError as error:
+        if error.code != "not_found":
+            raise
+        raise InputError(
+            "a replica runs an earlier release, which could not restore this release's backup. "
+            "Back up with that release until every replica is upgraded."
+        ) from error
+    if await _fetch_header_digest(operator, backup.version) != backup.header_digest:
+        raise VerificationError(f"version {backup.version}: its signed header has another digest")
+    return backup
+
+
+async def _fetch_header_digest(operator: OperatorClient, version: int) -> Digest | None:
+    try:
+        return compute_digest((await operator.get_signed_header(version)).header.encode())
+    except RejectedError as error:
+        if error.code != "not_found":
+            raise
+        return None
+
+
+async def _describe_loss(operator: OperatorClient, previous: Backup, backup: Backup) -> str | None:
+    """Return something that `previous` has and `backup` lacks, or None if it extends `previous`."""
+    if await _fetch_header_digest(operator, previous.version) != previous.header_digest:
+        return f"version {previous.version} with header digest {previous.header_digest}"
+    records = set(backup.audit_log)
+    lost_records = (each for each in previous.audit_log if each not in records)
+    return next((f"the audit record '{each.action} {each.subject}'" for each in lost_records), None)
+
+
+async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Path) -> None:
+    create_directory(directory)
 
     async def copy_blob(digest: Digest) -> bytes:
-        path = blob_directory / digest
+        path = directory / digest
         if not path.exists() or compute_digest(content := path.read_bytes()) != digest:
             content = await operator.get_blob(digest)
             await asyncio.to_thread(write_atomically, path, content)
         return content
 
-    async def copy_if_stored(digest: Digest) -> None:
-        try:
-            await copy_blob(digest)
-        except RejectedError as error:
-            if error.code != "not_found":
-                raise
-            # A file that every replica has lost must not prevent all later backups.
-            logger.warning("the backup lacks a file: %s", error)
-
     header_digest: Digest | None = backup.header_digest
     while header_digest is not None:
         header = decode_message(await copy_blob(header_digest), VersionHeader)
-        await asyncio.gather(*map(copy_if_stored, header.blob_digests))
+        await asyncio.gather(*(_copy_if_stored(copy_blob(each)) for each in header.blob_digests))
         header_digest = header.parent_header_digest
-    if (signed := operator.configuration.signed).signature:
-        write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
-    write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
-    return backup
+
+
+async def _copy_totals(operator: OperatorClient, backup: Backup, directory: Path) -> None:
+    create_directory(directory, 0o700)
+
+    async def copy_file(name: str) -> None:
+        path = directory / name
+        if not path.exists() or not is_intact_file(name, path.read_bytes()):
+            if not is_intact_file(name, content := await operator.get_totals_file(name)):
+                raise VerificationError(f"the private file {name} arrived with another checksum")
+            await asyncio.to_thread(write_atomically, path, content)
+
+    for name in backup.totals_files:
+        await _copy_if_stored(copy_file(name))
+
+
+async def _copy_if_stored(copy: Awaitable[object]) -> None:
+    try:
+        await copy
+    except RejectedError as error:
+        if error.code != "not_found":
+            raise
+        # A file that every replica has lost must not prevent all later backups.
+        logger.warning("the backup lacks a file: %s", error)
+
+
+def _keep_previous_backup(directory: Path, previous: Backup) -> None:
+    content = (directory / BACKUP_FILE).read_bytes()
+    write_atomically(directory / PREVIOUS_BACKUP_FILE, content)
+    if previous.format_version != BACKUP_FORMAT_VERSION:
+        write_atomically(path := directory / EARLIER_RELEASE_BACKUP_FILE, content)
+        logger.warning(
+            "the earlier release's backup of version %d is now %s", previous.version, path
+        )
+
+
+def _delete_expired_totals(directory: Path, kept_names: set[str]) -> None:
+    for path in (directory / BACKUP_TOTALS_DIRECTORY).iterdir():
+        if re.fullmatch(NAME_PATTERN, path.name) and path.name not in kept_names:
+            path.unlink()

@@ -32,7 +32,7 @@ from fedspectra.protocol.kit import (
     read_kit,
     validate_name,
 )
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.transport.configuration import ConfigurationStore
 
 
@@ -41,7 +41,7 @@ def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
 
     The key is created first if the kit has none, or replaced if `new_key` is true.
     """
-    kit_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(kit_directory, 0o700)
     key_path = kit_directory / layout.PRIVATE_KEY
     if new_key or not key_path.exists():
         write_atomically(key_path, encode_private_key(create_private_key()))
@@ -83,7 +83,7 @@ async def enroll_bank(
         )
     authority = Authority.load(operator.kit_directory)
     key_digest = compute_key_digest(public_key)
-    output_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory)
     await operator.enroll(client_id, account_count, key_digest, bank_codes)
     certificate = authority.issue_certificate(public_key, kit.role, kit.name)
     write_public_files(output_directory, kit, certificate, operator.kit_directory)
@@ -99,7 +99,7 @@ def create_observer_kit(operator_kit_directory: Path, name: str, output_director
     authority, key = Authority.load(operator_kit_directory), create_private_key()
     if output_directory.exists():
         raise InputError(f"{output_directory} exists. Pass a new directory as --output.")
-    output_directory.mkdir(mode=0o700, parents=True)
+    create_directory(output_directory, 0o700)
     write_atomically(output_directory / layout.PRIVATE_KEY, encode_private_key(key))
     certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
     write_public_files(output_directory, kit, certificate, operator_kit_directory)

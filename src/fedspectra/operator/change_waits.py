@@ -16,6 +16,7 @@ from fedspectra.protocol.configuration import CONFIGURATION_FILE, Configuration
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import Kit, ReplicaAddress
+from fedspectra.system.files import create_directory
 from fedspectra.transport import ConnectionPool
 from fedspectra.transport.progress import fetch_progress
 from fedspectra.transport.proxy import find_proxy
@@ -39,7 +40,7 @@ async def prepare_replica(
     """
     key_digest, logged_reason = compute_key_digest(read_request(request_path)), None
     # This file tells the new process that it is not a replica yet, so it precedes the others.
-    output_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory)
     content = msgspec.json.encode(operator.sign_configuration(current))
     write_public_file(output_directory / CONFIGURATION_FILE, content)
     peers = [each for each in current.replicas if each.name != address.name]

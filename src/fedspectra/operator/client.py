@@ -18,8 +18,10 @@ from fedspectra.protocol.keys import KeyInventory, ReplicaFiles
 from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, validate_name
 from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
+    BACKUP_PATH,
     AuditAction,
     AuditRecord,
+    Backup,
     ConfigurationChange,
     EnrollmentChange,
     PolicyChange,
@@ -113,6 +115,10 @@ class OperatorClient:
     async def get_audit_log(self) -> tuple[AuditRecord, ...]:
         """Return every operator change, in commit order."""
         return await self._request_json("GET", "/v1/audit", tuple[AuditRecord, ...])
+
+    async def get_backup(self) -> Backup:
+        """Return the head, the enrollments and the audit log as they were at one moment."""
+        return await self._request_json("GET", BACKUP_PATH, Backup)
 
     async def get_incidents(self) -> list[IncidentReport]:
         """Return every incident, oldest first."""

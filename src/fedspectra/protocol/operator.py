@@ -1,7 +1,7 @@
 """The messages of the operator's endpoints, and the format of a backup."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 
@@ -13,6 +13,9 @@ from fedspectra.protocol.policy import Policy
 
 BACKUP_FILE = "backup.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
+BACKUP_TOTALS_DIRECTORY = "totals"
+BACKUP_FORMAT_VERSION: Final = 3
+BACKUP_PATH = "/v1/backup"
 
 AuditAction = Literal[
     "enroll",
@@ -31,6 +34,7 @@ AuditAction = Literal[
 ]
 OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
 """Chosen by the caller, so that a repeated request is recorded once."""
+TotalsName = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}-[0-9a-f]{32}$")]
 
 
 class AuditRecord(Message, frozen=True, kw_only=True):
@@ -83,21 +87,58 @@ class RenewalReport(Message, frozen=True, kw_only=True):
     """PEM."""
 
 
-class Backup(Message, frozen=True, kw_only=True):
-    """The state to restore. The chain of headers names every other blob."""
+class RestorePoint(Message, frozen=True, kw_only=True):
+    """A committed version, and the state that belongs to it but is in none of its blobs."""
 
-    format_version: Literal[2] = 2
-    authority_digest: Digest
-    """Key digest of the consortium's authority."""
     version: int
     header_digest: Digest
+    applied_acceptance_counts: dict[ClientId, int] | None = None
+    """The `accept-baseline` commands that the version's detector state reflects, if known."""
+    totals_records: tuple[TotalsName, ...] = ()
+    """The private files that hold the pair state of reconciliation, oldest first."""
+    disagreements_name: TotalsName | None = None
+
+    @property
+    def totals_files(self) -> tuple[str, ...]:
+        return (*self.totals_records, *filter(None, [self.disagreements_name]))
+
+
+class OperatorState(Message, frozen=True, kw_only=True):
+    """The enrollments and the audit log at one etcd revision."""
+
     enrollments: dict[ClientId, Enrollment]
     audit_log: tuple[AuditRecord, ...]
 
 
-def read_backup(directory: Path) -> Backup:
-    """Return the backup in `directory`."""
-    path = directory / BACKUP_FILE
+class Backup(RestorePoint, frozen=True, kw_only=True):
+    """The state to restore. The chain of headers names every other blob.
+
+    Format 2, of releases 0.1 and 0.2, lacks the optional fields of `RestorePoint`.
+    """
+
+    format_version: Literal[2, 3] = BACKUP_FORMAT_VERSION
+    authority_digest: Digest
+    """Key digest of the consortium's authority."""
+    enrollments: dict[ClientId, Enrollment]
+    audit_log: tuple[AuditRecord, ...]
+
+    def get_restore_point(self) -> RestorePoint:
+        return RestorePoint(
+            **{name: getattr(self, name) for name in RestorePoint.__struct_fields__}
+        )
+
+    def get_operator_state(self) -> OperatorState:
+        return OperatorState(enrollments=self.enrollments, audit_log=self.audit_log)
+
+
+def locate_backup_file(path: Path) -> Path:
+    """Return `path` if it is a file, otherwise the current backup file in that directory."""
+    return path if path.is_file() else path / BACKUP_FILE
+
+
+def read_backup(path: Path) -> Backup:
+    """Return the current backup in the directory `path`, or the one in the file `path`."""
+    path = locate_backup_file(path)
     try:
         return msgspec.json.decode(path.read_bytes(), type=Backup)
     except (FileNotFoundError, msgspec.DecodeError) as error:

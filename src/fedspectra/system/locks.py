@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedspectra.system.allocator import retain_freed_memory
-from fedspectra.system.files import try_lock_file
+from fedspectra.system.files import create_directory, try_lock_file
 
 logger = logging.getLogger(__name__)
 
@@ -19,7 +19,7 @@ _WORK_LOCK_NAME = "whole-graph.lock"
 @contextmanager
 def try_lock_state(state_directory: Path) -> Iterator[bool]:
     """Yield whether this caller owns `state_directory`. The lock ends with its process."""
-    state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(state_directory, 0o700)
     (state_directory / _WORK_LOCK_NAME).touch()
     with (state_directory / "client.lock").open("a") as file:
         yield try_lock_file(file.fileno())

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import polars as pl
 
-from fedspectra.system.files import replace_atomically
+from fedspectra.system.files import create_directory, replace_atomically
 from fedspectra.tables.write_errors import translate_write_errors
 
 SHARD_BIT_COUNT = 16
@@ -36,7 +36,7 @@ class ScoreDirectory:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        path.mkdir(parents=True, exist_ok=True)
+        create_directory(path)
         for temporary_path in path.glob(f"{_TEMPORARY_PREFIX}*.tmp"):
             temporary_path.unlink()
         self._files = sorted(
@@ -58,7 +58,8 @@ class ScoreDirectory:
         scores = scores.with_columns(scored_at=pl.lit(_EPOCH + timedelta(microseconds=sequence)))
         position = self.position + shard_count
         path = self._path / f"scores-{sequence:016}-{position}.parquet"
-        self._path.mkdir(parents=True, exist_ok=True)
+        if not self._path.exists():
+            create_directory(self._path)
         with (
             translate_write_errors(path, "the scores"),
             replace_atomically(path, _TEMPORARY_PREFIX) as temporary_path,

@@ -4,6 +4,7 @@ import logging
 import time
 from functools import partial
 
+import msgspec
 from cryptography import x509
 
 from fedspectra.coordinator import audit
@@ -16,13 +17,19 @@ from fedspectra.coordinator.enrollment import (
     validate_enrollment,
 )
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.revocations import read_operator_state
+from fedspectra.coordinator.storage.metadata import read_head
+from fedspectra.coordinator.storage.state_files import create_restore_point
+from fedspectra.pki.authority import read_authority_digest
 from fedspectra.pki.identity import get_identity
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment, validate_name
 from fedspectra.protocol.operator import (
+    BACKUP_PATH,
     AuditAction,
     AuditRecord,
+    Backup,
     EnrollmentChange,
     PolicyChange,
     RenewalReport,
@@ -125,6 +132,22 @@ async def post_observer_revocation(context: ApiContext, request: Request) -> Res
 async def get_audit_log(context: ApiContext, request: Request) -> Response:
     await context.replica.metadata.write_barrier()
     return create_json_response(await audit.read_audit_log(context.replica.member.gateway))
+
+
+@ROUTES.add_route("GET", BACKUP_PATH, "operator")
+async def get_backup(context: ApiContext, request: Request) -> Response:
+    """Return all replicated state that is in no file, at one etcd revision."""
+    replica = context.replica
+    await replica.metadata.write_barrier()
+    state, revision = await read_operator_state(replica.member.gateway)
+    point = create_restore_point(await read_head(replica.member.gateway, revision))
+    backup = Backup(
+        authority_digest=read_authority_digest(replica.config.kit_directory),
+        enrollments=state.enrollments,
+        audit_log=state.audit_log,
+        **msgspec.structs.asdict(point),
+    )
+    return create_json_response(backup)
 
 
 def create_audit_record(

@@ -6,10 +6,16 @@ from collections.abc import Callable
 import zstandard
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
-from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.http.messages import (
+    Request,
+    Response,
+    create_error_response,
+    create_json_response,
+)
 from fedspectra.coordinator.incidents.log import INDEX_PATH
 from fedspectra.coordinator.load.links import PROBE_PATH
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN, read_file
+from fedspectra.coordinator.storage.peers import LOST_HEADER
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
 
@@ -42,7 +48,7 @@ async def put_segment(context: ApiContext, request: Request) -> Response:
 async def get_blob(context: ApiContext, request: Request) -> Response:
     disk = context.replica.store.disk
     content = await asyncio.to_thread(disk.read_blob, request.path_parameters["name"])
-    return _create_file_response(request, content)
+    return create_file_response(context, request, content)
 
 
 @ROUTES.add_route(
@@ -51,26 +57,26 @@ async def get_blob(context: ApiContext, request: Request) -> Response:
 async def get_headers(context: ApiContext, request: Request) -> Response:
     disk, count = context.replica.store.disk, int(request.path_parameters["count"])
     headers = await asyncio.to_thread(disk.read_headers, request.path_parameters["name"], count)
-    return _create_file_response(request, b"\n".join(headers) or None)
+    return create_file_response(context, request, b"\n".join(headers) or None)
 
 
 @ROUTES.add_route("GET", f"/peer/packs/(?P<name>{DIGEST_PATTERN})", "replica")
 async def get_pack(context: ApiContext, request: Request) -> Response:
     path = context.replica.store.disk.packs.path / request.path_parameters["name"]
-    return _create_file_response(request, await asyncio.to_thread(read_file, path))
+    return create_file_response(context, request, await asyncio.to_thread(read_file, path))
 
 
 @ROUTES.add_route("GET", INDEX_PATH, "replica")
 async def get_incident_index(context: ApiContext, request: Request) -> Response:
     path = context.replica.incidents.path
-    return _create_file_response(request, await asyncio.to_thread(read_file, path))
+    return create_file_response(context, request, await asyncio.to_thread(read_file, path))
 
 
 @ROUTES.add_route("GET", _SEGMENT_PATH, "replica")
 async def get_segment(context: ApiContext, request: Request) -> Response:
     disk = context.replica.store.disk
     content = await asyncio.to_thread(disk.read_segment, request.path_parameters["name"])
-    return _create_file_response(request, content)
+    return create_file_response(context, request, content)
 
 
 @ROUTES.add_route("POST", "/etcd/[a-z-]+", "replica")
@@ -95,7 +101,12 @@ async def receive_file(
     return Response(status=204)
 
 
-def _create_file_response(request: Request, content: bytes | None) -> Response:
-    if content is None:
-        raise RejectedError("not_found", f"this replica has no intact copy of {request.path}")
-    return Response([content])
+def create_file_response(context: ApiContext, request: Request, content: bytes | None) -> Response:
+    """Return `content` to a peer, or 404 if it is None."""
+    if content is not None:
+        return Response([content])
+    message = f"this replica has no intact copy of {request.path}"
+    response = create_error_response(RejectedError("not_found", message))
+    if request.path_parameters.get("name") in context.replica.store.disk.lost_names:
+        response.headers[LOST_HEADER] = "true"
+    return response

@@ -11,6 +11,7 @@ import msgspec
 from fedspectra.coordinator.api.context import ALL_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import JSON_TYPE, Request, Response
 from fedspectra.coordinator.replica import Replica
+from fedspectra.coordinator.restore.record import read_version_floor
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.pki.signing import HeaderVerifier
@@ -187,7 +188,11 @@ async def _is_on_chain(replica: Replica, version: int, header_digest: Digest) ->
         await replica.synchronize()
     if (digest := replica.chain.find_header_digest(version)) is None:
         return version < replica.chain.versions[-1]  # A restore has skipped it.
-    return digest == header_digest
+    if digest == header_digest:
+        return True
+    # The number was reused, and the operator has since restored with a floor that covers it.
+    version_floor = await read_version_floor(replica.member.gateway)
+    return version_floor is not None and version <= version_floor
 
 
 async def _resolve_version(replica: Replica, request: Request) -> int | None:

@@ -5,7 +5,8 @@ import shutil
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from fedspectra.coordinator.audit import read_audit_log
+import msgspec
+
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.failures import EtcdExitedError
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
@@ -13,15 +14,15 @@ from fedspectra.coordinator.etcd.standalone import run_standalone_member, serve_
 from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_storage
 from fedspectra.coordinator.etcd.wal import commit_all_entries
 from fedspectra.coordinator.restore.record import read_restore_record
+from fedspectra.coordinator.revocations import read_operator_state
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import (
     read_configuration,
-    read_enrollments,
     read_past_heads,
 )
-from fedspectra.pki.authority import read_authority_digest
+from fedspectra.coordinator.storage.state_files import create_restore_point
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.operator import Backup
+from fedspectra.protocol.operator import OperatorState, RestorePoint
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
@@ -30,10 +31,11 @@ logger = logging.getLogger(__name__)
 class LocalStates(NamedTuple):
     """What a replica's etcd data can restore."""
 
-    states: Sequence[Backup] = ()
-    """Each recent version with the latest enrollments and audit log, newest first."""
+    points: Sequence[RestorePoint] = ()
+    """Each recent version, newest first."""
+    operator_state: OperatorState | None = None
     has_whole_log: bool = False
-    """Whether there is a first state, and it reflects every entry of the member's raft log."""
+    """Whether there is a first point, and it reflects every entry of the member's raft log."""
 
 
 class UnreadableDataError(InputError):
@@ -53,41 +55,34 @@ async def read_local_states(config: ReplicaConfig, storage: MemberStorage) -> Lo
                 try:
                     async with run_standalone_member(config, copy) as gateway:
                         states = await _read_states(config, gateway)
-                    return LocalStates(states, has_whole_log=bool(states) and not data.is_damaged)
+                    return states._replace(
+                        has_whole_log=bool(states.points) and not data.is_damaged
+                    )
                 except EtcdExitedError as error:
                     if not error.reports_damage:
                         raise
                     logger.warning("reading etcd's database without its log, because %s", error)
         async with serve_database_copy(config, storage) as gateway:
-            return LocalStates(await _read_states(config, gateway))
+            return await _read_states(config, gateway)
     except (EtcdError, FileNotFoundError) as error:
         raise UnreadableDataError(
             f"the etcd data in {config.data_directory} is unreadable, and may have versions or "
-            "revocations that a backup lacks. Restore on another replica, or pass --backup with "
-            f"--discard-later-data and then check `fedspectra audit`. Cause: {error}"
+            "revocations that a backup lacks. Restore on another replica, or pass "
+            f"--discard-later-data with --backup and then check `fedspectra audit`. Cause: {error}"
         ) from error
 
 
-async def _read_states(config: ReplicaConfig, gateway: EtcdGateway) -> list[Backup]:
+async def _read_states(config: ReplicaConfig, gateway: EtcdGateway) -> LocalStates:
     if signed := await read_configuration(gateway):
         config.configuration.adopt_record(signed)
-    audit_log = await read_audit_log(gateway)
-    enrollments = await read_enrollments(gateway)
-    versions = [(h.header.version, h.header_digest) for h in await read_past_heads(gateway)]
+    state, _ = await read_operator_state(gateway)
+    if points := list(map(create_restore_point, await read_past_heads(gateway))):
+        return LocalStates(points, state)
     # An earlier restore has no head until the replicas start.
-    if not versions and (record := await read_restore_record(gateway)):
-        if not (header := DiskStore(config.data_directory).read_blob(record.header_digest)):
-            raise FileNotFoundError(f"blob {record.header_digest} is missing or damaged")
-        versions = [(decode_message(header, VersionHeader).version, record.header_digest)]
-        enrollments = record.enrollments
-    authority_digest = read_authority_digest(config.kit_directory)
-    return [
-        Backup(
-            authority_digest=authority_digest,
-            version=version,
-            header_digest=header_digest,
-            enrollments=enrollments,
-            audit_log=audit_log,
-        )
-        for version, header_digest in versions
-    ]
+    if (record := await read_restore_record(gateway)) is None:
+        return LocalStates()
+    if not (header := DiskStore(config.data_directory).read_blob(record.header_digest)):
+        raise FileNotFoundError(f"blob {record.header_digest} is missing or damaged")
+    version = decode_message(header, VersionHeader).version
+    point = record.point or RestorePoint(version=version, header_digest=record.header_digest)
+    return LocalStates([point], msgspec.structs.replace(state, enrollments=record.enrollments))

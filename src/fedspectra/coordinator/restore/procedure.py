@@ -1,14 +1,12 @@
 """The steps of the `restore` command."""
 
-import asyncio
+import logging
 import time
 from pathlib import Path
-
-import msgspec
+from typing import NamedTuple
 
 from fedspectra.coordinator.audit import create_audit_entry
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.enrollment import find_revoked_keys
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.status import MemberState
@@ -17,147 +15,211 @@ from fedspectra.coordinator.etcd.storage import (
     open_member_storage,
     open_scratch_storage,
 )
-from fedspectra.coordinator.restore.blobs import select_complete_state
+from fedspectra.coordinator.restore.blobs import select_complete_point
+from fedspectra.coordinator.restore.candidates import (
+    add_scanned_points,
+    is_descendant,
+    list_restore_points,
+    read_header,
+)
 from fedspectra.coordinator.restore.local_state import (
     LocalStates,
     UnreadableDataError,
     read_local_states,
 )
-from fedspectra.coordinator.restore.record import create_restore_entry
-from fedspectra.coordinator.revocations import (
-    apply_revocations,
-    read_revoked_keys,
-    save_revoked_keys,
-)
+from fedspectra.coordinator.restore.operator_changes import find_amendment, merge_operator_states
+from fedspectra.coordinator.restore.record import RestoreRecord, create_restore_entries
+from fedspectra.coordinator.restore.stopped_replicas import check_replicas_are_stopped
 from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.request_size import split_by_size
+from fedspectra.coordinator.storage.state_files import (
+    read_restore_points,
+    read_saved_operator_state,
+    save_operator_state,
+    save_restore_point,
+)
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
 from fedspectra.protocol.errors import ConfigurationError, InputError
-from fedspectra.protocol.operator import AuditRecord, Backup, read_backup
+from fedspectra.protocol.operator import (
+    AuditRecord,
+    Backup,
+    RestorePoint,
+    locate_backup_file,
+    read_backup,
+)
 from fedspectra.protocol.wire import decode_message
 
-_AUDIT_RECORDS_PER_KEY = 1000
-_CONNECT_TIMEOUT = 2.0
+logger = logging.getLogger(__name__)
+
+
+class RestoreResult(NamedTuple):
+    """The restored version, which the replicas publish as `version_floor` + 1."""
+
+    version: int
+    version_floor: int
+    detail: str
+    """The text of the restore's audit record."""
 
 
 async def restore_replica(
     config: ReplicaConfig,
-    version_floor: int,
-    backup_directory: Path | None,
+    version_floor: int | None,
+    backup_path: Path | None,
     *,
     discard_later_data: bool = False,
-) -> Backup:
-    """Restore from `backup_directory`, or from the replica's own data; return what was restored.
+) -> RestoreResult:
+    """Restore from the backup directory or file `backup_path`, or from the replica's own data.
 
-    `discard_later_data` permits dropping the later versions that the stopped replicas hold now.
-    The replica's etcd data is replaced in the last step, and is unchanged after an error.
+    Without `version_floor`, the floor is `compute_version_floor`. `discard_later_data` permits
+    dropping the later versions that the stopped replicas hold now. The replica's etcd data is
+    replaced in the last step, and is unchanged after an error.
     """
-    if backup_directory and (path := backup_directory / CONFIGURATION_FILE).exists():
-        config.configuration.adopt_record(decode_message(path.read_bytes(), SignedConfiguration))
-    await _check_replicas_are_stopped(config)
+    backup = _load_backup(config, backup_path) if backup_path else None
+    backup_directory = locate_backup_file(backup_path).parent if backup_path else None
+    await check_replicas_are_stopped(config, discard_later_data)
     async with open_member_storage(config.data_directory) as storage:
+        disk = DiskStore(config.data_directory)
+        saved_state = read_saved_operator_state(config.data_directory)
         try:
             local = await read_local_states(config, storage)
-        except UnreadableDataError:
-            if backup_directory is None or not discard_later_data:
+        except UnreadableDataError as error:
+            if not (discard_later_data if backup else saved_state and read_restore_points(disk)):
                 raise
+            logger.warning(
+                "continuing without etcd's data, which is unreadable: %s", error.__cause__
+            )
             local = LocalStates()
         if exclusion := config.describe_exclusion():
             raise InputError(f"{exclusion}. Restore on another replica.")
-        if local.states:
-            _check_version_floor(version_floor, local.states[0])
-            save_revoked_keys(config.data_directory, find_revoked_keys(local.states[0].audit_log))
-        if backup_directory is not None:
-            candidates = [_merge_backup(config, backup_directory, local, discard_later_data)]
-            _check_version_floor(version_floor, candidates[0])
-        elif not (candidates := list(local.states)):
-            raise InputError(f"{config.data_directory} has no version in etcd. Pass --backup.")
-        disk = DiskStore(config.data_directory)
-        backup = select_complete_state(candidates, backup_directory, disk)
-        revoked_keys = read_revoked_keys(config.data_directory)
-        enrollments = {k: apply_revocations(revoked_keys, e) for k, e in backup.enrollments.items()}
-        backup = msgspec.structs.replace(backup, enrollments=enrollments)
+        local_points = list_restore_points(disk, local.points)
+        states = [each for each in (local.operator_state, saved_state) if each]
+        _check_version_floor(version_floor, local_points)
+        if backup:
+            candidates = [_select_backup_point(config, backup, local_points, discard_later_data)]
+            if not local_points and not discard_later_data:
+                candidates[:0] = _list_unnamed_successors(disk, candidates[0])
+            _check_version_floor(version_floor, candidates)
+            states.append(backup.get_operator_state())
+        elif local_points and states:
+            candidates = add_scanned_points(disk, local_points)
+        else:
+            raise InputError(f"{config.data_directory} names no committed version. Pass --backup.")
+        point = select_complete_point(candidates, backup_directory, disk)
+        if version_floor is None:
+            version_floor = compute_version_floor(disk, [point, *local_points])
+        operator_state = merge_operator_states(config, states)
+        amendment, lost_changes = find_amendment(
+            disk, point, local_points, operator_state.audit_log
+        )
+        record = RestoreRecord(
+            point.header_digest, version_floor, operator_state.enrollments, point, amendment
+        )
+        audit_record = _create_audit_record(config, record, point, lost_changes)
         data = storage.read_data()
         state = create_restored_state(
             data,
             # The time orders restores on replicas with empty disks, which know no earlier epoch.
             max(data.state.epoch + 1, time.time_ns()),
-            is_complete=local.has_whole_log and backup.version >= local.states[0].version,
+            is_complete=local.has_whole_log and point.version >= local.points[0].version,
             discard_later_data=discard_later_data,
         )
         config.configuration.write_file()
-        await _replace_member(config, storage, state, backup, version_floor)
+        # With these, the restore can be repeated after its etcd data has been moved away.
+        save_operator_state(config.data_directory, operator_state)
+        save_restore_point(disk, point)
+        audit_log = (*operator_state.audit_log, audit_record)
+        await _replace_member(config, storage, state, record, audit_log)
+    return RestoreResult(point.version, version_floor, audit_record.detail)
+
+
+def compute_version_floor(disk: DiskStore, points: list[RestorePoint]) -> int:
+    """Return a floor above every version that can have followed `points`, restored ones included.
+
+    It is at least the Unix time in milliseconds. No cluster commits a version per millisecond, so
+    the versions after an earlier restore with this floor stay below it, though no disk knows them.
+    """
+    now = time.time()
+    floors = [int(1000 * now)]
+    for point in points:
+        header = read_header(disk, point.header_digest)
+        age = max(now - header.committed_at, 0) if header else 0
+        floors.append(point.version + int(1000 * age))
+    return max(floors)
+
+
+def _load_backup(config: ReplicaConfig, backup_path: Path) -> Backup:
+    """Return the backup at `backup_path`, and adopt its configuration if that is later."""
+    backup = read_backup(backup_path)
+    if backup.authority_digest != read_authority_digest(config.kit_directory):
+        raise InputError(f"{backup_path} is the backup of another consortium.")
+    if (path := locate_backup_file(backup_path).with_name(CONFIGURATION_FILE)).exists():
+        config.configuration.adopt_record(decode_message(path.read_bytes(), SignedConfiguration))
     return backup
 
 
-def _merge_backup(
-    config: ReplicaConfig, backup_directory: Path, local: LocalStates, discard_later_data: bool
-) -> Backup:
-    """Return the backup in `backup_directory`, with the operator's later changes from `local`."""
-    backup = read_backup(backup_directory)
-    if backup.authority_digest != read_authority_digest(config.kit_directory):
-        raise InputError(f"{backup_directory} is the backup of another consortium.")
-    if not local.states:
-        return backup
-    latest = local.states[0]
-    if latest.version > backup.version and not discard_later_data:
+def _select_backup_point(
+    config: ReplicaConfig,
+    backup: Backup,
+    local_points: list[RestorePoint],
+    discard_later_data: bool,
+) -> RestorePoint:
+    """Return the version of `backup`, preferring the replica's record, which format 2 lacks."""
+    if local_points and local_points[0].version > backup.version and not discard_later_data:
         raise InputError(
-            f"{backup_directory} ends at version {backup.version}, but {config.data_directory} has "
-            f"version {latest.version}. Omit --backup to keep the later versions, or pass "
+            f"the backup ends at version {backup.version}, but {config.data_directory} has "
+            f"version {local_points[0].version}. Omit --backup to keep the later versions, or pass "
             "--discard-later-data."
         )
-    if len(latest.audit_log) <= len(backup.audit_log):
-        return backup
-    return msgspec.structs.replace(
-        backup, enrollments=latest.enrollments, audit_log=latest.audit_log
+    matches = (point for point in local_points if point.header_digest == backup.header_digest)
+    return next(matches, backup.get_restore_point())
+
+
+def _list_unnamed_successors(disk: DiskStore, point: RestorePoint) -> list[RestorePoint]:
+    """Return the versions after `point` in a directory without etcd and `heads/`, newest first."""
+    later_points = [each for each in add_scanned_points(disk, []) if each.version > point.version]
+    return later_points if later_points and is_descendant(disk, later_points[0], point) else []
+
+
+def _check_version_floor(version_floor: int | None, points: list[RestorePoint]) -> None:
+    if points and version_floor is not None and version_floor < points[0].version:
+        raise ConfigurationError(
+            f"--version-floor is {version_floor}, but the data has version {points[0].version}. "
+            "Omit it, or pass at least the highest version that any bank has seen."
+        )
+
+
+def _create_audit_record(
+    config: ReplicaConfig, record: RestoreRecord, point: RestorePoint, lost_changes: list[str]
+) -> AuditRecord:
+    parts = [f"the state of version {point.version}"]
+    if amendment := record.amendment:
+        changes = ["policy"] * bool(amendment.policy) + ["rollback"] * bool(amendment.model_digest)
+        parts.append(f"version {record.version_floor + 2} keeps the later {' and '.join(changes)}")
+    parts += (f"{change} is lost, so repeat it" for change in lost_changes)
+    return AuditRecord(
+        recorded_at=time.time(),
+        operator=config.name,
+        action="restore",
+        subject=f"version {record.version_floor + 1}",
+        detail="; ".join(parts),
     )
-
-
-def _check_version_floor(version_floor: int, source: Backup) -> None:
-    if version_floor < source.version:
-        raise ConfigurationError(
-            f"--version-floor is {version_floor}, but the data has version {source.version}. "
-            "Pass at least the highest version that any bank has seen."
-        )
-
-
-async def _check_replicas_are_stopped(config: ReplicaConfig) -> None:
-    for replica in config.replicas:
-        try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT):
-                _, writer = await asyncio.open_connection(*replica.peer_endpoint)
-        except OSError:
-            continue
-        writer.transport.abort()
-        raise ConfigurationError(
-            f"replica {replica.name} is listening at {replica.url}. Stop every replica before "
-            "a restore, because a restore makes them discard their etcd data."
-        )
 
 
 async def _replace_member(
     config: ReplicaConfig,
     storage: MemberStorage,
     state: MemberState,
-    backup: Backup,
-    version_floor: int,
+    record: RestoreRecord,
+    audit_log: tuple[AuditRecord, ...],
 ) -> None:
-    restore_record = AuditRecord(
-        recorded_at=time.time(),
-        operator=config.name,
-        action="restore",
-        subject=f"version {version_floor + 1}",
-        detail=f"the state of version {backup.version}",
-    )
-    records = (*backup.audit_log, restore_record)
     writes = [
-        create_audit_entry(f"restored-{start}", records[start : start + _AUDIT_RECORDS_PER_KEY])
-        for start in range(0, len(records), _AUDIT_RECORDS_PER_KEY)
+        create_audit_entry(f"restored-{index}", records)
+        for index, records in enumerate(split_by_size(audit_log))
     ]
-    writes.append(create_restore_entry(backup, version_floor))
     async with open_scratch_storage(storage) as staging:
         staging.write_state(state)
         async with run_standalone_member(config, staging) as gateway:
-            for write in writes:
+            for write in (*writes, *create_restore_entries(record)):
                 await gateway.transact(success=[write])
         storage.replace_data(staging)

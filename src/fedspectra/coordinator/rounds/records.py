@@ -102,3 +102,9 @@ class Head(Message, frozen=True, kw_only=True):
     @property
     def totals_records(self) -> tuple[str, ...]:
         return self.totals.record_names if self.totals else ()
+
+    @property
+    def totals_files(self) -> tuple[str, ...]:
+        """The names of all private files that the next round and the banks read."""
+        name = self.totals.disagreements_name if self.totals else None
+        return (*self.totals_records, name) if name else self.totals_records

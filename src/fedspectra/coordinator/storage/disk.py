@@ -2,17 +2,17 @@
 
 `blobs/` holds the recent versions, each file named by its SHA-256 digest, and `packs/` the older
 ones. `segments/` holds the updates: each file is a concatenation of request bodies, whose offsets
-and checksums are in etcd. `totals/` holds the private files of reconciliation.
+and checksums are in etcd. `totals/` holds the private files of reconciliation. `heads/` names the
+recent committed versions for a restore, and `lost/` the committed files that no replica has.
 """
 
 import contextlib
 import logging
 import os
 import re
-import shutil
 import time
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from pathlib import Path
 
 import xxhash
@@ -23,13 +23,14 @@ from fedspectra.coordinator.storage.packs import PackDirectory
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.wire import VersionHeader, decode_message
-from fedspectra.system.files import sync_directory
+from fedspectra.system.files import create_directory, sync_directory
 
 logger = logging.getLogger(__name__)
 
 DIGEST_PATTERN = "[0-9a-f]{64}"
 SEGMENT_PATTERN = "[0-9]{1,19}-[0-9a-f]{32}"
 
+_STAGED_SUFFIX = ".fedspectra-staged"
 _MAX_WRITE_PARTS = os.sysconf("SC_IOV_MAX")
 
 
@@ -84,19 +85,24 @@ class DiskStore:
         self._blob_directory = data_directory / "blobs"
         self.segment_directory = data_directory / "segments"
         self.totals_directory = data_directory / "totals"
+        self.head_directory = data_directory / "heads"
+        self._lost_directory = data_directory / "lost"
         self._staging_directory = data_directory / "staging"
-        if self._staging_directory.exists():
-            shutil.rmtree(self._staging_directory)
+        create_directory(data_directory)
         for directory in (
             self._blob_directory,
             data_directory / "packs",
             self.segment_directory,
             self.totals_directory,
+            self.head_directory,
+            self._lost_directory,
             self._staging_directory,
         ):
-            directory.mkdir(parents=True, exist_ok=True)
+            directory.mkdir(exist_ok=True)
         sync_directory(data_directory)
-        sync_directory(data_directory.parent)
+        self.lost_names = {path.name for path in self._lost_directory.iterdir()}
+        """The files for which no start waits, because every replica has lacked them."""
+        self._abandoned_paths = list(self._staging_directory.glob(f"*{_STAGED_SUFFIX}"))
         # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
         sync_directory(data_directory / "packs")
         self.packs = PackDirectory(data_directory / "packs")
@@ -107,6 +113,7 @@ class DiskStore:
     def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
         self._write_file(self._blob_directory / digest, parts)
+        self._delete_loss_record(digest)
 
     def write_pack(self, name: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably, and make its blobs readable."""
@@ -120,10 +127,25 @@ class DiskStore:
     def write_totals_file(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
         self._write_file(self.totals_directory / name, parts)
+        self._delete_loss_record(name)
 
-    def has_blob(self, digest: Digest) -> bool:
-        """Return whether the blob exists, without verifying it."""
-        return (self._blob_directory / digest).exists() or self.packs.has_blob(digest)
+    def write_head_file(self, name: str, content: bytes) -> None:
+        """Store `content` durably in `heads/`."""
+        self._write_file(self.head_directory / name, [content])
+
+    def record_loss(self, name: str) -> None:
+        """Add the committed blob or private file `name` to `lost_names` durably."""
+        if name not in self.lost_names:
+            self._write_file(self._lost_directory / name, [])
+            self.lost_names.add(name)
+
+    def list_blobs(self, max_bytes: int) -> list[Digest]:
+        """Return the single files of at most `max_bytes`, without verifying them."""
+        return [
+            path.name
+            for path in self._blob_directory.iterdir()
+            if re.fullmatch(DIGEST_PATTERN, path.name) and path.stat().st_size <= max_bytes
+        ]
 
     def read_blob(self, digest: Digest) -> bytes | None:
         """Return the blob, or None if it is missing or damaged."""
@@ -164,9 +186,26 @@ class DiskStore:
         """Delete the segments of the rounds up to `last_round`."""
         _delete_numbered_files(self.segment_directory, last_round)
 
-    def delete_totals_files(self, last_version: int) -> None:
-        """Delete the private files of the versions up to `last_version`."""
-        _delete_numbered_files(self.totals_directory, last_version)
+    def delete_totals_files(self, last_version: int, kept_names: Container[str] = ()) -> None:
+        """Delete the private files of the versions up to `last_version`, except `kept_names`."""
+        for directory in (self.totals_directory, self._lost_directory):
+            _delete_numbered_files(directory, last_version, kept_names)
+
+    def delete_head_files(self, last_version: int) -> None:
+        """Delete the files in `heads/` of the versions up to `last_version`."""
+        _delete_numbered_files(self.head_directory, last_version)
+
+    def delete_abandoned_files(self) -> None:
+        """Delete the unfinished writes of earlier processes. The data directory must be locked."""
+        while self._abandoned_paths:
+            with contextlib.suppress(OSError):
+                self._abandoned_paths.pop().unlink()
+
+    def _delete_loss_record(self, name: str) -> None:
+        if name in self.lost_names:
+            self.lost_names.discard(name)
+            with contextlib.suppress(OSError):
+                (self._lost_directory / name).unlink()
 
     def _write_file(self, path: Path, parts: Sequence[Buffer], may_be_torn: bool = False) -> None:
         """Store `parts` durably at `path`. An existing file is replaced only by a synced one.
@@ -174,7 +213,7 @@ class DiskStore:
         With `may_be_torn`, a crash can leave a new file incomplete. One commit of the file system's
         journal then covers both its content and its name.
         """
-        staged_path = self._staging_directory / uuid.uuid4().hex
+        staged_path = self._staging_directory / f"{uuid.uuid4().hex}{_STAGED_SUFFIX}"
         try:
             with self.timer.measure_write(sum(map(len, parts))):
                 with staged_path.open("xb", buffering=0) as file:
@@ -186,7 +225,8 @@ class DiskStore:
                 sync_directory(path.parent)
         except OSError as error:
             self.failed_at = time.monotonic()
-            staged_path.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                staged_path.unlink()
             raise StorageError(f"{path}: cannot write: {error}") from error
 
 
@@ -200,11 +240,17 @@ def _move_unless_exists(source: Path, target: Path) -> bool:
     return True
 
 
-def _delete_numbered_files(directory: Path, last_number: int) -> None:
-    for path in directory.glob("[0-9]*-*"):
-        number = path.name.partition("-")[0]
-        if number.isdecimal() and int(number) <= last_number:
-            path.unlink(missing_ok=True)
+def _delete_numbered_files(
+    directory: Path, last_number: int, kept_names: Container[str] = ()
+) -> None:
+    """Delete only files with this program's names, because `directory` may also have a user's."""
+    try:
+        for path in directory.glob("[0-9]*-*"):
+            is_candidate = re.fullmatch(SEGMENT_PATTERN, path.name) and path.name not in kept_names
+            if is_candidate and int(path.name.partition("-")[0]) <= last_number:
+                path.unlink(missing_ok=True)
+    except OSError as error:
+        raise StorageError(f"{directory}: cannot delete: {error}") from error
 
 
 def read_file(path: Path) -> bytes | None:

@@ -39,6 +39,7 @@ from fedspectra.coordinator.rounds.records import (
     RoundRecord,
 )
 from fedspectra.coordinator.rounds.state import RoundState, apply_head, apply_records
+from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import StorageError
@@ -141,9 +142,10 @@ class MetadataStore:
         self, guard: Sequence[Compare], head: Head, enrollments: Mapping[ClientId, Enrollment]
     ) -> None:
         """Write the first head and enrollment, unless another replica has."""
-        operations = [_put_json(_CLIENT_PREFIX + key, value) for key, value in enrollments.items()]
-        operations += [_put_json(_HEAD_KEY, head), Put(_ENROLLMENT_KEY, b"")]
-        await self._transact(guard, operations)
+        # No replica reads them before the head exists, and a guard that has failed stays so.
+        for group in split_by_size(enrollments.items()):
+            await self._transact(guard, [_put_json(_CLIENT_PREFIX + k, v) for k, v in group])
+        await self._transact(guard, [_put_json(_HEAD_KEY, head), Put(_ENROLLMENT_KEY, b"")])
 
     async def append_record(self, basis: StateView, record: RoundRecord) -> None:
         """Add `record` to the round that is open in `basis`, if that is still current."""
@@ -326,6 +328,12 @@ async def read_configuration(gateway: EtcdGateway) -> SignedConfiguration | None
     """Return the latest configuration that was published in this etcd cluster, if any was."""
     items = (await gateway.read_range(_CONFIGURATION_KEY)).items
     return msgspec.json.decode(items[0].value, type=SignedConfiguration) if items else None
+
+
+async def read_head(gateway: EtcdGateway, revision: int) -> Head:
+    """Return the head at `revision`, at which the cluster must have one."""
+    [item] = (await gateway.read_range(_HEAD_KEY, revision=revision)).items
+    return _decode_head(item.value)
 
 
 async def read_past_heads(gateway: EtcdGateway) -> list[Head]:

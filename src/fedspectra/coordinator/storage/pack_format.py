@@ -80,6 +80,14 @@ def read_index(file: IO[bytes]) -> PackIndex:
         return msgspec.msgpack.decode(archive.read("index"), type=PackIndex)
 
 
+def read_named_index(file: IO[bytes], name: Digest) -> PackIndex:
+    """Like `read_index`, but also raise unless `name` is the digest of the pack's last header."""
+    index = read_index(file)
+    if not index.links or index.links[-1].header_digest != name:
+        raise DamagedPackError("the file has the versions of another pack")
+    return index
+
+
 def read_frame(file: IO[bytes], index: PackIndex, number: int) -> dict[Digest, memoryview]:
     """Return the blobs of frame `number` without hashing them, or raise `DamagedPackError`."""
     with _open_archive(file) as archive:
@@ -90,9 +98,9 @@ def read_frame(file: IO[bytes], index: PackIndex, number: int) -> dict[Digest, m
     return {digest: content[end - length : end] for digest, length, end in extents}
 
 
-def verify_checksums(file: IO[bytes]) -> None:
-    """Raise `DamagedPackError` unless the index and every frame match their CRCs."""
-    frame_count = len(read_index(file).frames)
+def verify_checksums(file: IO[bytes], name: Digest) -> None:
+    """Raise `DamagedPackError` unless `file` is the pack `name`, and matches all its CRCs."""
+    frame_count = len(read_named_index(file, name).frames)
     with _open_archive(file) as archive:
         for number in range(frame_count):
             archive.read(f"{number}.zst")

@@ -4,7 +4,6 @@ import functools
 import logging
 import threading
 from collections import deque
-from collections.abc import Iterable
 from itertools import chain, starmap
 from pathlib import Path
 from typing import IO
@@ -60,28 +59,20 @@ class PackDirectory:
         """Return the index of the pack `name`, or None if it is missing or damaged."""
         try:
             with self._open_pack(name) as file:
-                return pack_format.read_index(file)
+                return pack_format.read_named_index(file, name)
         except DamagedPackError as error:
             self._record_damage(name, error)
             return None
 
-    def find_damaged_packs(self, names: Iterable[Digest], max_bytes: int) -> list[Digest]:
-        """Check the files `names` in order until `max_bytes` are read; return the damaged ones."""
-        damaged_names = []
-        for name in names:
-            if max_bytes > 0 and (path := self.path / name).exists():
-                max_bytes -= path.stat().st_size
-                try:
-                    with self._open_pack(name) as file:
-                        pack_format.verify_checksums(file)
-                except DamagedPackError as error:
-                    self._record_damage(name, error)
-                    damaged_names.append(name)
-        return damaged_names
-
-    def has_blob(self, digest: Digest) -> bool:
-        """Return whether a pack lists the blob, without verifying it."""
-        return bool(self._find_frames(digest))
+    def is_damaged(self, name: Digest) -> bool:
+        """Return whether the file `name` is missing, fails a checksum, or is another pack."""
+        try:
+            with self._open_pack(name) as file:
+                pack_format.verify_checksums(file, name)
+        except DamagedPackError as error:
+            self._record_damage(name, error)
+            return True
+        return False
 
     def read_blob(self, digest: Digest) -> bytes | None:
         """Return the blob, or None if no pack has an intact copy."""
@@ -111,7 +102,7 @@ class PackDirectory:
     def _read_frame(self, name: Digest, number: int) -> dict[Digest, memoryview]:
         try:
             with self._open_pack(name) as file:
-                index = pack_format.read_index(file)
+                index = pack_format.read_named_index(file, name)
                 # The file may have been replaced by one with fewer frames.
                 if number < len(index.frames):
                     return pack_format.read_frame(file, index, number)

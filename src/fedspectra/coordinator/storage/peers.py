@@ -21,6 +21,9 @@ logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 
+LOST_HEADER = "Fedspectra-Lost"
+"""Marks a 404 for a committed file that every replica lacked at an earlier search."""
+
 _HEDGE_DELAY = 0.4
 _HEDGE_BYTES_PER_SECOND = 8 << 20
 _POLL_INTERVAL = 0.02
@@ -29,7 +32,7 @@ _MAX_PENDING_REQUESTS = 16
 
 
 class BlobNotFoundError(StorageError):
-    """Every replica answered, and none has an intact copy."""
+    """No replica has an intact copy. All of them answered so, now or at an earlier search."""
 
 
 class PeerFiles:
@@ -78,13 +81,22 @@ class PeerFiles:
             )
 
     async def fetch_file(
-        self, path: str, expected_bytes: int, is_intact: Callable[[bytes], bool]
+        self,
+        path: str,
+        expected_bytes: int,
+        is_intact: Callable[[bytes], bool],
+        is_lost: bool = False,
     ) -> bytes:
-        """Return the first intact copy. Raise `BlobNotFoundError` only if every peer lacks one."""
+        """Return the first intact copy. Raise `BlobNotFoundError` only if every peer lacks one.
+
+        A silent peer counts as lacking it if `is_lost`, or if another peer has recorded the loss.
+        """
         unanswered_peers = set(self._pools)
 
         async def request_copy(peer: str) -> bytes | None:
+            nonlocal is_lost
             if response := await self._send_request(peer, "GET", path):
+                is_lost |= LOST_HEADER in response.headers
                 if response.status == 200 and await asyncio.to_thread(is_intact, response.body):
                     return response.body
                 if response.status in (200, 404):
@@ -93,7 +105,7 @@ class PeerFiles:
 
         if copies := await self._ask_peers(self._order_peers(), request_copy, 1, 1, expected_bytes):
             return copies[0]
-        if unanswered_peers:
+        if unanswered_peers and not is_lost:
             raise UnavailableError(f"{path}: no answer from {', '.join(sorted(unanswered_peers))}")
         raise BlobNotFoundError(f"{path.removeprefix('/peer/')}: no replica has an intact copy")
 

@@ -15,7 +15,9 @@ from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import list_pack_ranges
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
-from fedspectra.detection.reconciliation.records import RETAINED_VERSION_COUNT
+from fedspectra.coordinator.storage.state_files import create_restore_point, save_restore_point
+from fedspectra.coordinator.storage.totals import decode_previous_name
+from fedspectra.detection.reconciliation.records import RETAINED_VERSION_COUNT, get_file_version
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -27,10 +29,8 @@ Item = TypeVar("Item")
 _RECOVERY_INTERVAL = 0.5
 _CONCURRENCY = 16
 _CHECK_BATCH_SIZE = 256
-_STARTUP_VERIFICATION_BYTES = 256 << 20
-"""Of single files, and again of packs. The scrub verifies the older ones."""
-_MIN_READ_COST_BYTES = 16 << 10
-"""Opening a file takes about as long as hashing this many bytes."""
+_KEPT_HEAD_COUNT = 16
+"""A restore can return to this many recovered versions without etcd."""
 _MIN_MISSING_SHARE = 0.125
 """From this share of missing versions, their pack is about as small as their single files."""
 _SCRUB_BYTES = 2 << 20
@@ -41,7 +41,7 @@ _SEGMENT_CHECK_INTERVAL = 60.0
 
 
 class Recovery:
-    """Brings every version, and the segments of a lasting round, to this replica's disk."""
+    """Brings every version, the retained totals and a lasting round's segments to this disk."""
 
     def __init__(
         self,
@@ -55,6 +55,10 @@ class Recovery:
         self._chain = chain
         self._health = health
         self._recovered_version_count = 0
+        self._saved_version = -1
+        self._verified_packs: set[Digest] = set()
+        self._previous_names: dict[str, str | None] = {}
+        """`TotalsRecord.previous_name` of each retained record that is verified or lost."""
         self._verified_bytes = 0
         self._scrub_index = 0
         self._round = 0
@@ -63,13 +67,17 @@ class Recovery:
         self._segment_verified_at: dict[str, float] = {}
 
     async def catch_up(self) -> None:
-        """Fetch everything that the state refers to. Raise if a peer that may have it is down."""
+        """Verify or fetch each file of the state. Raise if a peer that may have one is down."""
+        await asyncio.to_thread(self._store.disk.delete_abandoned_files)
         state = self._metadata.view.state
         await _recover_all(self._recover_segment, state.batches)
         # A round that committed meanwhile may have lost its segments; its version replaces them.
         await self._metadata.write_barrier()
         await self._chain.wait_for_version(self._metadata.view.state.version)
         await self._recover_new_versions()
+        await self._recover_totals()
+        with contextlib.suppress(StorageError):  # `save_heads` repeats it.
+            await self._save_head()
 
     async def run(self) -> None:
         """Recover and delete in the background, until cancelled."""
@@ -82,6 +90,7 @@ class Recovery:
                 self._delete_expired_files,
                 self._recover_round_segments,
                 self._recover_new_versions,
+                self._recover_totals,
                 self._scrub_versions,
             ):
                 try:
@@ -89,12 +98,35 @@ class Recovery:
                 except (StorageError, UnavailableError) as error:
                     logger.warning("background recovery will be repeated: %s", error)
 
+    async def save_heads(self) -> None:
+        """Save each head that this replica learns outside etcd, until cancelled."""
+        while True:
+            try:
+                await self._save_head()
+                await self._metadata.changed.wait_until(self._has_unsaved_head)
+            except StorageError as error:
+                logger.debug("saving the head will be repeated: %s", error)
+                await asyncio.sleep(_RECOVERY_INTERVAL)
+
+    def _has_unsaved_head(self) -> bool:
+        return self._metadata.view.state.version > self._saved_version
+
+    async def _save_head(self) -> None:
+        if self._has_unsaved_head():
+            point = create_restore_point(self._metadata.view.state.head)
+            await asyncio.to_thread(save_restore_point, self._store.disk, point)
+            self._saved_version = max(self._saved_version, point.version)
+
     async def _delete_expired_files(self) -> None:
         latest = self._chain.latest
         last_round = latest.header.round - latest.policy.rounds.payload_retention
         await asyncio.to_thread(self._store.disk.delete_segments, last_round)
         last_version = latest.header.version - RETAINED_VERSION_COUNT
-        await asyncio.to_thread(self._store.disk.delete_totals_files, last_version)
+        # After a restore that skips numbers, the pair state is in files of much lower versions.
+        kept_names = self._metadata.view.state.head.totals_files
+        await asyncio.to_thread(self._store.disk.delete_totals_files, last_version, kept_names)
+        if (index := self._recovered_version_count - _KEPT_HEAD_COUNT - 1) >= 0:
+            await asyncio.to_thread(self._store.disk.delete_head_files, self._chain.versions[index])
 
     async def _recover_round_segments(self) -> None:
         state, now = self._metadata.view.state, time.monotonic()
@@ -139,9 +171,7 @@ class Recovery:
             packed = (packs[name] for name in packs if name in names)
             return sorted(set(candidates).difference(*packed), reverse=True)
 
-        damaged_names = await asyncio.to_thread(
-            self._store.disk.packs.find_damaged_packs, reversed(packs), _STARTUP_VERIFICATION_BYTES
-        )
+        damaged_names = await self._find_damaged_packs(packs)
         self._store.disk.packs.clear_cache()  # A cached frame would hide its damage.
         incomplete = await self._find_incomplete_versions(select_unpacked(versions))
         incomplete.update(*(packs[name] for name in damaged_names))
@@ -154,13 +184,26 @@ class Recovery:
         await _recover_all(self._recover_version, select_unpacked(incomplete))
         self._recovered_version_count += len(versions)
 
+    async def _find_damaged_packs(self, names: Iterable[Digest]) -> list[Digest]:
+        """Verify those of the packs `names` that exist. A repeated call skips the intact ones."""
+        packs, damaged_names = self._store.disk.packs, []
+
+        async def verify_pack(name: Digest) -> None:
+            if await asyncio.to_thread(packs.is_damaged, name):
+                damaged_names.append(name)
+            else:
+                self._verified_packs.add(name)
+
+        unverified_names = set(names) - self._verified_packs
+        await _recover_all(verify_pack, (n for n in unverified_names if (packs.path / n).exists()))
+        return damaged_names
+
     async def _recover_pack(self, name: Digest) -> None:
         # The peers that answer may have these versions as single files only.
         with contextlib.suppress(BlobNotFoundError, UnavailableError):
             await self._store.recover_pack(name)
 
     async def _find_incomplete_versions(self, versions: list[int]) -> set[int]:
-        self._verified_bytes = 0
         incomplete: set[int] = set()
         # One thread call per batch: per file, the switch to the thread costs more than the check.
         for start in range(0, len(versions), _CHECK_BATCH_SIZE):
@@ -172,14 +215,8 @@ class Recovery:
         header_digest = self._chain.find_header_digest(version)
         if not (content := header_digest and self._store.disk.read_blob(header_digest)):
             return False
-        return all(map(self._has_blob, decode_message(content, VersionHeader).blob_digests))
-
-    def _has_blob(self, digest: Digest) -> bool:
-        if self._verified_bytes >= _STARTUP_VERIFICATION_BYTES:
-            return self._store.disk.has_blob(digest)
-        content = self._store.disk.read_blob(digest)
-        self._verified_bytes += max(len(content or b""), _MIN_READ_COST_BYTES)
-        return content is not None
+        digests = decode_message(content, VersionHeader).blob_digests
+        return all(self._store.disk.read_blob(digest) is not None for digest in digests)
 
     async def _scrub_versions(self) -> None:
         """Verify a few more versions, so that damage is found before the other copies are lost."""
@@ -194,8 +231,48 @@ class Recovery:
     async def _recover_version(self, version: int) -> None:
         header = await self._chain.read_header(version)
         for digest in filter(None, (self._chain.find_header_digest(version), *header.blob_digests)):
-            content = await self._store.read_blob(digest, must_store=True)
-            self._verified_bytes += len(content)
+            try:
+                self._verified_bytes += len(await self._store.read_blob(digest, must_store=True))
+            except BlobNotFoundError as error:
+                await self._report_loss(digest, error)
+
+    async def _recover_totals(self) -> None:
+        """Verify or fetch the head's private files, and the retained records before them."""
+        head, previous_names = self._metadata.view.state.head, self._previous_names
+        pending, retained = list(head.totals_files), set()
+        while pending:
+            if (name := pending.pop()) in retained or self._is_expired(name):
+                continue
+            retained.add(name)
+            if name not in previous_names:
+                content = await self._recover_totals_file(name)
+                is_record = not (head.totals and name == head.totals.disagreements_name)
+                previous_names[name] = (
+                    await asyncio.to_thread(decode_previous_name, content)
+                    if content and is_record
+                    else None
+                )
+            pending += filter(None, [previous_names[name]])
+        self._previous_names = {name: previous_names[name] for name in retained}
+
+    async def _recover_totals_file(self, name: str) -> bytes | None:
+        try:
+            return await self._store.read_totals_file(name)
+        except BlobNotFoundError as error:
+            await self._metadata.write_barrier()  # The peers may have reached its expiry first.
+            if not self._is_expired(name):
+                await self._report_loss(name, error)
+            return None
+
+    def _is_expired(self, totals_name: str) -> bool:
+        head = self._metadata.view.state.head
+        age = head.header.version - get_file_version(totals_name)
+        return age >= RETAINED_VERSION_COUNT and totals_name not in head.totals_files
+
+    async def _report_loss(self, name: str, error: BlobNotFoundError) -> None:
+        logger.error("%s", error)
+        with contextlib.suppress(StorageError):  # Without the record, a later start searches again.
+            await asyncio.to_thread(self._store.disk.record_loss, name)
 
 
 async def _recover_all(recover: Callable[[Item], Awaitable[None]], items: Iterable[Item]) -> None:

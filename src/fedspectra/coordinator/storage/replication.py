@@ -151,7 +151,8 @@ class ReplicatedStore:
             except StorageError as error:
                 read_error = error
             try:
-                content = await self.peers.fetch_file(path, expected_bytes, is_intact)
+                is_lost = path.rpartition("/")[2] in self.disk.lost_names
+                content = await self.peers.fetch_file(path, expected_bytes, is_intact, is_lost)
             except BlobNotFoundError as error:
                 raise read_error or error from None
             if write_copy:

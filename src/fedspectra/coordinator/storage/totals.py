@@ -2,6 +2,9 @@
 
 from pathlib import Path
 
+import msgspec
+import zstandard
+
 from fedspectra.coordinator.rounds.records import TotalsHead
 from fedspectra.coordinator.storage.disk import read_file
 from fedspectra.detection.reconciliation.records import is_intact_file
@@ -13,6 +16,15 @@ class TotalsFiles(Message, frozen=True):
 
     contents: dict[str, bytes]
     head: TotalsHead
+
+
+class _RecordOutline(msgspec.Struct):
+    previous_name: str | None
+
+
+def decode_previous_name(content: bytes) -> str | None:
+    """Return `TotalsRecord.previous_name` of an intact file, without decoding its totals."""
+    return msgspec.msgpack.decode(zstandard.decompress(content), type=_RecordOutline).previous_name
 
 
 def read_totals_file(directory: Path, name: str) -> bytes | None:

@@ -1,0 +1,71 @@
+"""The committed versions that a stopped replica's data directory knows of."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.state_files import read_restore_points
+from fedspectra.protocol.base import Digest
+from fedspectra.protocol.operator import RestorePoint
+from fedspectra.protocol.wire import VersionHeader, decode_message
+
+_MAX_HEADER_BYTES = 4096
+
+
+def list_restore_points(disk: DiskStore, etcd_points: Sequence[RestorePoint]) -> list[RestorePoint]:
+    """Return `etcd_points`, which are newest first, merged with the saved heads in that order.
+
+    A saved head above etcd's counts only if it descends from it. Otherwise a restore dropped it.
+    """
+    points = {point.header_digest: point for point in reversed(etcd_points)}
+    for point in read_restore_points(disk):
+        if (
+            not etcd_points
+            or point.version < etcd_points[0].version
+            or is_descendant(disk, point, etcd_points[0])
+        ):
+            points.setdefault(point.header_digest, point)
+    return sorted(points.values(), key=lambda point: point.version, reverse=True)
+
+
+def add_scanned_points(disk: DiskStore, points: Sequence[RestorePoint]) -> list[RestorePoint]:
+    """Return `points` and the versions below the first that the files prove, newest first.
+
+    A header is committed if it ends a pack or is another header's parent. One without a child may
+    be a proposal that lost, so it never counts.
+    """
+    digests = set(disk.packs.intact_names)
+    for content in filter(None, map(disk.read_blob, disk.list_blobs(_MAX_HEADER_BYTES))):
+        with contextlib.suppress(ValueError, msgspec.DecodeError):
+            if parent := msgspec.json.decode(content, type=VersionHeader).parent_header_digest:
+                digests.add(parent)
+    merged = list(points)
+    for digest in digests - {point.header_digest for point in points}:
+        header = read_header(disk, digest)
+        if header and (not points or header.version < points[0].version):
+            merged.append(RestorePoint(version=header.version, header_digest=digest))
+    return sorted(merged, key=lambda point: point.version, reverse=True)
+
+
+def read_header(disk: DiskStore, digest: Digest) -> VersionHeader | None:
+    """Return the header with `digest`, or None if it is missing or damaged."""
+    return decode_message(content, VersionHeader) if (content := disk.read_blob(digest)) else None
+
+
+def iterate_headers(disk: DiskStore, digest: Digest | None) -> Iterator[VersionHeader]:
+    """Yield the header with `digest` and its ancestors, newest first, as far as they are intact."""
+    while digest and (header := read_header(disk, digest)):
+        yield header
+        digest = header.parent_header_digest
+
+
+def is_descendant(disk: DiskStore, point: RestorePoint, ancestor: RestorePoint) -> bool:
+    """Return whether the intact headers on `disk` lead from `point` to the earlier `ancestor`."""
+    for header in iterate_headers(disk, point.header_digest):
+        if header.version <= ancestor.version:
+            break
+        if header.parent_header_digest == ancestor.header_digest:
+            return True
+    return False

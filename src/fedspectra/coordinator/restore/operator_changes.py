@@ -1,0 +1,99 @@
+"""The operator's changes that a restore keeps, also if it drops the versions that follow them."""
+
+import re
+from collections.abc import Sequence
+
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.enrollment import find_revoked_keys
+from fedspectra.coordinator.restore.candidates import iterate_headers, read_header
+from fedspectra.coordinator.restore.record import Amendment
+from fedspectra.coordinator.revocations import apply_revocations, list_lost_revocations
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.wire import decode_message
+
+
+def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]) -> OperatorState:
+    """Return every audit record of `states`, each bank's latest enrollment, and all revocations."""
+    enrollments: dict[ClientId, Enrollment] = {}
+    audit_log: list[AuditRecord] = []
+    for state in sorted(states, key=lambda state: len(state.audit_log), reverse=True):
+        known_records = set(audit_log)
+        audit_log += (record for record in state.audit_log if record not in known_records)
+        for client_id, enrollment in state.enrollments.items():
+            if enrollment.change_count > enrollments.setdefault(client_id, enrollment).change_count:
+                enrollments[client_id] = enrollment
+    audit_log += list_lost_revocations(config.data_directory, config.name, audit_log)
+    revoked_keys = find_revoked_keys(audit_log)
+    return OperatorState(
+        enrollments={key: apply_revocations(revoked_keys, e) for key, e in enrollments.items()},
+        audit_log=tuple(audit_log),
+    )
+
+
+def find_amendment(
+    disk: DiskStore,
+    restored: RestorePoint,
+    local_points: Sequence[RestorePoint],
+    audit_log: Sequence[AuditRecord],
+) -> tuple[Amendment | None, list[str]]:
+    """Return the effect of each `set-policy` and `rollback` in `audit_log` after `restored`.
+
+    The list describes those whose files `disk` lacks, which the operator must repeat.
+    """
+    later_records = [
+        record
+        for record in audit_log
+        if record.action in ("set-policy", "rollback")
+        and _parse_version(record.subject) > restored.version
+    ]
+    policy, model_digest, lost_changes = None, None, []
+    if changes := [each for each in later_records if each.action == "set-policy"]:
+        policy = _find_policy(disk, local_points, _parse_version(changes[-1].subject))
+        if policy is None:
+            lost_changes.append(f"the policy of {changes[-1].subject}")
+    rollbacks = [each for each in later_records if each.action == "rollback"]
+    if (source_version := _find_rollback_source(rollbacks, restored.version)) is not None:
+        model_digest = _find_model(disk, restored, source_version)
+        if model_digest is None:
+            lost_changes.append(f"the rollback to version {source_version}")
+    return Amendment(policy, model_digest) if policy or model_digest else None, lost_changes
+
+
+def _find_policy(
+    disk: DiskStore, points: Sequence[RestorePoint], first_version: int
+) -> Policy | None:
+    """Return the policy of the newest of `points` from `first_version` on that `disk` has."""
+    for point in points:
+        header = read_header(disk, point.header_digest) if point.version >= first_version else None
+        if header and (content := disk.read_blob(header.manifest_digest)):
+            return decode_message(content, Manifest).policy
+    return None
+
+
+def _find_rollback_source(rollbacks: Sequence[AuditRecord], restored_version: int) -> int | None:
+    """Return the restored chain's version from which the model descends after `rollbacks`."""
+    source_version = None
+    for record in reversed(rollbacks):
+        if source_version is None or _parse_version(record.subject) <= source_version:
+            source_version = _parse_version(record.detail)
+            if source_version <= restored_version:
+                return source_version
+    return None  # The model descends from the restored one.
+
+
+def _find_model(disk: DiskStore, restored: RestorePoint, version: int) -> Digest | None:
+    for header in iterate_headers(disk, restored.header_digest):
+        if header.version == version and disk.read_blob(header.model_digest):
+            return header.model_digest
+    return None
+
+
+def _parse_version(text: str) -> int:
+    match = re.search("version ([0-9]+)", text)
+    assert match, f"the audit text {text!r} names no version"
+    return int(match[1])

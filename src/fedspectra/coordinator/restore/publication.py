@@ -1,0 +1,56 @@
+"""The head with which a restored cluster continues."""
+
+import msgspec
+
+from fedspectra.coordinator.pipeline.publication import (
+    Publication,
+    VersionContent,
+    create_publication,
+)
+from fedspectra.coordinator.restore.record import Amendment, RestoreRecord
+from fedspectra.coordinator.rounds.records import Head, Seal, TotalsHead
+from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.wire import decode_message
+
+
+async def continue_restored_head(
+    head: Head, record: RestoreRecord, seal: Seal, store: ReplicatedStore
+) -> Head:
+    """Return `head`, which publishes the restored version, with the rest of `record`.
+
+    An amendment becomes one more version, whose blobs are then durable on a majority.
+    """
+    if point := record.point:
+        if (counts := point.applied_acceptance_counts) is not None:
+            head = msgspec.structs.replace(head, baseline_acceptance_counts=counts)
+        if point.totals_records:
+            totals = TotalsHead(point.totals_records, point.disagreements_name)
+            head = msgspec.structs.replace(head, totals=totals)
+    if record.amendment is None:
+        return head
+    publication = await _create_amended_version(head, record.amendment, seal, store)
+    await store.store_blobs(publication.blobs)
+    return msgspec.structs.replace(
+        head, header=publication.header, header_digest=publication.header_digest
+    )
+
+
+async def _create_amended_version(
+    parent: Head, amendment: Amendment, seal: Seal, store: ReplicatedStore
+) -> Publication:
+    header = parent.header
+    manifest = decode_message(await store.read_blob(header.manifest_digest), Manifest)
+    # The momentum belongs to the model that a rollback replaces.
+    optimizer_digest = None if amendment.model_digest else header.optimizer_state_digest
+    content = VersionContent(
+        version=header.version + 1,
+        round=header.round,
+        origin="rollback",
+        policy=amendment.policy or manifest.policy,
+        model=await store.read_blob(amendment.model_digest or header.model_digest),
+        detector_state=await store.read_blob(header.detector_state_digest),
+        optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
+        seal=seal,
+    )
+    return create_publication(content, parent)

@@ -1,0 +1,24 @@
+"""Splitting a large write into requests that etcd accepts."""
+
+from collections.abc import Iterable
+from typing import TypeVar
+
+import msgspec
+
+Item = TypeVar("Item")
+
+_MAX_GROUP_BYTES = 512 << 10
+"""Well below etcd's `--max-request-bytes`."""
+
+
+def split_by_size(items: Iterable[Item]) -> list[list[Item]]:
+    """Return `items` in order, in groups that exceed 512 KiB as JSON by less than one item."""
+    groups: list[list[Item]] = []
+    group_bytes = _MAX_GROUP_BYTES
+    for item in items:
+        if group_bytes >= _MAX_GROUP_BYTES:
+            groups.append([])
+            group_bytes = 0
+        groups[-1].append(item)
+        group_bytes += len(msgspec.json.encode(item))
+    return groups

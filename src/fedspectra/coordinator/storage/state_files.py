@@ -1,0 +1,85 @@
+"""Copies of etcd's state in a replica's data directory, from which a restore works without etcd.
+
+`heads/` has one `RestorePoint` per recent version. `operator-state` has the `OperatorState`. Both
+are written after the commit, so they may lag etcd but never name an uncommitted change.
+"""
+
+import logging
+import re
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedspectra.coordinator.rounds.records import Head
+from fedspectra.coordinator.storage.disk import DiskStore, read_file
+from fedspectra.coordinator.storage.totals import read_totals_file
+from fedspectra.detection.reconciliation.records import NAME_PATTERN, compute_file_name
+from fedspectra.protocol.base import Message, compute_digest
+from fedspectra.protocol.operator import OperatorState, RestorePoint
+from fedspectra.protocol.wire import decode_message
+from fedspectra.system.files import write_atomically
+
+logger = logging.getLogger(__name__)
+
+_OPERATOR_STATE_FILE = "operator-state"
+
+
+class _HeadFile(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    point: RestorePoint
+
+
+class _OperatorStateFile(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    state: OperatorState
+
+
+def create_restore_point(head: Head) -> RestorePoint:
+    """Return what a restore keeps of `head`."""
+    counts = dict(head.baseline_acceptance_counts)
+    # A seal has counted these, but only its version applies them.
+    for client_id in head.seal.accepted_baselines if head.seal else ():
+        counts[client_id] -= 1
+    return RestorePoint(
+        version=head.header.version,
+        header_digest=head.header_digest,
+        applied_acceptance_counts=counts,
+        totals_records=head.totals_records,
+        disagreements_name=head.totals.disagreements_name if head.totals else None,
+    )
+
+
+def save_restore_point(disk: DiskStore, point: RestorePoint) -> None:
+    """Add `point` durably to those that `read_restore_points` returns."""
+    content = msgspec.json.encode(_HeadFile(point=point))
+    disk.write_head_file(compute_file_name(point.version, content), content)
+
+
+def read_restore_points(disk: DiskStore) -> list[RestorePoint]:
+    """Return the intact files in `heads/`, in any order."""
+    names = (path.name for path in disk.head_directory.iterdir())
+    contents = (
+        read_totals_file(disk.head_directory, name)
+        for name in names
+        if re.fullmatch(NAME_PATTERN, name)
+    )
+    return [decode_message(content, _HeadFile).point for content in contents if content]
+
+
+def save_operator_state(data_directory: Path, state: OperatorState) -> None:
+    """Replace the state that `read_saved_operator_state` returns, durably."""
+    content = msgspec.json.encode(_OperatorStateFile(state=state))
+    checksum = compute_digest(content).encode()
+    write_atomically(data_directory / _OPERATOR_STATE_FILE, checksum + b"\n" + content)
+
+
+def read_saved_operator_state(data_directory: Path) -> OperatorState | None:
+    """Return the saved state, or None if it is missing or damaged."""
+    if (stored := read_file(path := data_directory / _OPERATOR_STATE_FILE)) is None:
+        return None
+    checksum, _, content = stored.partition(b"\n")
+    if checksum != compute_digest(content).encode():
+        logger.warning("%s does not match its checksum", path)
+        return None
+    return decode_message(content, _OperatorStateFile).state

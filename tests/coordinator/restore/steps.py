@@ -1,0 +1,37 @@
+"""The operator's steps around a restore, on a cluster of `tests.coordinator.cluster`."""
+
+import shutil
+
+from fedspectra.coordinator.restore import restore_replica
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.backup import write_backup
+from tests.polling import TIMEOUT
+
+
+def open_operator(cluster):
+    return OperatorClient(cluster.get_kit_directory("operator"), TIMEOUT)
+
+
+async def back_up(cluster, name="backup"):
+    async with open_operator(cluster) as operator:
+        return await write_backup(operator, cluster.directory / name)
+
+
+async def stop_cluster(cluster, *lost_indices):
+    """Stop every replica, and delete the data directories `lost_indices`."""
+    await cluster.stop_replicas(*cluster.replicas)
+    for index in lost_indices:
+        shutil.rmtree(cluster.get_data_directory(index))
+
+
+async def restore_cluster(cluster, version_floor, backup_name=None, **options):
+    """Restore the first replica, start all, and return the result of the restore."""
+    backup_path = cluster.directory / backup_name if backup_name else None
+    result = await restore_replica(cluster.load_config(0), version_floor, backup_path, **options)
+    await cluster.start_replicas(*range(len(cluster.addresses)))
+    return result
+
+
+async def get_audit_actions(cluster):
+    async with open_operator(cluster) as operator:
+        return [record.action for record in await operator.get_audit_log()]

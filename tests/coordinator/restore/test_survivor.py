@@ -1,0 +1,173 @@
+"""A restore finds a survivor's newest complete version, and never reuses a number by default."""
+
+import asyncio
+import contextlib
+import shutil
+
+import msgspec
+import pytest
+
+from fedspectra.coordinator.restore import local_state, restore_replica, stopped_replicas
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.protocol.base import compute_digest
+from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.wire import KNOWN_VERSION_HEADER, RejectedError
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.restore.steps import (
+    back_up,
+    get_audit_actions,
+    open_operator,
+    restore_cluster,
+    stop_cluster,
+)
+from tests.polling import wait_until
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    """One replica at version 4, with a backup of version 1, after which `b` was revoked."""
+    async with run_cluster(tmp_path, {"a": 10, "b": 1}) as cluster:
+        await cluster.run_round(0, "a", "b")
+        await back_up(cluster)
+        async with open_operator(cluster) as operator:
+            await operator.revoke("b")
+        for version in range(1, 4):
+            await cluster.run_round(version, "a")
+        cluster.headers = [await cluster.replicas[0].read_header(each) for each in range(5)]
+        cluster.data_directory = cluster.get_data_directory(0)
+        # A replica that has restarted and is ready has saved its state outside etcd.
+        await cluster.stop_replicas(0)
+        await cluster.start_replicas(0)
+        yield cluster
+
+
+async def assert_has_versions(cluster, last_version):
+    replica = cluster.replicas[0]
+    headers = [await replica.read_header(version) for version in replica.chain.versions[:-1]]
+    assert headers == cluster.headers[: last_version + 1]
+    assert replica.state.enrollments["b"].revoked
+
+
+def delete_release_files(cluster):
+    """Leave the data directory as the earlier releases wrote it."""
+    shutil.rmtree(cluster.data_directory / "heads", ignore_errors=True)
+    (cluster.data_directory / "operator-state").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+async def test_survivor_whose_etcd_has_compacted_its_complete_versions_is_restored(
+    cluster, monkeypatch, is_released
+):
+    read_past_heads = local_state.read_past_heads
+
+    async def read_latest_head(gateway):
+        return (await read_past_heads(gateway))[:1]
+
+    monkeypatch.setattr(local_state, "read_past_heads", read_latest_head)
+    await stop_cluster(cluster)
+    if is_released:
+        delete_release_files(cluster)
+    (cluster.data_directory / "blobs" / cluster.headers[3].manifest_digest).unlink()
+    assert (await restore_cluster(cluster, 100)).version == 2
+    await assert_has_versions(cluster, 2)
+
+
+@pytest.mark.parametrize("fault", ["moved away", "moved away after a restore", "unreadable"])
+async def test_survivor_without_etcd_data_keeps_every_version(cluster, fault):
+    await stop_cluster(cluster)
+    if fault == "moved away after a restore":
+        delete_release_files(cluster)
+        await restore_replica(cluster.load_config(0), 100, None)
+    if fault == "unreadable":
+        [path] = (cluster.data_directory / "etcd" / "current").rglob("db")
+        path.write_bytes(b"damaged" * 10_000)
+    else:
+        shutil.rmtree(cluster.data_directory / "etcd")
+        with pytest.raises(InputError, match=r"ends at version 1, but .* has version 4"):
+            await restore_replica(cluster.load_config(0), 100, cluster.directory / "backup")
+    assert (await restore_cluster(cluster, 100)).version == 4
+    await assert_has_versions(cluster, 4)
+    assert await get_audit_actions(cluster) == ["revoke", "restore"]
+
+
+async def test_backup_beside_bare_files_keeps_the_versions_that_they_prove(cluster):
+    """A header without a child may be an uncommitted proposal."""
+    await stop_cluster(cluster)
+    delete_release_files(cluster)
+    shutil.rmtree(cluster.data_directory / "etcd")
+    assert (await restore_cluster(cluster, 100, "backup")).version == 3
+
+
+async def test_uncommitted_proposal_is_never_restored(cluster):
+    head = cluster.replicas[0].state.head
+    await stop_cluster(cluster)
+    shutil.rmtree(cluster.data_directory / "etcd")
+    changes = {"version": 5, "parent_header_digest": head.header_digest}
+    content = msgspec.json.encode(msgspec.structs.replace(head.header, **changes))
+    DiskStore(cluster.data_directory).write_blob(compute_digest(content), [content])
+    assert (await restore_cluster(cluster, 100)).version == 4
+
+
+async def test_discarded_versions_do_not_return_with_the_next_restore(cluster):
+    await stop_cluster(cluster)
+    await restore_cluster(cluster, 4, "backup", discard_later_data=True)
+    await stop_cluster(cluster)
+    await restore_cluster(cluster, 100)
+    assert list(cluster.replicas[0].chain.versions) == [0, 1, 5, 101]
+
+
+async def test_default_floor_reuses_no_number_after_repeated_losses_of_every_disk(cluster):
+    last_version = 4
+    for _ in range(3):
+        await stop_cluster(cluster, 0)
+        result = await restore_cluster(cluster, None, "backup")
+        assert cluster.replicas[0].state.version == result.version_floor + 1 > last_version
+        for offset in range(1, 3):
+            last_version = (
+                await cluster.run_round(result.version_floor + offset, "a", "b")
+            ).version
+
+
+async def test_default_floor_follows_the_highest_explicit_floor(cluster):
+    await stop_cluster(cluster)
+    await restore_cluster(cluster, 10**15)
+    await stop_cluster(cluster)
+    assert (await restore_cluster(cluster, None)).version_floor > 10**15 + 1
+
+
+async def test_restore_above_a_reused_number_ends_the_halt(cluster):
+    digest = cluster.replicas[0].state.head.header_digest
+    async with open_operator(cluster) as operator:
+        proof = msgspec.json.encode(await operator.get_signed_header(4))
+    path, headers = "/v1/versions/latest/header", {KNOWN_VERSION_HEADER: f"4 {digest}"}
+    await stop_cluster(cluster, 0)
+    await restore_cluster(cluster, 3, "backup")
+    with pytest.raises(RejectedError, match="has no version 4"):
+        await cluster.request("a", "GET", path, headers=headers)
+    await stop_cluster(cluster)
+    await restore_cluster(cluster, 4)
+    assert (await cluster.request("a", "GET", path, headers=headers)).status == 200
+    assert (await cluster.request("a", "POST", "/v1/proofs", proof)).status == 204
+
+
+@pytest.mark.parametrize("behavior", ["closes", "stays silent"])
+async def test_load_balancer_of_a_stopped_replica_does_not_prevent_a_restore(
+    cluster, monkeypatch, behavior
+):
+    monkeypatch.setattr(stopped_replicas, "_HANDSHAKE_TIMEOUT", 0.5)
+    monkeypatch.setattr(stopped_replicas, "_DISCARD_HANDSHAKE_TIMEOUT", 2.0)
+    config, writers = cluster.load_config(0), []
+
+    async def accept_connection(reader, writer):
+        writers.append(writer)
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            if behavior == "stays silent":
+                await reader.read()
+
+    await stop_cluster(cluster)
+    async with await asyncio.start_server(accept_connection, *config.address.peer_endpoint):
+        if behavior == "stays silent":  # As a paused replica does.
+            with pytest.raises(ConfigurationError, match="is listening"):
+                await restore_replica(config, 100, None, discard_later_data=True)
+        assert (await restore_replica(config, 100, None)).version == 4
+        await wait_until(lambda: writers and all(writer.is_closing() for writer in writers))
