@@ -5,6 +5,7 @@ import json
 import random
 import re
 import socket
+import time
 
 from fedspectra.coordinator.consortium import LOCAL_PORTS
 from tests.guides import read_code_blocks, run_shell_script
@@ -23,11 +24,13 @@ def test_commands_take_a_consortium_from_init_to_restore(tmp_path):
     script = read_code_blocks("operator-guide.md", "sh")
     for address in set(re.findall(r"localhost:\d+", script)):
         script = script.replace(address, f"localhost:{find_free_port_pair()}")
+    started_at = time.time()
     output = run_shell_script(script, tmp_path)
     actions = re.findall(r"Z  operator  (\S+)", output)
     assert actions == ["enroll", "accept-baseline", "rollback", *["renew"] * 5, "revoke"]
     status = json.loads(output.splitlines()[-1])
-    assert (status["head"]["version"], status["head"]["origin"]) == (1001, "restore")
+    assert status["head"]["origin"] == "restore"
+    assert 1000 * started_at < status["head"]["version"] < 1000 * time.time()
     assert [(bank["client_id"], bank["revoked"]) for bank in status["clients"]] == [
         ("alpine", True)
     ]
