@@ -1,0 +1,10 @@
+# The upgrade tests skipped without the released commit
+
+K48, found by a model reviewing the code.
+
+- **Symptom.** In a shallow clone they passed without running, and none covered release 0.2.
+- **Cause.** `pytest.skip` in the fixture.
+- **Fix.** It fails and names `git fetch --unshallow`. The live upgrade, the banks' upgrade, the backup and
+  the way back run for both releases.
+- **Cost.** About 4 more minutes of one test worker.
+- **Tests.** `tests/upgrade/`.
