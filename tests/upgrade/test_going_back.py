@@ -1,7 +1,6 @@
 """The steps of "Going back" in docs/upgrades.md."""
 
 import shutil
-import time
 
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.upgrade.releases import (
@@ -33,7 +32,8 @@ async def test_earlier_release_runs_again_after_the_documented_steps(
         shutil.copy(
             backup_directory / "backup-before-upgrade.json", backup_directory / "backup.json"
         )
-        restored, version_floor = cluster.replicas[0], 1000 * int(time.time())
+        # The released load derives 32-bit snapshot numbers from the version, unlike a real bank.
+        restored, version_floor = cluster.replicas[0], 100_000
         await run_command(
             release_tree,
             *("restore", restored.kit_directory, f"--data-directory={restored.data_directory}"),

@@ -9,8 +9,6 @@ import typer
 from fedspectra.cli.addresses import parse_listen_address
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
 
-MAX_VERSION_FLOOR = 10**15
-
 ReplicaKitArgument = Annotated[Path, typer.Argument(help="The replica's start-up kit.")]
 DataDirectoryOption = Annotated[
     Path | None, typer.Option(help="The replica's data.", show_default="KIT_DIRECTORY/data")
@@ -70,7 +68,6 @@ def restore_cluster(
         int | None,
         typer.Option(
             min=0,
-            max=MAX_VERSION_FLOOR,
             help="At least the highest version that any bank has seen.",
             show_default="the Unix time in milliseconds",
         ),

@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
 from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.operations import Compare, KeyValue, Put
-from fedspectra.protocol.operator import AuditRecord
+from fedspectra.protocol.operator import OPERATION_ID_PATTERN, AuditRecord
 
 _AUDIT_PREFIX = "/fedspectra/audit/"
 _REFRESH_INTERVAL = 1.0
@@ -62,7 +64,10 @@ async def record_operation(gateway: EtcdGateway, operation_id: str, *records: Au
 
 
 async def find_operation(gateway: EtcdGateway, operation_id: str) -> tuple[AuditRecord, ...] | None:
-    """Return the records of `operation_id`, or None if that operation has not been applied."""
+    """Return the records of `operation_id`, or None if that operation has not been applied.
+
+    After a restore, an earlier operation has no records under its id.
+    """
     await gateway.write_barrier()
     items = (await gateway.read_range(_AUDIT_PREFIX + operation_id)).items
     return _decode_records(items) if items else None
@@ -74,10 +79,21 @@ async def read_audit_log(gateway: EtcdGateway, first_revision: int = 0) -> tuple
     return _decode_records(result.items)
 
 
-async def read_audit_snapshot(gateway: EtcdGateway) -> tuple[tuple[AuditRecord, ...], int]:
-    """Return every record in commit order, and the etcd revision at which they were read."""
+class AuditSnapshot(NamedTuple):
+    """The whole log at the etcd `revision`."""
+
+    records: tuple[AuditRecord, ...]
+    operation_ids: tuple[str, ...]
+    """Those of the operator's requests, without the keys that a restore has chosen."""
+    revision: int
+
+
+async def read_audit_snapshot(gateway: EtcdGateway) -> AuditSnapshot:
+    """Return the current log, with its records in commit order."""
     result = await gateway.read_range(_AUDIT_PREFIX, prefix=True)
-    return _decode_records(result.items), result.revision
+    names = (item.key.removeprefix(_AUDIT_PREFIX) for item in result.items)
+    operation_ids = tuple(filter(re.compile(OPERATION_ID_PATTERN).match, names))
+    return AuditSnapshot(_decode_records(result.items), operation_ids, result.revision)
 
 
 async def wait_for_record(gateway: EtcdGateway, revision: int) -> None:

@@ -27,7 +27,7 @@ from fedspectra.protocol.kit import (
 )
 from fedspectra.protocol.policy import Policy, validate_policy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, encode_tensors
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 
 REPLICA_COUNTS = (1, 3, 5)
 # Below Linux's ephemeral range, so no outgoing connection takes a restarting replica's port.
@@ -80,7 +80,7 @@ def create_consortium(
             layout.PRIVATE_KEY: encode_private_key(key),
             **extra_files,
         }
-        path.mkdir(mode=0o700, parents=True)
+        create_directory(path, 0o700)
         for file_name, content in files.items():
             if kit.role == "bank":  # Throwaway kits, and too many to sync.
                 (path / file_name).write_bytes(content)

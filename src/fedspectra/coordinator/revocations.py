@@ -30,6 +30,7 @@ from fedspectra.protocol.operator import AuditRecord, OperatorState
 
 logger = logging.getLogger(__name__)
 
+NOTIFICATION_PREFIX = "/fedspectra/notifications/"
 _DIRECTORY_NAME = "revoked-keys-v1"
 _RETRY_DELAY = 1.0
 _WATCH_TIMEOUT = 60.0
@@ -81,10 +82,16 @@ def apply_revocations(key_digests: Collection[Digest], enrollment: Enrollment | 
 
 
 async def read_operator_state(gateway: EtcdGateway) -> tuple[OperatorState, int]:
-    """Return the enrollments and the audit log at one etcd revision, and that revision."""
-    audit_log, revision = await audit.read_audit_snapshot(gateway)
-    enrollments = await read_enrollments(gateway, revision)
-    return OperatorState(enrollments=enrollments, audit_log=audit_log), revision
+    """Return the state at the current etcd revision, and that revision."""
+    log = await audit.read_audit_snapshot(gateway)
+    cursors = (await gateway.read_range(NOTIFICATION_PREFIX, True, log.revision)).items
+    state = OperatorState(
+        enrollments=await read_enrollments(gateway, log.revision),
+        audit_log=log.records,
+        operation_ids=log.operation_ids,
+        notification_cursors={c.key.removeprefix(NOTIFICATION_PREFIX): c.value for c in cursors},
+    )
+    return state, log.revision
 
 
 class RevocationMirror:

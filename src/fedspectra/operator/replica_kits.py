@@ -16,6 +16,7 @@ from fedspectra.pki.keys import compute_key_digest, encode_public_key
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
+from fedspectra.system.files import create_directory
 
 
 async def write_replica_kit(
@@ -55,7 +56,7 @@ async def write_replica_kit(
         needs_pinned_key=True,
     )
     files = await operator.fetch_replica_files(encode_certificate(certificate))
-    output_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory)
     write_public_file(output_directory / layout.GENESIS, files.genesis)
     write_public_files(output_directory, kit, certificate, operator.kit_directory)
     return replace(

@@ -1,7 +1,7 @@
 """The messages of the operator's endpoints, and the format of a backup."""
 
 from pathlib import Path
-from typing import Annotated, Final, Literal
+from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 
@@ -32,7 +32,8 @@ AuditAction = Literal[
     "move-replica",
     "replace-key",
 ]
-OperationId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
+OPERATION_ID_PATTERN = "^[0-9a-f]{32}$"
+OperationId = Annotated[str, msgspec.Meta(pattern=OPERATION_ID_PATTERN)]
 """Chosen by the caller, so that a repeated request is recorded once."""
 TotalsName = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}-[0-9a-f]{32}$")]
 
@@ -104,16 +105,24 @@ class RestorePoint(Message, frozen=True, kw_only=True):
 
 
 class OperatorState(Message, frozen=True, kw_only=True):
-    """The enrollments and the audit log at one etcd revision."""
+    """The state that belongs to no version, at one etcd revision."""
 
     enrollments: dict[ClientId, Enrollment]
     audit_log: tuple[AuditRecord, ...]
+    operation_ids: tuple[OperationId, ...] = ()
+    """The requests that have been applied."""
+    notification_cursors: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """How far the webhook has confirmed the incidents, by the suffix of the etcd key."""
+
+
+Part = TypeVar("Part", RestorePoint, OperatorState)
 
 
 class Backup(RestorePoint, frozen=True, kw_only=True):
     """The state to restore. The chain of headers names every other blob.
 
-    Format 2, of releases 0.1 and 0.2, lacks the optional fields of `RestorePoint`.
+    It has the fields of `OperatorState` too. Format 2, of releases 0.1 and 0.2, lacks all optional
+    fields.
     """
 
     format_version: Literal[2, 3] = BACKUP_FORMAT_VERSION
@@ -121,14 +130,12 @@ class Backup(RestorePoint, frozen=True, kw_only=True):
     """Key digest of the consortium's authority."""
     enrollments: dict[ClientId, Enrollment]
     audit_log: tuple[AuditRecord, ...]
+    operation_ids: tuple[OperationId, ...] = ()
+    notification_cursors: dict[str, bytes] = msgspec.field(default_factory=dict)
 
-    def get_restore_point(self) -> RestorePoint:
-        return RestorePoint(
-            **{name: getattr(self, name) for name in RestorePoint.__struct_fields__}
-        )
-
-    def get_operator_state(self) -> OperatorState:
-        return OperatorState(enrollments=self.enrollments, audit_log=self.audit_log)
+    def extract_part(self, part_type: type[Part]) -> Part:
+        """Return the fields that `part_type` has."""
+        return part_type(**{name: getattr(self, name) for name in part_type.__struct_fields__})
 
 
 def locate_backup_file(path: Path) -> Path:

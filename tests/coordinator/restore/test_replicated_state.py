@@ -6,9 +6,11 @@ import msgspec
 import pytest
 
 from fedspectra.coordinator.audit import record_operation
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.restore import restore_replica
 from fedspectra.operator.reconciliation import verify_reconciliation
 from fedspectra.operator.verification import verify_replica
-from fedspectra.protocol.operator import AuditRecord
+from fedspectra.protocol.operator import AuditRecord, PolicyChange
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.restore.steps import (
     back_up,
@@ -20,6 +22,7 @@ from tests.coordinator.restore.steps import (
 from tests.coordinator.test_reconciliation import create_network, run_steps
 from tests.polling import wait_until
 
+CURSOR_KEY = "/fedspectra/notifications/version"
 KINDS = "backup", "survivor", "survivor without etcd"
 
 
@@ -37,7 +40,7 @@ async def restore_by_kind(cluster, kind, version_floor=1000):
 async def read_state(cluster):
     replica = cluster.replicas[0]
     await replica.synchronize()
-    head = replica.state.head
+    head, gateway = replica.state.head, replica.member.gateway
     async with open_operator(cluster) as operator:
         return {
             "model": head.header.model_digest,
@@ -50,6 +53,7 @@ async def read_state(cluster):
             "enrollments": await operator.get_enrollments(),
             "audit log": [e for e in await operator.get_audit_log() if e.action != "restore"],
             "incidents": await operator.get_incidents(),
+            "webhook cursor": [item.value for item in (await gateway.read_range(CURSOR_KEY)).items],
             "configuration": replica.config.configuration.signed,
         }
 
@@ -79,6 +83,7 @@ async def test_restore_keeps_all_replicated_state(tmp_path, kind):
             await operator.revoke("revoked")
         await revoke_observer(cluster, "contractor")
         await set_quorum(cluster, 80)
+        await cluster.replicas[0].member.gateway.transact(success=[Put(CURSOR_KEY, b"7")])
         expected = await read_state(cluster)
         assert expected["applied acceptances"] == {"b00": 1}
         assert expected["pair state"]
@@ -129,10 +134,11 @@ async def test_older_backup_keeps_the_audited_policy_and_rollback(
 
         result = await restore_cluster(cluster, 100, "backup", discard_later_data=True)
 
-        assert "version 102 keeps the later policy" in result.detail
+        version = 102 if expected == 2 else 103
+        assert f"version {version} keeps the later policy" in result.detail
         assert cluster.replicas[0].chain.latest.policy.rounds.quorum_percent == 80
-        assert await operator.get_model(102) == await operator.get_model(expected)
-        assert (await cluster.run_round(102, "a")).policy.rounds.quorum_percent == 80
+        assert await operator.get_model(version) == await operator.get_model(expected)
+        assert (await cluster.run_round(version, "a")).policy.rounds.quorum_percent == 80
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
 
 
@@ -198,3 +204,31 @@ async def test_key_that_only_release_0_2_has_saved_is_revoked_again(tmp_path):
         await cluster.start_replicas(0)
         assert cluster.replicas[0].state.enrollments["b"].revoked
         assert await get_audit_actions(cluster) == ["revoke"]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+async def test_request_that_was_applied_before_a_restore_changes_nothing(tmp_path, kind):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        policy = cluster.replicas[0].chain.latest.policy
+        await set_quorum(cluster, 70)
+        body = msgspec.json.encode(PolicyChange(operation_id="1" * 32, policy=policy))
+        await cluster.request("operator", "PUT", "/v1/policy", body)
+        await set_quorum(cluster, 90)
+        await restore_by_kind(cluster, kind)
+        await cluster.request("operator", "PUT", "/v1/policy", body)
+        assert cluster.replicas[0].chain.latest.policy.rounds.quorum_percent == 90
+        assert await get_audit_actions(cluster) == ["set-policy"] * 3 + ["restore"]
+
+
+async def test_newer_backup_after_mistaken_restores_keeps_its_changes(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1, "b": 1}) as cluster:
+        await back_up(cluster, "older")
+        async with open_operator(cluster) as operator:
+            await operator.revoke("b")
+        newer = await back_up(cluster, "newer")
+        await stop_cluster(cluster, 0)
+        for _ in range(2):
+            await restore_replica(cluster.load_config(0), 100, tmp_path / "older")
+        await restore_cluster(cluster, 100, "newer")
+        assert cluster.replicas[0].state.enrollments == newer.enrollments
+        assert "revoke" in await get_audit_actions(cluster)

@@ -133,6 +133,10 @@ async def test_default_floor_follows_the_highest_explicit_floor(cluster):
     await restore_cluster(cluster, 10**15)
     await stop_cluster(cluster)
     assert (await restore_cluster(cluster, None)).version_floor > 10**15 + 1
+    await stop_cluster(cluster)
+    with pytest.raises(ConfigurationError, match="use at most 2000000"):
+        await restore_cluster(cluster, 10**18)
+    await restore_cluster(cluster, 2 * 10**15)
 
 
 async def test_restore_above_a_reused_number_ends_the_halt(cluster):
@@ -171,3 +175,18 @@ async def test_load_balancer_of_a_stopped_replica_does_not_prevent_a_restore(
                 await restore_replica(config, 100, None, discard_later_data=True)
         assert (await restore_replica(config, 100, None)).version == 4
         await wait_until(lambda: writers and all(writer.is_closing() for writer in writers))
+
+
+async def test_update_that_counted_after_a_restore_keeps_its_receipt(tmp_path):
+    """Each rollback adds a version but no round, so the restore skips four round numbers."""
+    async with run_cluster(tmp_path, {"a": 1}, staleness_limit=2) as cluster:
+        async with open_operator(cluster) as operator:
+            for version in range(0, 8, 2):
+                await cluster.run_round(version, "a")
+                await operator.roll_back(0)
+        await stop_cluster(cluster)
+        await restore_cluster(cluster, 8)
+        receipt = await cluster.submit("a", 8)
+        await cluster.wait_for_manifest(10)
+        await cluster.run_round(10, "a")
+        assert await cluster.submit("a", 8) == receipt

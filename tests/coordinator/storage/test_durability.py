@@ -10,7 +10,7 @@ from fedspectra.operator import OperatorClient
 from fedspectra.operator.backup import write_backup
 from fedspectra.protocol.wire import SignedHeader
 from fedspectra.system.files import create_directory, write_atomically
-from tests.coordinator.cluster import encode_update, run_cluster
+from tests.coordinator.cluster import Cluster, encode_update, run_cluster
 from tests.polling import TIMEOUT
 from tests.power_loss import PowerLossModel
 
@@ -98,3 +98,8 @@ def test_saved_update_in_a_new_state_directory_is_durable(tmp_path, model):
     header = SignedHeader(header="{}", signature=b"")
     Outbox(tmp_path / "bank" / "state").save(OutboxRecord(signed_header=header, body=b"update"))
     assert model.list_volatile_files(tmp_path / "bank") == []
+
+
+def test_operator_and_replica_kits_are_durable(tmp_path, model):
+    Cluster(tmp_path / "new" / "kits", {}, 3, {})
+    assert model.list_volatile_files(tmp_path / "new") == []

@@ -3,8 +3,11 @@
 import asyncio
 import shutil
 
+import pytest
+
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.operator.reconciliation import verify_reconciliation
+from fedspectra.protocol.errors import StorageError, UnavailableError
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.test_reconciliation import create_network, run_steps
 from tests.polling import wait_until
@@ -78,3 +81,32 @@ async def test_start_deletes_no_file_of_the_user(tmp_path):
     disk.delete_totals_files(10)
     assert all(path.exists() for path in paths)
     assert not abandoned_path.exists()
+
+
+@pytest.mark.parametrize("error_type", [StorageError, UnavailableError])
+async def test_transient_failure_to_fetch_totals_does_not_discard_the_pair_state(
+    tmp_path, monkeypatch, error_type
+):
+    network, manifests, failures = create_network(), [], []
+    async with run_cluster(tmp_path, dict.fromkeys(network.ids, 100)) as cluster:
+        await run_steps(cluster, network, manifests, 3)
+        await cluster.stop_replicas(0)
+        await cluster.start_replicas(0)
+        path = next(cluster.replicas[0].store.disk.totals_directory.glob("2-*"))
+        content = path.read_bytes()
+
+        async def fetch_after_one_failure(name):
+            if name == path.name and not path.exists():
+                if not failures:
+                    failures.append(name)
+                    raise error_type("a transient failure")
+                path.write_bytes(content)
+            return await read_totals_file(name)
+
+        read_totals_file = cluster.replicas[0].store.read_totals_file
+        monkeypatch.setattr(cluster.replicas[0].store, "read_totals_file", fetch_after_one_failure)
+        path.unlink()
+        await cluster.replicas[0].driver._aggregator.process._stop_process()
+        await run_steps(cluster, network, manifests, 1)
+        assert failures
+        assert len(cluster.replicas[0].state.head.totals_records) == 4

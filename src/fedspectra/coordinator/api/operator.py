@@ -55,7 +55,7 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.path_parameters["client_id"]
     change = decode_message(await request.read_body(), EnrollmentChange)
     new = change.enrollment
-    if await audit.find_operation(replica.member.gateway, change.operation_id):
+    if await audit.find_operation(replica.member.gateway, change.operation_id) is not None:
         return create_json_response(new)
     revoked_keys = find_revoked_keys(await audit.read_audit_log(replica.member.gateway))
 
@@ -143,8 +143,7 @@ async def get_backup(context: ApiContext, request: Request) -> Response:
     point = create_restore_point(await read_head(replica.member.gateway, revision))
     backup = Backup(
         authority_digest=read_authority_digest(replica.config.kit_directory),
-        enrollments=state.enrollments,
-        audit_log=state.audit_log,
+        **msgspec.structs.asdict(state),
         **msgspec.structs.asdict(point),
     )
     return create_json_response(backup)

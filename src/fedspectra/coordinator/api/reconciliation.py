@@ -47,7 +47,7 @@ async def get_totals_file(context: ApiContext, request: Request) -> Response:
     name, state = request.path_parameters["name"], context.replica.state
     # A search would need every peer's answer to report the absence.
     is_old = get_file_version(name) <= state.version - RETAINED_VERSION_COUNT
-    if is_old and name not in state.head.totals_records:
+    if is_old and name not in state.head.totals_files:
         raise RejectedError("not_found", f"the totals file {name} has expired")
     return Response([await _read_file(context, name)])
 

@@ -21,7 +21,7 @@ from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
 from fedspectra.coordinator.storage.disk import SegmentReader
-from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.coordinator.storage.totals import TotalsFiles
 from fedspectra.coordinator.weighting.messages import PendingUpdate, StartRound
 from fedspectra.coordinator.weighting.process import WeightingProcess
@@ -129,7 +129,7 @@ class Aggregator:
             try:
                 for name in damaged_names:
                     await self._store.read_totals_file(name)
-            except (StorageError, UnavailableError) as error:
+            except BlobNotFoundError as error:
                 logger.warning("reconciliation starts anew from the banks' history: %s", error)
             else:
                 await self.process.load_pair_state(record_names)

@@ -1,6 +1,7 @@
 """The operator's changes that a restore keeps, also if it drops the versions that follow them."""
 
 import re
+from collections import ChainMap
 from collections.abc import Sequence
 
 from fedspectra.coordinator.config import ReplicaConfig
@@ -18,7 +19,10 @@ from fedspectra.protocol.wire import decode_message
 
 
 def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]) -> OperatorState:
-    """Return every audit record of `states`, each bank's latest enrollment, and all revocations."""
+    """Return every audit record of `states`, each bank's latest enrollment, and all revocations.
+
+    A notification cursor comes from the first state that has it. An old one only repeats events.
+    """
     enrollments: dict[ClientId, Enrollment] = {}
     audit_log: list[AuditRecord] = []
     for state in sorted(states, key=lambda state: len(state.audit_log), reverse=True):
@@ -32,15 +36,17 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
     return OperatorState(
         enrollments={key: apply_revocations(revoked_keys, e) for key, e in enrollments.items()},
         audit_log=tuple(audit_log),
+        operation_ids=tuple(sorted({each for state in states for each in state.operation_ids})),
+        notification_cursors=dict(ChainMap(*(state.notification_cursors for state in states))),
     )
 
 
-def find_amendment(
+def find_amendments(
     disk: DiskStore,
     restored: RestorePoint,
     local_points: Sequence[RestorePoint],
     audit_log: Sequence[AuditRecord],
-) -> tuple[Amendment | None, list[str]]:
+) -> tuple[tuple[Amendment, ...], list[str]]:
     """Return the effect of each `set-policy` and `rollback` in `audit_log` after `restored`.
 
     The list describes those whose files `disk` lacks, which the operator must repeat.
@@ -51,17 +57,20 @@ def find_amendment(
         if record.action in ("set-policy", "rollback")
         and _parse_version(record.subject) > restored.version
     ]
-    policy, model_digest, lost_changes = None, None, []
+    amendments, lost_changes = [], []
+    rollbacks = [each for each in later_records if each.action == "rollback"]
+    if (source_version := _find_rollback_source(rollbacks, restored.version)) is not None:
+        if model_digest := _find_model(disk, restored, source_version):
+            amendments.append(Amendment(model_digest=model_digest))
+        else:
+            lost_changes.append(f"the rollback to version {source_version}")
     if changes := [each for each in later_records if each.action == "set-policy"]:
         policy = _find_policy(disk, local_points, _parse_version(changes[-1].subject))
         if policy is None:
             lost_changes.append(f"the policy of {changes[-1].subject}")
-    rollbacks = [each for each in later_records if each.action == "rollback"]
-    if (source_version := _find_rollback_source(rollbacks, restored.version)) is not None:
-        model_digest = _find_model(disk, restored, source_version)
-        if model_digest is None:
-            lost_changes.append(f"the rollback to version {source_version}")
-    return Amendment(policy, model_digest) if policy or model_digest else None, lost_changes
+        elif policy != _find_policy(disk, [restored], restored.version):
+            amendments.append(Amendment(policy=policy))
+    return tuple(amendments), lost_changes
 
 
 def _find_policy(

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from fedspectra.coordinator.audit import create_audit_entry
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.status import MemberState
@@ -27,9 +28,10 @@ from fedspectra.coordinator.restore.local_state import (
     UnreadableDataError,
     read_local_states,
 )
-from fedspectra.coordinator.restore.operator_changes import find_amendment, merge_operator_states
+from fedspectra.coordinator.restore.operator_changes import find_amendments, merge_operator_states
 from fedspectra.coordinator.restore.record import RestoreRecord, create_restore_entries
 from fedspectra.coordinator.restore.stopped_replicas import check_replicas_are_stopped
+from fedspectra.coordinator.revocations import NOTIFICATION_PREFIX
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.coordinator.storage.state_files import (
@@ -44,6 +46,7 @@ from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.operator import (
     AuditRecord,
     Backup,
+    OperatorState,
     RestorePoint,
     locate_backup_file,
     read_backup,
@@ -51,6 +54,8 @@ from fedspectra.protocol.operator import (
 from fedspectra.protocol.wire import decode_message
 
 logger = logging.getLogger(__name__)
+
+MAX_SKIPPED_VERSION_COUNT = 10**15
 
 
 class RestoreResult(NamedTuple):
@@ -100,7 +105,7 @@ async def restore_replica(
             if not local_points and not discard_later_data:
                 candidates[:0] = _list_unnamed_successors(disk, candidates[0])
             _check_version_floor(version_floor, candidates)
-            states.append(backup.get_operator_state())
+            states.append(backup.extract_part(OperatorState))
         elif local_points and states:
             candidates = add_scanned_points(disk, local_points)
         else:
@@ -108,12 +113,14 @@ async def restore_replica(
         point = select_complete_point(candidates, backup_directory, disk)
         if version_floor is None:
             version_floor = compute_version_floor(disk, [point, *local_points])
+        elif version_floor > (limit := point.version + MAX_SKIPPED_VERSION_COUNT):
+            raise ConfigurationError(f"--version-floor is {version_floor}; use at most {limit}.")
         operator_state = merge_operator_states(config, states)
-        amendment, lost_changes = find_amendment(
+        amendments, lost_changes = find_amendments(
             disk, point, local_points, operator_state.audit_log
         )
         record = RestoreRecord(
-            point.header_digest, version_floor, operator_state.enrollments, point, amendment
+            point.header_digest, version_floor, operator_state.enrollments, point, amendments
         )
         audit_record = _create_audit_record(config, record, point, lost_changes)
         data = storage.read_data()
@@ -128,8 +135,8 @@ async def restore_replica(
         # With these, the restore can be repeated after its etcd data has been moved away.
         save_operator_state(config.data_directory, operator_state)
         save_restore_point(disk, point)
-        audit_log = (*operator_state.audit_log, audit_record)
-        await _replace_member(config, storage, state, record, audit_log)
+        transactions = _list_transactions(operator_state, audit_record, record)
+        await _replace_member(config, storage, state, transactions)
     return RestoreResult(point.version, version_floor, audit_record.detail)
 
 
@@ -172,7 +179,7 @@ def _select_backup_point(
             "--discard-later-data."
         )
     matches = (point for point in local_points if point.header_digest == backup.header_digest)
-    return next(matches, backup.get_restore_point())
+    return next(matches, backup.extract_part(RestorePoint))
 
 
 def _list_unnamed_successors(disk: DiskStore, point: RestorePoint) -> list[RestorePoint]:
@@ -193,9 +200,10 @@ def _create_audit_record(
     config: ReplicaConfig, record: RestoreRecord, point: RestorePoint, lost_changes: list[str]
 ) -> AuditRecord:
     parts = [f"the state of version {point.version}"]
-    if amendment := record.amendment:
-        changes = ["policy"] * bool(amendment.policy) + ["rollback"] * bool(amendment.model_digest)
-        parts.append(f"version {record.version_floor + 2} keeps the later {' and '.join(changes)}")
+    for version, amendment in enumerate(record.amendments, start=record.version_floor + 2):
+        parts.append(
+            f"version {version} keeps the later {'policy' if amendment.policy else 'rollback'}"
+        )
     parts += (f"{change} is lost, so repeat it" for change in lost_changes)
     return AuditRecord(
         recorded_at=time.time(),
@@ -206,20 +214,29 @@ def _create_audit_record(
     )
 
 
-async def _replace_member(
-    config: ReplicaConfig,
-    storage: MemberStorage,
-    state: MemberState,
-    record: RestoreRecord,
-    audit_log: tuple[AuditRecord, ...],
-) -> None:
+def _list_transactions(
+    state: OperatorState, audit_record: AuditRecord, record: RestoreRecord
+) -> list[list[Put]]:
+    """Return the writes of the restored etcd cluster, in groups that each fit into one request."""
+    # One transaction per key, because the audit log is ordered by revision.
     writes = [
         create_audit_entry(f"restored-{index}", records)
-        for index, records in enumerate(split_by_size(audit_log))
+        for index, records in enumerate(split_by_size((*state.audit_log, audit_record)))
     ]
+    writes += (
+        Put(NOTIFICATION_PREFIX + k, value) for k, value in state.notification_cursors.items()
+    )
+    writes += create_restore_entries(record)
+    markers = [create_audit_entry(operation_id, []) for operation_id in state.operation_ids]
+    return [*([write] for write in writes), *split_by_size(markers)]
+
+
+async def _replace_member(
+    config: ReplicaConfig, storage: MemberStorage, state: MemberState, transactions: list[list[Put]]
+) -> None:
     async with open_scratch_storage(storage) as staging:
         staging.write_state(state)
         async with run_standalone_member(config, staging) as gateway:
-            for write in (*writes, *create_restore_entries(record)):
-                await gateway.transact(success=[write])
+            for writes in transactions:
+                await gateway.transact(success=writes)
         storage.replace_data(staging)

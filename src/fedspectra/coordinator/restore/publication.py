@@ -19,7 +19,7 @@ async def continue_restored_head(
 ) -> Head:
     """Return `head`, which publishes the restored version, with the rest of `record`.
 
-    An amendment becomes one more version, whose blobs are then durable on a majority.
+    Each amendment becomes one more version, whose blobs are then durable on a majority.
     """
     if point := record.point:
         if (counts := point.applied_acceptance_counts) is not None:
@@ -27,13 +27,13 @@ async def continue_restored_head(
         if point.totals_records:
             totals = TotalsHead(point.totals_records, point.disagreements_name)
             head = msgspec.structs.replace(head, totals=totals)
-    if record.amendment is None:
-        return head
-    publication = await _create_amended_version(head, record.amendment, seal, store)
-    await store.store_blobs(publication.blobs)
-    return msgspec.structs.replace(
-        head, header=publication.header, header_digest=publication.header_digest
-    )
+    for amendment in record.amendments:
+        publication = await _create_amended_version(head, amendment, seal, store)
+        await store.store_blobs(publication.blobs)
+        head = msgspec.structs.replace(
+            head, header=publication.header, header_digest=publication.header_digest
+        )
+    return head
 
 
 async def _create_amended_version(

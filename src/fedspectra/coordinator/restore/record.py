@@ -17,7 +17,7 @@ _ENROLLMENT_PREFIX = "/fedspectra/restored-enrollments/"
 
 
 class Amendment(Message, frozen=True):
-    """The operator's audited changes after the restored version, which follow it as one version."""
+    """An audited `set-policy` or `rollback` after the restored version. One field is set."""
 
     policy: Policy | None = None
     model_digest: Digest | None = None
@@ -31,7 +31,7 @@ class RestoreRecord(Message, frozen=True):
     enrollments: dict[ClientId, Enrollment]
     point: RestorePoint | None = None
     """Releases 0.1 and 0.2 write neither this field nor the next."""
-    amendment: Amendment | None = None
+    amendments: tuple[Amendment, ...] = ()
 
 
 class RestoredGenesis(Genesis, frozen=True, kw_only=True):

@@ -203,8 +203,12 @@ class VersionChain:
         if index == 0:
             return None
         limit = await self._find_max_staleness_limit(index - 1)
-        last_round = self._rounds[index - 1] + limit + 1
-        for version in self.versions[index : bisect.bisect_right(self._rounds, last_round)]:
+        end = index
+        # A restore skips round numbers, so this counts the rounds that exist.
+        for _ in range(min(limit + 1, len(self._rounds) - index)):
+            end = bisect.bisect_right(self._rounds, self._rounds[end - 1])
+            end = min(end + 1, len(self._rounds))
+        for version in self.versions[index:end]:
             entry = await self.read_entry(version, client_id)
             if entry and entry.update.base_version >= base_version:
                 return entry.update if entry.update.base_version == base_version else None

@@ -9,14 +9,16 @@ Item = TypeVar("Item")
 
 _MAX_GROUP_BYTES = 512 << 10
 """Well below etcd's `--max-request-bytes`."""
+_MAX_GROUP_LENGTH = 1000
+"""Below etcd's `--max-txn-ops`."""
 
 
 def split_by_size(items: Iterable[Item]) -> list[list[Item]]:
-    """Return `items` in order, in groups that exceed 512 KiB as JSON by less than one item."""
+    """Return `items` in order, in groups that end at 1,000 items or 512 KiB of JSON."""
     groups: list[list[Item]] = []
     group_bytes = _MAX_GROUP_BYTES
     for item in items:
-        if group_bytes >= _MAX_GROUP_BYTES:
+        if group_bytes >= _MAX_GROUP_BYTES or len(groups[-1]) >= _MAX_GROUP_LENGTH:
             groups.append([])
             group_bytes = 0
         groups[-1].append(item)
