@@ -6,8 +6,10 @@ import random
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 from fedspectra.cli.consortium import read_policy
+from fedspectra.cli.main import app
 from fedspectra.coordinator import amendments, consortium
 from fedspectra.coordinator.rounds.state import create_sealed_head
 from fedspectra.operator import OperatorClient
@@ -135,3 +137,16 @@ async def test_waiting_bank_follows_a_rollback_and_a_shorter_interval(tmp_path):
             await wait_until(lambda: len(bank.versions) > 2)
         assert [each.version for each in bank.versions[:3]] == [0, 3, 4]
         assert not bank.versions[1].parameters["bias"].any()
+
+
+async def test_first_round_waits_for_every_bank_after_a_new_policy(tmp_path):
+    async with run_consortium(tmp_path, {"a": 9, "b": 1}) as (cluster, operator):
+        await change_rounds(cluster, operator, round_deadline=1000.0)
+        await cluster.submit("a", 1)
+        replica = cluster.replicas[0]
+        assert replica.driver.decide_step(replica.state).due > 1000
+
+
+def test_init_refuses_a_seed_out_of_range(tmp_path):
+    arguments = ["init", str(tmp_path), "--policy", "p", "--replica", "a", "--seed", str(10**22)]
+    assert "'--seed'" in CliRunner().invoke(app, arguments).output

@@ -17,9 +17,11 @@ from fedspectra.operator.certificates import renew_certificate, write_request
 from fedspectra.operator.replica_changes import add_replica, move_replica
 from fedspectra.pki.signing import HeaderSigner, HeaderVerifier
 from fedspectra.pki.tls import create_client_context
+from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.wire import RejectedError, SignedHeader
 from fedspectra.transport import ConnectionPool, Transport
-from tests.coordinator.api.test_access import request_status
+from tests.coordinator.api.test_access import readmit_bank, request_status
+from tests.coordinator.cluster import encode_update
 from tests.guides import read_code_blocks, run_shell_script
 from tests.operator.test_keys import run_consortium as run_connected_consortium
 from tests.operator.test_replica_changes import run_consortium
@@ -132,3 +134,34 @@ async def test_lost_version_with_a_replaced_signature_is_reported(tmp_path, capl
         errors = [each.message for each in caplog.records if each.levelno == logging.ERROR]
         assert any("committed data was lost" in message for message in errors)
         assert cluster.replicas[0].is_ready
+
+
+async def test_moved_process_deletes_its_updates_and_the_round_keeps_them(tmp_path):
+    async with run_consortium(tmp_path, "ab") as (cluster, operator):
+        await cluster.request_replica(2, "a", "POST", "/v1/updates", encode_update("a", 0))
+        directory = cluster.replicas[2].store.disk.segment_directory
+        await wait_until(lambda: any(directory.iterdir()))
+        await move_third_replica(cluster, operator)
+        await wait_until(lambda: not any(directory.iterdir()))
+        assert len((await cluster.run_round(0, "b")).contributors) == 2
+
+
+async def test_key_of_a_current_or_former_bank_becomes_no_replica(tmp_path):
+    async with run_consortium(tmp_path, "abc") as (_, operator):
+        await operator.revoke("b")
+        await readmit_bank(operator, "c", tmp_path / "readmitted")
+        for client_id in "abc":
+            kit_directory = tmp_path / "banks" / client_id
+            write_request(kit_directory)
+            arguments = (kit_directory / "request.pem", tmp_path / "output")
+            with pytest.raises(InputError, match="is or was a bank's"):
+                async with asyncio.timeout(TIMEOUT):
+                    await add_replica(operator, allocate_address("replica-4"), *arguments)
+
+
+@pytest.mark.xfail(reason="K35: a repetition cannot be told from a new replacement", strict=True)
+async def test_repeated_signing_key_replacement_changes_nothing(tmp_path):
+    async with run_connected_consortium(tmp_path) as (_, operator):
+        for _ in range(2):
+            await keys.replace_signing_key(operator)
+        assert len(await operator.get_audit_log()) == 1

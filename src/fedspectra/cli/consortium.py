@@ -41,7 +41,7 @@ def init_consortium(
             show_default="that of --replica",
         ),
     ] = None,
-    seed: Annotated[int, typer.Option(min=0, help="Seed of the initial model.")] = 0,
+    seed: Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Seed of the initial model.")] = 0,
 ) -> None:
     """Create a consortium: its authority, its initial model and a start-up kit per replica."""
     addresses = parse_replicas(replica, peer or ())

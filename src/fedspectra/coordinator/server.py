@@ -12,6 +12,7 @@ import uvloop
 
 from fedspectra.coordinator.api.application import Application
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.former_replica import delete_private_files
 from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.coordinator.incidents.notifier import Notifier
 from fedspectra.coordinator.replica import Replica
@@ -73,6 +74,11 @@ async def serve_https(replica: Replica) -> None:
                 tasks.create_task(serve_requests(listener, context, application.handle_request))
                 tasks.create_task(application.progress.run())
                 tasks.create_task(replica.run())
+                tasks.create_task(
+                    delete_private_files(
+                        replica.config, replica.store.disk, lambda: replica.is_caught_up
+                    )
+                )
                 if replica.config.webhook_url:
                     tasks.create_task(Notifier(replica, replica.config.webhook_url).run())
     except ExceptionGroup as group:

@@ -39,6 +39,14 @@ async def write_replica_kit(
             f"{request_path}: key {key_digest} is revoked, belongs to another replica or is not "
             "P-256. Run `fedspectra request-certificate` with a new directory on that replica."
         )
+    enrollments, records = await operator.get_enrollments(), await operator.get_audit_log()
+    if any(each.key_digest == key_digest for each in enrollments.values()) or any(
+        each.action == "revoke" and key_digest in each.detail for each in records
+    ):
+        raise InputError(
+            f"{request_path}: key {key_digest} is or was a bank's. Run `fedspectra "
+            "request-certificate` with a new directory on that replica."
+        )
     if (output_directory / KIT_FILE).exists() and (
         (other := read_kit(output_directory, "replica")).name != kit.name
     ):
