@@ -35,19 +35,19 @@ services:
     <<: *replica
     hostname: east
     volumes:
-      - {type: volume, source: kits, target: /kit, read_only: true, volume: {subpath: replicas/east}}
+      - {type: volume, source: kits, target: /kit, volume: {subpath: replicas/east}}
       - east:/data
   west:
     <<: *replica
     hostname: west
     volumes:
-      - {type: volume, source: kits, target: /kit, read_only: true, volume: {subpath: replicas/west}}
+      - {type: volume, source: kits, target: /kit, volume: {subpath: replicas/west}}
       - west:/data
   north:
     <<: *replica
     hostname: north
     volumes:
-      - {type: volume, source: kits, target: /kit, read_only: true, volume: {subpath: replicas/north}}
+      - {type: volume, source: kits, target: /kit, volume: {subpath: replicas/north}}
       - north:/data
   operator:
     <<: *common

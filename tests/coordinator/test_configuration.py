@@ -53,6 +53,8 @@ async def test_survivor_keeps_its_data_beside_a_cluster_that_empty_replicas_crea
         await cluster.stop_replicas(0, 1, 2)
         survivor_directory = cluster.get_data_directory(2).rename(tmp_path / "survivor")
         shutil.rmtree(tmp_path / "data")
+        for path in tmp_path.glob("replicas/*/started"):  # As with offline copies of the kits.
+            path.unlink()
         await cluster.start_replicas(0, 1, 2)
         await cluster.stop_replicas(2)
         shutil.rmtree(cluster.get_data_directory(2))

@@ -14,6 +14,7 @@ from fedspectra.coordinator.listening import (
     find_peer_interface,
     get_public_interface,
 )
+from fedspectra.coordinator.markers import check_consortium_marker
 from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.pki import layout
 from fedspectra.pki.authority import read_certificate
@@ -137,6 +138,7 @@ def load_replica_config(
     kit = read_kit(kit_directory, "replica")
     is_local = all(is_loopback(replica.host) for replica in kit.replicas)
     data_directory = (data_directory or kit_directory / "data").absolute()
+    check_consortium_marker(kit_directory, data_directory)
     configuration = ConfigurationStore(kit_directory.absolute(), data_directory)
     return ReplicaConfig(
         kit_directory=kit_directory.absolute(),

@@ -42,6 +42,9 @@ def iter_change_steps(world: World) -> Iterator[Step]:
         if replica.disk.sequence < latest and not replica.is_dead:
             result = _save_configuration(world, [index])
             yield Step(f"{index} saves configuration {latest}", result, is_recovery=True)
+    if any(each.delayed_removal_id is not None for each in world.replicas):
+        for leader in raft.list_leaders(world):
+            yield from _iter_delayed_removals(world, leader)
     for leader in _list_serving_leaders(world):
         if world.phases[-1].action:
             yield from _advance_change(world, leader)
@@ -59,18 +62,33 @@ def remove_member(
         ClusterMember(index, PLACEHOLDER_URL if index == placeholder else "", role.is_learner)
         for index, role in roles.items()
     ]
-    step = member_rule.plan_removal(members, indices, majority)
+    delayed = (i for i in roles if world.replicas[i].delayed_removal_id == roles[i].member_id)
+    step = member_rule.plan_removal(members, indices, majority, next(delayed, None))
     if isinstance(step, RemoveMember):
         index = step.member.member_id
     elif step is None or placeholder in roles:  # etcd refuses a second member at one URL.
         return None
     elif (index := placeholder) is None:
         index, world = len(world.replicas), _add_machine(world, is_dead=True)
+    return _commit_role(world, leader, quorum, index, is_removed=isinstance(step, RemoveMember))
+
+
+def _commit_role(
+    world: World, leader: int, quorum: Sequence[int], index: int, *, is_removed: bool
+) -> World:
     entry = raft.create_entry(world, leader)
     world = raft.replicate_log(world, leader, quorum, entry)
     replica = world.replicas[index].stop_etcd() if index in quorum else world.replicas[index]
-    role = Role(entry, len(replica.roles), is_removed=isinstance(step, RemoveMember))
-    return world.replace_replicas({index: replica._replace(roles=(*replica.roles, role))})
+    roles = (*replica.roles, Role(entry, len(replica.roles), is_removed=is_removed))
+    return world.replace_replicas({index: replica._replace(roles=roles, delayed_removal_id=None)})
+
+
+def _iter_delayed_removals(world: World, leader: int) -> Iterator[Step]:
+    for index, role in raft.list_roles(world, leader).items():
+        if world.replicas[index].delayed_removal_id == role.member_id:
+            for basis, quorum in raft.iter_commits(world, leader):
+                result = _commit_role(basis, leader, quorum, index, is_removed=True)
+                yield Step(f"{quorum} commit the delayed removal of {index}", result)
 
 
 def _iter_removals(

@@ -2,12 +2,13 @@
 
 import functools
 from collections.abc import Callable, Iterator
-from itertools import combinations
+from itertools import combinations, permutations
 
 from fedspectra.coordinator.etcd import failures, restore_rule
 from fedspectra.coordinator.etcd.failures import EtcdExitedError
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.start_rule import is_outdated
+from tests.faults.model import raft
 from tests.faults.model.changes import iter_first_phases
 from tests.faults.model.state import INITIAL_VERSION, Disk, Entry, Replica, Role, Step, World
 
@@ -66,6 +67,66 @@ def iter_rollbacks(world: World) -> Iterator[Step]:
             yield from _replace_disk(world, index, disk, "rolled back", description)
 
 
+def iter_two_empty_disks(world: World) -> Iterator[Step]:
+    for first in iter_empty_disks(world):
+        for second in iter_empty_disks(first.world):
+            yield second._replace(description=f"{first.description}, and {second.description}")
+
+
+def iter_snapshots(world: World) -> Iterator[Step]:
+    """Copy the disk of one running member, and kill another, whose log then lags.
+
+    A rollback to that copy alone leaves far fewer states than one to any earlier disk.
+    """
+    running = [index for index, each in enumerate(world.replicas) if each.is_running]
+    for index, other in permutations(running, 2):
+        copied = world.replicas[index]._replace(snapshot=world.replicas[index].disk)
+        result = world.replace_replicas(
+            {index: copied, other: world.replicas[other].kill_process()}
+        )
+        yield Step(f"the disk of {index} is copied, and {other} crashes", result)
+
+
+def iter_versions(world: World) -> Iterator[Step]:
+    """Commit a version at this point of the sequence, beyond `World.remaining_writes`."""
+    world = world._replace(remaining_writes=world.remaining_writes + 1)
+    for leader in raft.list_leaders(world):
+        if raft.can_commit_versions(world, leader):
+            steps = raft.iter_writes(world, leader)
+            yield from (s for s in steps if s.world.required_versions != world.required_versions)
+
+
+def iter_snapshot_rollbacks(world: World) -> Iterator[Step]:
+    for index, replica in enumerate(world.replicas):
+        if disk := replica.snapshot:
+            basis = world.replace_replicas({index: replica._replace(snapshot=None)})
+            description = f"{index} is rolled back to its copy"
+            yield from _replace_disk(basis, index, disk, "rolled back", description)
+
+
+def iter_partial_upgrades(world: World) -> Iterator[Step]:
+    """Let some of the replicas, but not all, run release 0.1."""
+    for count in range(1, len(world.replicas)):
+        for indices in combinations(range(len(world.replicas)), count):
+            replicas = {
+                index: each._replace(rank=index, runs_first_release=index in indices)
+                for index, each in enumerate(world.replicas)
+            }
+            yield Step(f"{indices} run release 0.1", world.replace_replicas(replicas))
+
+
+def iter_restores_beside_empty_disks(world: World) -> Iterator[Step]:
+    """Restore the first replica from its own data, and empty every other disk."""
+    step = next(each for each in iter_restores(world) if each.description.endswith("own data"))
+    replicas = {
+        index: each.write_disk(Disk(), disk_fault="lost")
+        for index, each in enumerate(step.world.replicas)
+        if not each.disk.state.is_founder
+    }
+    result = step.world.replace_replicas(replicas, has_lost_majority=True)
+    yield Step(f"{step.description}, and the others lose their disks", result)
+
+
 def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[Step]:
     """Stop every replica, and restore one from its own data or from a backup of version 0."""
     entry = Entry(len(world.terms), INITIAL_VERSION.position)
@@ -108,6 +169,16 @@ FAULT_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
     "discarding restore": functools.partial(iter_restores, discard_later_data=True),
 }
 KINDS_WITHOUT_RESTORES = [kind for kind in FAULT_KINDS if "restore" not in kind]
+SCENARIO_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
+    "two empty disks": iter_two_empty_disks,
+    "restore beside empty disks": iter_restores_beside_empty_disks,
+    "snapshot and crash": iter_snapshots,
+    "version": iter_versions,
+    "snapshot rollback": iter_snapshot_rollbacks,
+    "partial upgrade": iter_partial_upgrades,
+    "delayed removal": lambda _: iter(()),  # It occurs within a rejoin.
+}
+"""Steps of the long sequences that are searched one by one, and not in every combination."""
 CHANGE_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
     "add": functools.partial(iter_first_phases, action="add-replica"),
     "remove": functools.partial(iter_first_phases, action="remove-replica"),
@@ -121,7 +192,7 @@ def iter_fault_steps(world: World) -> Iterator[Step]:
     """Yield every instance of the next kind of fault."""
     for kind in world.remaining_faults[:1]:
         faults = world.remaining_faults[1:]
-        yield from (FAULT_KINDS | CHANGE_KINDS)[kind](
+        yield from (FAULT_KINDS | SCENARIO_KINDS | CHANGE_KINDS)[kind](
             world._replace(remaining_faults=faults, is_connected=False)
         )
 
@@ -134,6 +205,10 @@ def _replace_disk(
         return
     may_halt = world.may_halt or is_in_shared_restore(world, index)
     replica = world.replicas[index].kill_process().write_disk(disk, disk_fault=fault)
+    if any(each.is_admitted for each in world.replicas):
+        if replica.runs_first_release:
+            return  # Two members of release 0.1 could then form a quorum, whatever this one does.
+        replica = replica._replace(is_new_process=True)
     world = world.replace_replicas({index: replica})
     epoch = max(world.serving_epochs)
     members = [world.replicas[each] for each in world.list_members()]

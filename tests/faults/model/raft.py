@@ -78,25 +78,18 @@ def iter_raft_steps(world: World) -> Iterator[Step]:
     leaders = list_leaders(world)
     electable = list(_iter_electable_replicas(world))
     # etcd applies a membership change only once it knows of the commit, as from a later entry.
-    # The confirmation of a restore follows such entries, which the model omits.
-    confirmed = {
-        index: each.stop_etcd()
-        for index, each in enumerate(world.replicas)
-        if each.disk.state.epoch and not each.disk.state.replaced_term
-    }
-    unapplied = _iter_electable_replicas(world.replace_replicas(confirmed), end=-1)
-    for index in {*electable, *unapplied}:
+    for index in {*electable, *_iter_electable_replicas(world, end=-1)}:
         disk = world.replicas[index].disk
         epoch = disk.state.epoch
         missing = world.required_versions - disk.list_versions()
-        if any(each.epoch == epoch for each in missing) and can_commit_versions(world, index):
+        if any(each.epoch == epoch for each in missing):
             raise ViolationError(f"{index} can be elected without a committed version")
     for index in electable:
         if not any(index in find_running_voters(world, leader)[0] for leader in leaders):
             yield from _iter_elections(world, index)
     for leader in leaders:
         if world.remaining_writes and can_commit_versions(world, leader):
-            yield from _iter_writes(world, leader)
+            yield from iter_writes(world, leader)
 
 
 def can_commit_versions(world: World, leader: int) -> bool:
@@ -135,7 +128,7 @@ def _iter_elections(world: World, leader: int) -> Iterator[Step]:
         yield Step(f"{leader} is elected, and replicates to {quorum}", result, is_recovery=True)
 
 
-def _iter_writes(world: World, leader: int) -> Iterator[Step]:
+def iter_writes(world: World, leader: int) -> Iterator[Step]:
     entry = create_entry(world, leader, is_version=True)
     missing = world.required_versions - world.replicas[leader].disk.list_versions()
     if missing and not world.has_lost_majority:

@@ -48,7 +48,21 @@ def count_every_member(select_counted_members):
 
 
 def remove_without_placeholder(plan_removal):
-    return lambda members, obsolete_ids, _: plan_removal(members, obsolete_ids, 1)
+    return lambda members, obsolete_ids, _, recorded_id: plan_removal(
+        members, obsolete_ids, 1, recorded_id
+    )
+
+
+def ignore_recorded_removal(plan_removal):
+    return lambda members, obsolete_ids, majority, _: plan_removal(members, obsolete_ids, majority)
+
+
+def return_empty_list(function):
+    return lambda *arguments: []
+
+
+def ignore_damaged_replicas(has_later_data):
+    return lambda status, target: status.has_log and has_later_data(status, target)
 
 
 def ignore_lost_replica(select_counted_members):
@@ -70,7 +84,38 @@ _IGNORED_SURVIVORS = {
     **_UNCONDITIONAL_DISCARD,
 }
 
+_SNAPSHOT_FAULTS = ("snapshot and crash", "version", "snapshot rollback")
+CONCURRENT_REJOINS = Bounds(5, 0, ("two empty disks", "delayed removal", *_SNAPSHOT_FAULTS))
+ROLLBACK_INTO_RESTORE = Bounds(4, 0, ("restore beside empty disks", *_SNAPSHOT_FAULTS))
+ROLLBACK_DURING_UPGRADE = Bounds(3, 1, ("partial upgrade", "crash", "rollback"))
+RESTORE_BESIDE_DAMAGE = Bounds(3, 1, ("damaged disk", "restore"))
+
 REVERTED_FIXES = {
+    "concurrent rejoins lower the quorum": (
+        {"member_rule.plan_removal": ignore_recorded_removal},
+        CONCURRENT_REJOINS,
+        "can be elected without a committed version",
+    ),
+    "logs from a restore's first voters form a quorum": (
+        {
+            "start_rule.list_small_quorum_names": return_empty_list,
+            "decisions._may_hold_small_quorum": return_false,
+        },
+        ROLLBACK_INTO_RESTORE,
+        "can be elected without a committed version",
+    ),
+    "release 0.1 starts unannounced": (
+        {"decisions._list_unannounced_names": return_empty_list},
+        ROLLBACK_DURING_UPGRADE,
+        "can be elected without a committed version",
+    ),
+    "damaged replica has no say in a restore": (
+        dict.fromkeys(
+            ["decisions.has_later_data", "restore_rule.has_later_data"], ignore_damaged_replicas
+        ),
+        RESTORE_BESIDE_DAMAGE,
+        "discards a committed version",
+    ),
     "failed start hides a log, 3 replicas": (
         _FAILED_START,
         Bounds(3, 1, ("rollback", "crash loop")),

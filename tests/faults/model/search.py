@@ -19,7 +19,7 @@ class Bounds(NamedTuple):
     replica_count: int
     write_count: int
     fault_kinds: tuple[str, ...]
-    """A key of `FAULT_KINDS` or `CHANGE_KINDS` per fault, which may occur at any later step."""
+    """Per fault, which may occur at any later step, a key of one of the tables in `faults`."""
 
 
 class SearchResult(NamedTuple):

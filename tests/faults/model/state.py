@@ -1,7 +1,7 @@
 """The state of the model: each replica's disk and process, and what the cluster has committed.
 
-No field refers to a replica's index, so states that differ only in the order of their replicas are
-equivalent. Partitions are not state: each step chooses who answers and who receives an entry.
+Only `Replica.rank` refers to an index, so states that differ only in the order of their replicas
+are equivalent. Partitions are not state: each step chooses who answers and who receives an entry.
 """
 
 import functools
@@ -84,6 +84,16 @@ class Replica(NamedTuple):
     """The status of a tentative peer that the replica has decided to follow."""
     disk_fault: Literal["lost", "rolled back"] | None = None
     """Lasts until the replica is verified."""
+    delayed_removal_id: int | None = None
+    """A member of this replica whose removal is planned and recorded, and may take effect later."""
+    rank: int | None = None
+    """The index, during an upgrade from release 0.1, whose start rule orders replicas by name."""
+    runs_first_release: bool = False
+    is_admitted: bool = False
+    """Whether release 0.1 has decided to start etcd, which it does not report yet."""
+    is_new_process: bool = False
+    """Whether the disk was replaced after a decision of release 0.1 that is still unreported."""
+    snapshot: Disk | None = None
     earlier_disks: frozenset[Disk] = frozenset()
 
     def write_disk(self, disk: Disk, **changes) -> "Replica":
@@ -94,7 +104,7 @@ class Replica(NamedTuple):
         return self._replace(is_running=False, is_leader=False, **changes)
 
     def kill_process(self) -> "Replica":
-        return self.stop_etcd(failures=FailureRecord(), followed_status=None)
+        return self.stop_etcd(failures=FailureRecord(), followed_status=None, is_admitted=False)
 
 
 INITIAL_VERSION = Entry(0, LogPosition(2, 1), is_version=True)
@@ -139,8 +149,13 @@ class World(NamedTuple):
 
 
 @functools.cache
+def create_address(index: int) -> ReplicaAddress:
+    return ReplicaAddress(str(index), "host", 0, index)
+
+
+@functools.cache
 def _create_configuration(sequence: int, phase: Phase, parts: tuple) -> Configuration:
-    replicas = tuple(ReplicaAddress(str(i), "", 0, 0) for i, part in enumerate(parts) if part)
+    replicas = tuple(create_address(index) for index, part in enumerate(parts) if part)
     change = phase.action and ReplicaChange(
         phase.action, str(parts.index("changing")), phase.is_joining, phase.is_lost
     )

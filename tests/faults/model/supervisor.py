@@ -1,7 +1,7 @@
 """The model of a replica's supervisor. Every status and every decision comes from the product."""
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import combinations
 
 import msgspec
@@ -12,10 +12,19 @@ from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord
 from fedspectra.coordinator.etcd.member_rule import ClusterMember, find_other_learner
 from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
 from fedspectra.coordinator.etcd.status import MemberState, MemberStatus, describe_member
+from fedspectra.coordinator.etcd.wal import NO_LOG
 from fedspectra.protocol.configuration import Configuration
-from tests.faults.model import changes, raft
+from tests.faults.model import changes, first_release, raft
 from tests.faults.model.faults import is_in_shared_restore, repeat_failure
-from tests.faults.model.state import Disk, Role, Step, ViolationError, World
+from tests.faults.model.state import (
+    Disk,
+    Replica,
+    Role,
+    Step,
+    ViolationError,
+    World,
+    create_address,
+)
 
 DAMAGE_REPORT = EtcdExitedError("panic: invalid page type\n\ngoroutine 1:\ngo.etcd.io/bbolt.(*DB)")
 
@@ -40,7 +49,11 @@ class Supervisors:
                 None
                 if each.is_dead
                 else self._describe_member(
-                    each.disk, each.failures, each.is_running, index in indices
+                    each.disk,
+                    each.failures,
+                    each.is_running,
+                    index in indices,
+                    each.runs_first_release,
                 )
                 for index, each in enumerate(world.replicas)
             )
@@ -54,8 +67,12 @@ class Supervisors:
                 result = world.replace_replicas({index: replica._replace(followed_status=None)})
                 yield Step(f"{index} times out", result, is_recovery=True)
                 yield from _iter_rejoins(result, index, status, is_recovery=True)
+            elif replica.is_admitted:
+                result = world.replace_replicas({index: replica._replace(is_admitted=False)})
+                yield Step(f"{index} starts", _start_etcd(result, index), is_recovery=True)
             elif not replica.is_running:
-                options = self._list_decisions(index, connected, partitioned, configuration)
+                decide = _select_start_rule(world, replica)
+                options = self._list_decisions(decide, index, connected, partitioned, configuration)
                 for decision, is_recovery in options.items():
                     if is_recovery or not world.is_connected:
                         yield from _apply_decision(world, index, decision, is_recovery)
@@ -83,15 +100,31 @@ def is_restore_contested(world: World) -> bool:
 
 
 def _describe_member(
-    disk: Disk, failures: FailureRecord, is_running: bool, has_leader: bool
+    disk: Disk,
+    failures: FailureRecord,
+    is_running: bool,
+    has_leader: bool,
+    runs_first_release: bool = False,
 ) -> MemberStatus:
-    return describe_member(
+    status = describe_member(
         disk.read_data(),
         failures,
         is_active=is_running,
         has_leader=has_leader,
         configuration_sequence=disk.sequence,
     )
+    return first_release.convert_status(status) if runs_first_release else status
+
+
+def _select_start_rule(world: World, replica: Replica) -> Callable:
+    if replica.runs_first_release:
+        return first_release.decide_start
+    is_new = replica.is_new_process and any(each.is_admitted for each in world.replicas)
+    return _decide_first_start if is_new else _decide_start
+
+
+_decide_start = functools.partial(decisions.decide_start, awaits_silent_replicas=False)
+_decide_first_start = functools.partial(decisions.decide_start, awaits_silent_replicas=True)
 
 
 def _find_conflict(index: int, statuses: Statuses, configuration: Configuration) -> str | None:
@@ -101,7 +134,11 @@ def _find_conflict(index: int, statuses: Statuses, configuration: Configuration)
 
 
 def _list_decisions(
-    index: int, connected: Statuses, partitioned: Statuses, configuration: Configuration
+    decide: Callable,
+    index: int,
+    connected: Statuses,
+    partitioned: Statuses,
+    configuration: Configuration,
 ) -> dict[object, bool]:
     """Return the decisions of replica `index` for all sets of answers, true where all answer."""
     peers = [
@@ -112,9 +149,7 @@ def _list_decisions(
         for count in range(len(peers), -1, -1):
             for answering in combinations(peers, count):
                 answers = {str(other): statuses[other] for other in (index, *answering)}
-                decision = decisions.decide_start(
-                    str(index), answers, configuration, awaits_silent_replicas=False
-                )
+                decision = decide(str(index), answers, configuration)
                 if isinstance(decision, Follow):
                     decision = Follow("peer", decision.peer_status)
                 results.setdefault(
@@ -130,10 +165,15 @@ def _apply_decision(
     match decision:
         case Bootstrap() if any(r.disk.log and not r.disk.state.is_joining for r in world.replicas):
             raise ViolationError(f"{index} creates a new cluster beside existing data")
+        case Resume() if replica.runs_first_release:
+            result = world.replace_replicas({index: replica._replace(is_admitted=True)})
+            yield Step(f"{index} decides to start", result, is_recovery)
         case Resume():
             yield Step(f"{index} starts", _start_etcd(world, index), is_recovery)
         case Unblock(blocking_sets):
             for blocking_names in blocking_sets:
+                if any(world.replicas[int(name)].runs_first_release for name in blocking_names):
+                    continue  # Release 0.1 has no endpoint for this.
                 stopped = {
                     int(name): world.replicas[int(name)].stop_etcd() for name in blocking_names
                 }
@@ -172,9 +212,14 @@ def _iter_leader_rejoins(
     world: World, index: int, status: MemberStatus, leader: int, is_recovery: bool
 ) -> Iterator[Step]:
     replica = world.replicas[index]
+    roles = raft.list_roles(world, leader)
     members = [
-        ClusterMember(role.member_id if other == index else -1, str(other), role.is_learner)
-        for other, role in raft.list_roles(world, leader).items()
+        ClusterMember(
+            role.member_id if other == index else -1,
+            create_address(other).peer_url,
+            role.is_learner,
+        )
+        for other, role in roles.items()
     ]
     decision = decisions.decide_rejoin(
         str(index),
@@ -194,12 +239,17 @@ def _iter_leader_rejoins(
             result = _discard_data(result, index, leader, decision.state)
             # The peer has the latest configuration, because it has just committed a write.
             may_join = replica.parts[-1] and world.get_configuration().leaving_name != str(index)
-            if may_join and not find_other_learner(members, str(index)):
+            learner = find_other_learner(members, create_address(index).peer_url)
+            obsolete = [i for i, m in zip(roles, members, strict=True) if m is learner]
+            if may_join and not any(world.replicas[each].is_running for each in obsolete):
+                obsolete.append(index)
                 majority = (
                     len(world.get_configuration(world.replicas[leader].disk.sequence).replicas) // 2
                     + 1
                 )
-                while removed := changes.remove_member(result, leader, quorum, [index], majority):
+                if "delayed removal" in world.remaining_faults[:1]:
+                    yield from _iter_delayed_plans(result, index, leader, quorum, majority)
+                while removed := changes.remove_member(result, leader, quorum, obsolete, majority):
                     result = removed
                     if "crash" in world.remaining_faults[:1]:
                         crashed = result._replace(remaining_faults=world.remaining_faults[1:])
@@ -209,9 +259,24 @@ def _iter_leader_rejoins(
             yield Step(f"{index} discards its data after a write by {quorum}", result, is_recovery)
 
 
+def _iter_delayed_plans(
+    world: World, index: int, leader: int, quorum: Sequence[int], majority: int
+) -> Iterator[Step]:
+    """Yield a pause of the peer that is about to remove the member of replica `index`."""
+    removed = changes.remove_member(world, leader, quorum, [index], majority)
+    role = raft.list_roles(world, leader).get(index)
+    if role and removed and index not in raft.list_roles(removed, leader):
+        replica = world.replicas[index]._replace(delayed_removal_id=role.member_id)
+        result = world.replace_replicas(
+            {index: replica}, remaining_faults=world.remaining_faults[1:]
+        )
+        yield Step(f"a peer plans the removal of {index}, and pauses", result)
+
+
 def _discard_data(world: World, index: int, leader: int, state: MemberState) -> World:
     replica, kept = world.replicas[index], world.replicas[leader].disk.list_versions()
-    if replica.disk.is_usable and (replica.disk.list_versions() & world.required_versions) - kept:
+    is_complete = replica.disk.log and not replica.disk.state.is_joining
+    if is_complete and (replica.disk.list_versions() & world.required_versions) - kept:
         raise ViolationError(f"{index} discards a committed version that {leader} lacks")
     if state.epoch != replica.disk.state.epoch:
         replica = replica._replace(disk_fault="lost")
@@ -261,17 +326,35 @@ def _iter_promotions(world: World, leader: int) -> Iterator[Step]:
 
 def _iter_verifications(world: World, leader: int) -> Iterator[Step]:
     """Yield the verification of all running voters, and the first half of that of one."""
-    running, _ = raft.find_running_voters(world, leader)
+    running, quorum_size = raft.find_running_voters(world, leader)
     if len(running) < world.majority:
         return
     epoch = world.replicas[leader].disk.state.epoch
-    verified = world = raft.replicate_log(world, leader, running)
-    for index in running:
-        if all(world.replicas[other].disk.state.replaced_term for other in running):
-            result = _update_state(world, index, is_founder=False, replaced_term=None)
+    world = raft.replicate_log(world, leader, running)
+    states = {index: world.replicas[index].disk.state for index in running}
+    tentative = [index for index in running if states[index].replaced_term]
+    unrecorded = [index for index in running if states[index].full_quorum_position == NO_LOG]
+    if not epoch or quorum_size < world.majority:
+        unrecorded = []
+    if unrecorded and any(each.delayed_removal_id is not None for each in world.replicas):
+        return  # The position is committed only after the recorded removal.
+    # Each record follows a write, after which the last membership change is applied.
+    last_entry = world.replicas[leader].disk.log[-1]
+    is_unapplied = any(each.roles[-1].entry == last_entry for each in world.replicas if each.roles)
+    if (tentative or unrecorded) and is_unapplied:
+        world = raft.replicate_log(world, leader, running, raft.create_entry(world, leader))
+    verified, position = world, world.replicas[leader].disk.position
+    for index in unrecorded:
+        if len(unrecorded) == len(running):
+            result = _update_state(world, index, full_quorum_position=position)
+            yield Step(f"only {index} records the full quorum", result)
+        verified = _update_state(verified, index, full_quorum_position=position)
+    for index in tentative:
+        if len(tentative) == len(running):
+            fields = {"full_quorum_position": position} if index in unrecorded else {}
+            result = _update_state(world, index, is_founder=False, replaced_term=None, **fields)
             yield Step(f"only {index} confirms epoch {epoch}", result)
-        if world.replicas[index].disk.state.replaced_term:
-            verified = _update_state(verified, index, is_founder=False, replaced_term=None)
+        verified = _update_state(verified, index, is_founder=False, replaced_term=None)
     replicas = {
         index: verified.replicas[index]._replace(disk_fault=None, failures=FailureRecord())
         for index in running

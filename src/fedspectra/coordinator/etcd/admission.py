@@ -6,6 +6,8 @@ import random
 import time
 from collections.abc import Collection
 
+import msgspec
+
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.decisions import (
     Bootstrap,
@@ -15,6 +17,7 @@ from fedspectra.coordinator.etcd.decisions import (
     Wait,
     decide_rejoin,
     decide_start,
+    describe_foreign_data,
 )
 from fedspectra.coordinator.etcd.failures import (
     EtcdExitedError,
@@ -34,6 +37,7 @@ from fedspectra.coordinator.etcd.status import (
     describe_member,
 )
 from fedspectra.coordinator.etcd.storage import MemberStorage
+from fedspectra.coordinator.markers import has_start_record
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import KIT_FILE
 
@@ -41,10 +45,13 @@ logger = logging.getLogger(__name__)
 
 SILENT_REPLICA_TIMEOUT = 6.0
 """How long a new process waits for a silent replica before it helps to form a quorum. That replica
-may hold a restore, which the quorum would cancel. No committed write depends on this value."""
+may hold a restore, which the quorum would cancel. It also exceeds the time for which release 0.1
+collects the statuses of one decision."""
 BLOCKED_TIMEOUT = 2.0
 """How long the voting members get to elect a leader before a member that they block stops them.
 It grows with each failed run of etcd, so that slow machines cannot stop each other forever."""
+DAMAGE_RETRY_INTERVAL = 15.0
+"""How long etcd's reports of damage keep a member stopped. Their cause may have been temporary."""
 _BLOCKED_REASON = "waiting for the voting replicas to elect a leader"
 _RETAINED_ENTRY_COUNT = 5000
 """etcd sends its database to a follower that lags by more entries."""
@@ -64,7 +71,9 @@ class MemberAdmission:
         self._peers = peers
         self._checked_data: MemberData | None = None
         self._silence_deadline = time.monotonic() + SILENT_REPLICA_TIMEOUT
-        self._unblocked_at = time.monotonic()
+        self._unblocked_at = self._exited_at = time.monotonic()
+        self._unresponsive_names: set[str] = set()
+        """Peers that report a leader but did not commit a write, as with a hung disk."""
 
     async def request_start(self) -> list[str]:
         """Prepare the data and return etcd's flags, or raise EtcdError with a reason to wait."""
@@ -79,13 +88,15 @@ class MemberAdmission:
         self.is_active = False
         self.failures = record_failure(self.failures, error)
         self.failed_run_count += 1
-        self._unblocked_at = time.monotonic()
+        self._unblocked_at = self._exited_at = time.monotonic()
 
     def record_verification(self) -> None:
         """Record that the member's state equals a majority's."""
         self.failures, self.failed_run_count = FailureRecord(), 0
 
     async def _prepare_start(self) -> list[str]:
+        if time.monotonic() - self._exited_at > DAMAGE_RETRY_INTERVAL:
+            self.failures = self.failures._replace(damage_report_count=0)
         data = await asyncio.to_thread(self._storage.read_data)
         decision, statuses = await self._decide_start(data)
         blocking_names: tuple[str, ...] = ()
@@ -117,6 +128,9 @@ class MemberAdmission:
             case Unblock():
                 raise EtcdUnavailableError(_BLOCKED_REASON)
             case Wait(reason):
+                self._unresponsive_names.clear()
+                if (owner := data.state.replica_name) and self._storage.is_foreign(data.state):
+                    reason = f"{describe_foreign_data(owner)}; {reason}"
                 raise EtcdUnavailableError(reason)
 
     async def _decide_start(
@@ -129,7 +143,20 @@ class MemberAdmission:
         statuses = await self._peers.fetch_statuses(expected_names)
         if configuration is not self._config.configuration.current:
             raise EtcdUnavailableError("the configuration has changed")
-        own_status = describe_member(data, self.failures, is_active=False, has_leader=False)
+        own_status = describe_member(
+            data,
+            self.failures,
+            is_active=False,
+            has_leader=False,
+            has_served=has_start_record(self._config.kit_directory),
+        )
+        # Every rule allows for silent replicas, but a restore must see each one that answers.
+        if not any(status.replaced_term for status in (own_status, *statuses.values())):
+            statuses = {
+                name: status
+                for name, status in statuses.items()
+                if not (status.has_leader and name in self._unresponsive_names)
+            }
         decision = decide_start(
             self._config.name,
             {**statuses, self._config.name: own_status},
@@ -162,8 +189,12 @@ class MemberAdmission:
     async def _start_through_peer(self, follow: Follow, data: MemberData) -> list[str]:
         # The write below vouches for this member only if later decisions count it as a voter.
         self.is_active = data.state.epoch == follow.peer_status.epoch
+        self._unresponsive_names.add(follow.peer)
         members = await self._peers.call_peer(follow.peer, "members", list[ClusterMember])
+        self._unresponsive_names.remove(follow.peer)
         name, configuration = self._config.name, self._config.configuration.current
+        if self._config.address not in configuration.replicas:
+            raise EtcdUnavailableError(self._config.describe_exclusion())
         decision = decide_rejoin(name, follow, data, self.failures, members, configuration)
         if isinstance(decision, Wait):
             raise EtcdUnavailableError(decision.reason)
@@ -192,5 +223,6 @@ class MemberAdmission:
         return create_cluster_flags(peer_urls, "existing")
 
     async def _replace_data(self, state: MemberState) -> None:
+        state = msgspec.structs.replace(state, replica_name=self._config.name)
         await asyncio.to_thread(self._storage.reset_data, state)
         self.failures, self.is_active = FailureRecord(), True

@@ -6,8 +6,10 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from fedspectra.coordinator.etcd.failures import FailureRecord
-from fedspectra.coordinator.etcd.member_rule import ClusterMember
+from fedspectra.coordinator.etcd.member_rule import ClusterMember, has_full_quorum
 from fedspectra.coordinator.etcd.restore_rule import (
     find_latest_restore,
     has_later_data,
@@ -75,14 +77,16 @@ def decide_start(
     """Return the next step of the stopped member `name`.
 
     `statuses` has the replicas that answered, `name` included. With `awaits_silent_replicas`, the
-    member is not the first to vote unless all answered.
+    member is not the first to vote unless all answered, and allows for a member of release 0.1
+    that is still deciding on a status from before this process started.
     """
     replica_names = configuration.names
     if reason := _find_configuration_obstacle(name, statuses, configuration):
         return Wait(reason)
     epoch = select_epoch(statuses, len(replica_names))
     if (peer := find_peer_with_leader(statuses, epoch)) is not None:
-        if has_later_data(statuses[name], statuses[peer]):
+        # Without a `latest_change`, the data is unreadable, and `decide_rejoin` judges it.
+        if statuses[name].latest_change and has_later_data(statuses[name], statuses[peer]):
             return Wait(_describe_later_data([name]))
         if configuration.sequence and not statuses[peer].configuration_sequence:
             return Wait(f"{peer} has not saved any configuration, and may lead another cluster")
@@ -96,25 +100,48 @@ def decide_start(
     has_voter = any(status.is_voting for status in members.values())
     is_superseded = is_superseded_founder(members[name], members.values(), len(replica_names))
     can_vote = _can_vote(members[name], configuration) and not is_superseded
+    unannounced_names = _list_unannounced_names(name, members)
+    if can_vote and awaits_silent_replicas and unannounced_names:
+        started = {
+            other: msgspec.structs.replace(members[other], is_voting=True)
+            for other in unannounced_names
+        }
+        can_vote = can_start(name, *select_counted_members(name, members | started, configuration))
     if can_vote and not (awaits_silent_replicas and silent_names and not has_voter):
         is_founder = statuses[name].is_founder
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
         counted = select_counted_members(name, members, configuration)
-        if is_only_member or can_start(name, *counted):
+        if is_only_member or can_start(name, *counted, unannounced_names=unannounced_names):
             return Resume()
         # A founder's log may predate every join, in which case its vote replaces no other.
-        if not is_founder and (blocking_sets := find_blocking_sets(name, *counted)):
-            return Unblock(tuple(blocking_sets))
+        if not is_founder and (sets := find_blocking_sets(name, *counted, unannounced_names)):
+            return Unblock(tuple(sets))
+    return Wait(_describe_halt(statuses, silent_names, epoch))
+
+
+def _list_unannounced_names(name: str, statuses: Mapping[str, MemberStatus]) -> list[str]:
+    return [other for other, s in statuses.items() if other != name and s.may_start_unannounced]
+
+
+def _describe_halt(statuses: Mapping[str, MemberStatus], silent_names: str, epoch: int) -> str:
     reason = "waiting for the replicas with the latest data to form a quorum"
     if silent_names:
         reason = f"no quorum, and no answer from {silent_names}"
+    elif any(s.has_served for s in statuses.values()) and not any(
+        s.has_log or s.is_damaged for s in statuses.values()
+    ):
+        reason = (
+            "the consortium has run before, but every replica's data directory is empty. Start "
+            "them on their data (check --data-directory and the mounts), or run `fedspectra "
+            "restore --backup`. A new consortium needs new kits from `fedspectra init`"
+        )
     if damaged_names := ", ".join(sorted(n for n in statuses if statuses[n].is_damaged)):
         reason += f"; the data of {damaged_names} is damaged"
     if (restore := find_latest_restore(statuses)) and restore.epoch > epoch:
         later_names = [other for other, s in statuses.items() if has_later_data(s, restore)]
         reason = _describe_later_data(later_names) if later_names else reason
         reason = f"a restore is pending; {reason}"
-    return Wait(reason)
+    return reason
 
 
 def decide_rejoin(
@@ -131,18 +158,36 @@ def decide_rejoin(
     The other members therefore hold everything that this one ever acknowledged.
     """
     target, log = follow.peer_status, data.log
-    voter_ids = [member.member_id for member in members if not member.is_learner]
+    own_url = next(each.peer_url for each in configuration.replicas if each.name == name)
+    own = next((member for member in members if member.peer_url == own_url), None)
+    own_voter_id = own.member_id if own and not own.is_learner else None
+    is_same_epoch = data.state.epoch == target.epoch
+    other_ids = [member.member_id for member in members if member is not own]
+    is_foreign = data.state.replica_name not in (None, name) or (
+        log and is_same_epoch and log.member_id in other_ids
+    )
+    if is_foreign and own_voter_id is not None:
+        # Another process may run this replica's member, whose removal could cost the quorum.
+        return Wait(describe_foreign_data(data.state.replica_name or "another replica"))
+    # A replica that has a member has joined this epoch, and then gave up any earlier data.
+    if data.is_damaged and not (is_same_epoch or own or data.state.replaced_term):
+        return Wait(_describe_later_data([name]))
     is_unusable = data.is_damaged or data.state.is_joining or failures.needs_new_data
     is_current = (
         log
         and log.position != NO_LOG
-        and data.state.epoch == target.epoch
+        and is_same_epoch
         and not is_outdated(target.epoch, log.position, configuration)
     )
     # A founder's log may predate every join, and it would then elect itself.
     is_superseded = data.state.is_founder and not target.replaced_term
-    if log and log.member_id in voter_ids and is_current and not (is_unusable or is_superseded):
-        return Resume()
+    if log and log.member_id == own_voter_id and is_current and not (is_unusable or is_superseded):
+        if not _may_hold_small_quorum(data.state, target, members, configuration):
+            return Resume()
+        if target.full_quorum_position == NO_LOG:
+            return Wait(f"{follow.peer} has not yet recorded that a majority joined the restore")
+        if target.full_quorum_position and log.position >= target.full_quorum_position:
+            return Resume()
     if name == configuration.leaving_name:
         return Wait("this replica is leaving")
     return Replace(
@@ -152,7 +197,34 @@ def decide_rejoin(
             replaced_term=target.replaced_term,
             replaced_change=target.latest_change,
             discard_limit=target.discard_limit,
+            earlier_discard_limits=target.earlier_discard_limits,
         )
+    )
+
+
+def describe_foreign_data(owner: str) -> str:
+    """Return the waiting reason of a replica whose etcd data belongs to the replica `owner`."""
+    return (
+        f"the etcd data in this data directory belongs to {owner}. Start each replica on its own "
+        "data directory. If this one is a copy, stop the replica and move etcd/ out of it"
+    )
+
+
+def _may_hold_small_quorum(
+    state: MemberState,
+    target: MemberStatus,
+    members: Sequence[ClusterMember],
+    configuration: Configuration,
+) -> bool:
+    """Return whether the log with `state` may have a smaller quorum than the cluster `members`.
+
+    A `target` of a release before 0.3 gives no position to compare that log with.
+    """
+    return (
+        bool(state.epoch)
+        and state.full_quorum_position == NO_LOG
+        and target.full_quorum_position is not None
+        and has_full_quorum(members, len(configuration.replicas) // 2 + 1)
     )
 
 
@@ -169,13 +241,18 @@ def find_epoch_conflict(
 
 
 def find_peer_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> str | None:
-    """Return the first replica of `epoch` that has a leader, and is confirmed if any of them is.
+    """Return the first result of `list_peers_with_leader`, or None."""
+    return min(list_peers_with_leader(statuses, epoch), default=None)
+
+
+def list_peers_with_leader(statuses: Mapping[str, MemberStatus], epoch: int) -> list[str]:
+    """Return the replicas of `epoch` that have a leader, and are confirmed if any of them is.
 
     A disk that was rolled back to a tentative restore leads a cluster without the later members.
     """
     members = {name: status for name, status in statuses.items() if status.epoch == epoch}
     members = {name: s for name, s in members.items() if not s.replaced_term} or members
-    return min((name for name, status in members.items() if status.has_leader), default=None)
+    return [name for name, status in members.items() if status.has_leader]
 
 
 def _can_vote(status: MemberStatus, configuration: Configuration) -> bool:

@@ -27,6 +27,8 @@ _RESOURCE_ERRORS = (
     "address already in use",
     "cannot assign requested address",
     "disk quota exceeded",
+    # etcd reports only the torn record, not that it could not write its copy of the segment.
+    "failed to repair wal",
     "file too large",
     "no space left on device",
     "permission denied",
@@ -48,11 +50,17 @@ class EtcdExitedError(EtcdUnavailableError):
         report = match[0] if match else ""
         lines = report.splitlines()[:1] or output.splitlines() or ["no output"]
         super().__init__("etcd exited: " + lines[-1].partition(',"stacktrace"')[0][:400])
-        self.is_crash = bool(report) and not any(text in report for text in _RESOURCE_ERRORS)
+        lacks_resource = any(text in report.lower() for text in _RESOURCE_ERRORS)
+        self.is_crash = bool(report) and not lacks_resource
         """Whether etcd ended itself, for a reason that new data might remove."""
-        has_system_error = any(text in report for text in _SYSTEM_ERRORS)
+        has_system_error = lacks_resource or any(text in report for text in _SYSTEM_ERRORS)
         self.reports_damage = bool(_STORAGE_CODE.search(report)) and not has_system_error
         """Whether etcd's storage code rejected the content of a file."""
+
+
+class StalledMemberError(EtcdUnavailableError):
+    """The member passes committed writes without applying them, as after a flipped bit in the
+    database's `consistent_index`. Its raft log is intact."""
 
 
 class FailureRecord(NamedTuple):
@@ -77,6 +85,8 @@ def record_failure(record: FailureRecord, error: Exception) -> FailureRecord:
     """Return `record` with the evidence of `error`, which ended a run of etcd."""
     if isinstance(error, InvalidDataError):
         return record._replace(has_invalid_values=True)
+    if isinstance(error, StalledMemberError):
+        return record._replace(crash_count=record.crash_count + REQUIRED_CRASH_COUNT)
     if not isinstance(error, EtcdExitedError):
         return record
     return record._replace(

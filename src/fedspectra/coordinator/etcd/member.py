@@ -22,6 +22,11 @@ from fedspectra.coordinator.etcd.process import create_session, run_etcd
 from fedspectra.coordinator.etcd.status import MemberData, MemberStatus, describe_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import MemberVerifier
+from fedspectra.coordinator.markers import (
+    has_start_record,
+    write_consortium_marker,
+    write_start_record,
+)
 from fedspectra.protocol.errors import unwrap_exception_group
 
 logger = logging.getLogger(__name__)
@@ -74,7 +79,7 @@ class EtcdMember:
         """
         config = self._config
         async with (
-            open_member_storage(config.data_directory) as self._storage,
+            open_member_storage(config.data_directory, config.name) as self._storage,
             contextlib.aclosing(PeerClient(config)) as self._peers,
         ):
             self._admission = MemberAdmission(config, self._storage, self._peers)
@@ -106,6 +111,7 @@ class EtcdMember:
             is_active=is_active,
             has_leader=has_leader,
             configuration_sequence=self._config.configuration.saved_sequence,
+            has_served=has_start_record(self._config.kit_directory),
         )
 
     async def relay_statuses(self) -> dict[str, MemberStatus]:
@@ -153,7 +159,9 @@ class EtcdMember:
                 tasks.create_task(self._exit_on_request())
                 replica_keys = self._config.configuration.current.keys.replica_keys
                 tasks.create_task(self._exit_on_key_change(replica_keys))
+                tasks.create_task(verifier.record_full_quorum())
                 await verifier.wait_until_verified()
+                self._record_ownership()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
                 await verifier.monitor_state()
@@ -166,6 +174,12 @@ class EtcdMember:
             # In Python 3.11, a task group drops a cancellation that coincides with an error.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise asyncio.CancelledError
+
+    def _record_ownership(self) -> None:
+        config = self._config
+        self._storage.update_state(replica_name=config.name)
+        write_consortium_marker(config.kit_directory, config.data_directory)
+        write_start_record(config.kit_directory)
 
     def _enable_gateway(self, session: aiohttp.ClientSession) -> None:
         epoch = self._storage.read_state().epoch

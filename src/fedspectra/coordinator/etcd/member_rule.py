@@ -3,6 +3,10 @@
 The start rule assumes that a raft quorum is never smaller than a majority of the replicas. Removing
 one of 4 voters would lower it from 3 to 2, so a placeholder, a voter that never runs, is added
 first. It is removed when the quorum no longer needs it.
+
+etcd cannot make a removal conditional, and its caller may pause for any time. So each removal is
+first recorded in a key, and whoever finds it there completes it before planning another. etcd never
+reuses a member id, so the delayed request then changes nothing.
 """
 
 from collections.abc import Collection, Sequence, Set
@@ -42,13 +46,24 @@ def has_copied_files(configuration: Configuration, synchronized_names: Set[str])
     return has_joined and len(remaining_names) >= configuration.copy_count
 
 
+def has_full_quorum(members: Sequence[ClusterMember], majority: int) -> bool:
+    """Return whether raft's quorum among `members` is at least `majority`."""
+    return sum(not member.is_learner for member in members) // 2 + 1 >= majority
+
+
 def plan_removal(
-    members: Sequence[ClusterMember], obsolete_ids: Collection[int], majority: int
+    members: Sequence[ClusterMember],
+    obsolete_ids: Collection[int],
+    majority: int,
+    recorded_id: int | None = None,
 ) -> RemoveMember | AddPlaceholder | None:
     """Return the next change toward a cluster without `obsolete_ids`, or None after the last.
 
-    No change lowers the quorum to less than `majority`.
+    No change lowers the quorum to less than `majority`. `recorded_id` is the member of the latest
+    removal that any replica has planned, which may not have taken effect yet.
     """
+    if pending := next((each for each in members if each.member_id == recorded_id), None):
+        return RemoveMember(pending)
     voter_count = sum(not member.is_learner for member in members)
     can_remove_voter = voter_count % 2 == 1 or voter_count // 2 >= majority
     for member in members:

@@ -1,7 +1,7 @@
 """Membership changes and state digests, executed on the local member."""
 
 import hashlib
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 import msgspec
 
@@ -10,22 +10,31 @@ from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdRejectedError
 from fedspectra.coordinator.etcd.member_rule import (
     PLACEHOLDER_URL,
+    AddPlaceholder,
     ClusterMember,
-    RemoveMember,
     find_other_learner,
+    has_full_quorum,
     plan_removal,
 )
-from fedspectra.coordinator.etcd.wal import LogPosition
+from fedspectra.coordinator.etcd.operations import Compare, Put
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
 from fedspectra.coordinator.storage.metadata import read_configuration
 from fedspectra.protocol.kit import ReplicaAddress
 
 MISSING_REVISION = "missing"
 """The digest of a revision that the member has compacted or has not reached."""
+_REMOVAL_KEY = "member-removal"
+"""Holds the member id of the latest planned removal, or nothing."""
 
 
 async def list_members(gateway: EtcdGateway) -> list[ClusterMember]:
     """Return the member list as of a new write barrier."""
     await gateway.write_barrier()
+    return await list_applied_members(gateway)
+
+
+async def list_applied_members(gateway: EtcdGateway) -> list[ClusterMember]:
+    """Return the member list as far as the local member has applied its log."""
     reply = await gateway.call("cluster/member/list", {})
     return [
         ClusterMember(int(member["ID"]), member["peerURLs"][0], member.get("isLearner", False))
@@ -38,29 +47,49 @@ async def remove_members(
     members: Sequence[ClusterMember],
     obsolete_urls: Collection[str],
     majority: int,
-) -> None:
+) -> list[ClusterMember]:
     """Remove those of the current `members` that are at `obsolete_urls`, and keep the quorum at
-    `majority` or above."""
+    `majority` or above. Return the remaining members, which no earlier call can remove any more."""
     # By id, so that a delayed call cannot remove a later member at the same URL.
     obsolete_ids = {each.member_id for each in members if each.peer_url in obsolete_urls}
-    while step := plan_removal(members, obsolete_ids, majority):
-        if isinstance(step, RemoveMember):
-            await gateway.call("cluster/member/remove", {"ID": step.member.member_id})
-        else:
-            await gateway.call("cluster/member/add", {"peerURLs": [PLACEHOLDER_URL]})
+    while True:
+        record = next(iter((await gateway.read_range(_REMOVAL_KEY)).items), None)
+        recorded_id = int(record.value) if record and record.value else None
         # The leader silently drops a membership change until it has applied the previous one,
         # which the write in this call ensures.
         members = await list_members(gateway)
+        step = plan_removal(members, obsolete_ids, majority, recorded_id)
+        if isinstance(step, AddPlaceholder):
+            await gateway.call("cluster/member/add", {"peerURLs": [PLACEHOLDER_URL]})
+            continue
+        is_unchanged = Compare(_REMOVAL_KEY, "mod", "==", record.mod_revision if record else 0)
+        write = Put(_REMOVAL_KEY, str(step.member.member_id).encode() if step else b"")
+        if not (await gateway.transact([is_unchanged], [write])).succeeded:
+            continue
+        if step is None:
+            return members
+        try:
+            await gateway.call("cluster/member/remove", {"ID": step.member.member_id})
+        except EtcdRejectedError:
+            if step.member in await list_members(gateway):  # Otherwise another replica was first.
+                raise
 
 
 async def add_learner(
-    gateway: EtcdGateway, config: ReplicaConfig, address: ReplicaAddress
+    gateway: EtcdGateway,
+    config: ReplicaConfig,
+    address: ReplicaAddress,
+    is_join_abandoned: Callable[[str], Awaitable[bool]],
 ) -> list[ClusterMember]:
-    """Replace the member at `address`, if any, by a learner with a new id; return the members."""
+    """Replace the member at `address`, if any, by a learner with a new id; return the members.
+
+    Another learner gives way if it is leaving, or if `is_join_abandoned` holds for its peer URL.
+    """
     members = await _list_members_for_join(gateway, config, address)
     obsolete_urls = {address.peer_url}
     if learner := find_other_learner(members, address.peer_url):
-        if learner.peer_url in config.configuration.current.remaining_peer_urls:
+        is_replica = learner.peer_url in config.configuration.current.remaining_peer_urls
+        if is_replica and not await is_join_abandoned(learner.peer_url):
             raise EtcdRejectedError(f"the replica at {learner.peer_url} must finish joining first")
         obsolete_urls.add(learner.peer_url)
     await remove_members(gateway, members, obsolete_urls, config.majority)
@@ -75,7 +104,7 @@ async def promote_learner(
     for member in await _list_members_for_join(gateway, config, address):
         if member.peer_url == address.peer_url and member.is_learner:
             await gateway.call("cluster/member/promote", {"ID": member.member_id})
-    await remove_members(gateway, await list_members(gateway), (), config.majority)
+    await remove_members(gateway, (), (), config.majority)
 
 
 async def check_cluster_origin(gateway: EtcdGateway, config: ReplicaConfig, epoch: int) -> None:
@@ -98,6 +127,13 @@ async def commit_position(gateway: EtcdGateway) -> LogPosition:
     status = await gateway.call("maintenance/status", {})
     await gateway.write_barrier()
     return LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
+
+
+async def commit_full_quorum_position(gateway: EtcdGateway, majority: int) -> LogPosition:
+    """Return a position from which on raft's quorum is at least `majority`; NO_LOG if it is not."""
+    if has_full_quorum(await remove_members(gateway, (), (), majority), majority):
+        return await commit_position(gateway)
+    return NO_LOG
 
 
 async def _list_members_for_join(

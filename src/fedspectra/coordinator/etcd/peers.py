@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Collection
 from typing import Protocol, TypeVar
 
@@ -21,6 +22,8 @@ from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.wire import decode_reply
 
 STATUS_TIMEOUT = 1.5
+JOIN_TIMEOUT = 90.0
+"""How long a learner whose replica answers may keep another replica from joining."""
 
 Reply = TypeVar("Reply")
 
@@ -38,15 +41,26 @@ def create_peer_handler(
 ) -> RequestHandler:
     """Return the handler of `/etcd/...`. A replica can change only its own membership."""
     membership_lock = asyncio.Lock()
+    blocked_since: dict[str, float] = {}
+    """By a learner's peer URL: when it first kept another replica from joining."""
 
     async def list_members(_caller: ReplicaAddress, _: int) -> object:
         epoch = (await supervisor.read_status()).epoch
         await membership.check_cluster_origin(gateway, config, epoch)
         return await membership.list_members(gateway)
 
+    async def is_join_abandoned(peer_url: str) -> bool:
+        blocked_time = time.monotonic() - blocked_since.setdefault(peer_url, time.monotonic())
+        names = await supervisor.relay_statuses()
+        is_answering = any(p.peer_url == peer_url and p.name in names for p in config.peers)
+        return blocked_time > JOIN_TIMEOUT or not is_answering
+
     async def add_learner(caller: ReplicaAddress, _: int) -> object:
         async with membership_lock:
-            return await membership.add_learner(gateway, config, caller)
+            members = await membership.add_learner(gateway, config, caller, is_join_abandoned)
+        for peer_url in blocked_since.keys() - {caller.peer_url}:
+            del blocked_since[peer_url]
+        return members
 
     async def promote_learner(caller: ReplicaAddress, _: int) -> None:
         async with membership_lock:

@@ -36,6 +36,7 @@ def create_restored_state(
             replaced_term=EpochTerm(state.epoch, log.position.term),
             replaced_change=EpochPosition(state.epoch, *log.latest_change),
             discard_limit=EpochPosition(state.epoch, *log.position),
+            earlier_discard_limits=_list_discard_limits(state),
         )
     assert state.replaced_term is not None
     limit = state.discard_limit if is_complete else None
@@ -46,14 +47,21 @@ def create_restored_state(
 
 def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
     """Return whether a member with `status` may hold a change that the epoch of `target` lacks."""
-    change, limit = status.latest_change, target.discard_limit
-    if not status.has_log or status.epoch == target.epoch:
+    change = status.latest_change
+    if not (status.has_log or status.is_damaged) or status.epoch == target.epoch:
         return False
-    if change is None:
+    # Release 0.2 reports term 0 for a WAL that it cannot read.
+    if change is None or (status.is_damaged and change.term == 0 and not status.replaced_term):
         return True
     if change.term <= BOOTSTRAP_TERM or change.epoch == target.epoch:
         return False
-    return limit is None or change.epoch != limit.epoch or change > limit
+    limits = _list_discard_limits(target)
+    return not any(change.epoch == limit.epoch and change <= limit for limit in limits)
+
+
+def _list_discard_limits(state: MemberState | MemberStatus) -> tuple[EpochPosition, ...]:
+    """A restore without a `discard_limit` may also lack what the earlier restores had kept."""
+    return (state.discard_limit, *state.earlier_discard_limits) if state.discard_limit else ()
 
 
 def is_superseded_founder(

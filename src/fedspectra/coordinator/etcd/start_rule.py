@@ -6,7 +6,11 @@ it could complete contains a log as recent as that of some member outside the qu
 write that the quorum lacks would have to be on every member outside it.
 
 A member reports `is_voting` before it requests the statuses on which it decides. The last member
-of a quorum to do so sees all the others, so no quorum forms unchecked.
+of a quorum to do so sees all the others, so no quorum forms unchecked. Release 0.1 reports it only
+afterwards, and leaves each quorum to its member of the lowest rank: see `can_start`.
+
+A restore begins with one voter, so a log from before all have joined may hold a smaller quorum.
+At most one such log votes at a time: see `list_small_quorum_names`.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -23,7 +27,7 @@ BOOTSTRAP_TERM = 1
 def can_bootstrap(statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]) -> bool:
     """Return whether every replica answered and is known never to have followed a leader."""
     return len(statuses) == len(replica_names) and not any(
-        s.epoch or s.has_leader or s.is_damaged or s.position.term > BOOTSTRAP_TERM
+        s.epoch or s.has_served or s.has_leader or s.is_damaged or s.position.term > BOOTSTRAP_TERM
         for s in statuses.values()
     )
 
@@ -35,6 +39,18 @@ def is_outdated(epoch: int, position: LogPosition, configuration: Configuration)
     """
     required = configuration.membership_position
     return epoch == required[0] and (epoch, *position) < required
+
+
+def list_small_quorum_names(statuses: Mapping[str, MemberStatus]) -> list[str]:
+    """Return the members on whose logs raft's quorum may be smaller than a majority of the
+    replicas, although `statuses`, which are of one epoch, show that it has since reached one."""
+    recorded = {name: s.full_quorum_position or NO_LOG for name, s in statuses.items()}
+    required = min((each for each in recorded.values() if each != NO_LOG), default=NO_LOG)
+    return [
+        name
+        for name, status in statuses.items()
+        if recorded[name] == NO_LOG and NO_LOG < status.position < required
+    ]
 
 
 def select_counted_members(
@@ -65,11 +81,13 @@ def can_start(
     statuses: Mapping[str, MemberStatus],
     replica_names: Sequence[str],
     stopped_names: Collection[str] = (),
+    unannounced_names: Collection[str] = (),
 ) -> bool:
     """Return whether the member `name` may vote, once the members `stopped_names` have stopped.
 
     `statuses` has the replicas that answered, `name` included. A replica that did not answer may be
-    voting, with any log.
+    voting, with any log. The stopped members `unannounced_names` may have decided to start, without
+    having counted any stopped member of a lower rank, which is (log position, name).
     """
     majority = len(replica_names) // 2 + 1
     if len(statuses) < min(len(replica_names) - majority + 2, len(replica_names)):
@@ -80,14 +98,28 @@ def can_start(
         if other not in (name, *stopped_names)
         and (other not in statuses or statuses[other].is_voting)
     ]
+    small_quorum_names = list_small_quorum_names(statuses)
+    if name in small_quorum_names and any(
+        other not in statuses or other in small_quorum_names for other in voters
+    ):
+        return False
+
+    def is_checked_by_other(quorum: set[str]) -> bool:
+        ranks = [(statuses[each].position, each) for each in quorum if each in statuses]
+        return len(ranks) == len(quorum) and min(ranks)[1] in unannounced_names
+
+    candidates = [*voters, *(other for other in unannounced_names if other in replica_names)]
     return all(
-        _has_committed_writes({name, *others}, statuses, len(replica_names))
-        for others in combinations(voters, majority - 1)
+        is_checked_by_other(quorum) or _has_committed_writes(quorum, statuses, len(replica_names))
+        for quorum in ({name, *others} for others in combinations(candidates, majority - 1))
     )
 
 
 def find_blocking_sets(
-    name: str, statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]
+    name: str,
+    statuses: Mapping[str, MemberStatus],
+    replica_names: Sequence[str],
+    unannounced_names: Collection[str] = (),
 ) -> list[tuple[str, ...]]:
     """Return each smallest set of voting members whose stop lets `name` complete a quorum.
 
@@ -95,8 +127,11 @@ def find_blocking_sets(
     """
     voters = sorted(other for other, s in statuses.items() if other != name and s.is_voting)
     for count in range(1, len(voters) - len(replica_names) // 2 + 1):
-        candidates = combinations(voters, count)
-        if sets := [each for each in candidates if can_start(name, statuses, replica_names, each)]:
+        if sets := [
+            each
+            for each in combinations(voters, count)
+            if can_start(name, statuses, replica_names, each, unannounced_names)
+        ]:
             return sets
     return []
 

@@ -1,12 +1,13 @@
 """What a replica records about its etcd member, and what it tells the other replicas."""
 
-from typing import Literal, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
 from fedspectra.protocol.base import Message
 
 MAX_LOG_INDEX = 2**63 - 1
+STATE_FORMAT_VERSION: Final = 3
 
 
 class EpochTerm(NamedTuple):
@@ -25,9 +26,12 @@ class EpochPosition(NamedTuple):
 
 
 class MemberState(Message, frozen=True, kw_only=True):
-    """What the supervisor records beside etcd's data. Format 1 lacks the last two fields."""
+    """What the supervisor records beside etcd's data.
 
-    format_version: Literal[1, 2] = 2
+    Format 1 ends with `replaced_term`, and format 2 with `discard_limit`.
+    """
+
+    format_version: Literal[1, 2, 3] = STATE_FORMAT_VERSION
     epoch: int = 0
     """Identifies the etcd cluster. Each restore creates one with a higher epoch."""
     is_joining: bool = False
@@ -41,6 +45,13 @@ class MemberState(Message, frozen=True, kw_only=True):
     """The latest change in the log that the restore replaced."""
     discard_limit: EpochPosition | None = None
     """A replica may discard its data for this epoch if it has no change after this entry."""
+    earlier_discard_limits: tuple[EpochPosition, ...] = ()
+    """The same for the data of the epochs before that of `discard_limit`."""
+    full_quorum_position: LogPosition = NO_LOG
+    """After a restore: a committed entry from which on raft's quorum is a majority of the replicas.
+    NO_LOG until the member has applied such an entry."""
+    replica_name: str | None = None
+    """The replica that owns the data. None if no start has recorded it yet."""
 
 
 class MemberData(NamedTuple):
@@ -49,7 +60,7 @@ class MemberData(NamedTuple):
     state: MemberState
     log: LogSummary | None = None
     is_damaged: bool = False
-    """Whether the state file or the WAL has invalid content."""
+    """Whether the state file or the WAL has invalid content, or belongs to another replica."""
 
 
 class MemberStatus(
@@ -64,7 +75,11 @@ class MemberStatus(
     is_founder: bool = False
     replaced_term: EpochTerm | None = None
     discard_limit: EpochPosition | None = None
-    """These four are the fields of `MemberState`."""
+    earlier_discard_limits: tuple[EpochPosition, ...] = ()
+    full_quorum_position: LogPosition | None = None
+    """These are the fields of `MemberState`. Releases before 0.3 send None for the last."""
+    has_served: bool = False
+    """Whether the replica's kit records that it has been a verified member, on any disk."""
     is_voting: bool = False
     """Whether etcd is running on a usable log, or is about to."""
     has_leader: bool = False
@@ -84,6 +99,12 @@ class MemberStatus(
         """Whether the member has data on which it can vote."""
         return self.is_voting or self.position != NO_LOG
 
+    @property
+    def may_start_unannounced(self) -> bool:
+        """Whether this is a stopped member of release 0.1, which sends no `latest_change`, and
+        reports `is_voting` only after it has decided to start."""
+        return self.latest_change is None and self.position != NO_LOG and not self.is_voting
+
 
 def describe_member(
     data: MemberData,
@@ -92,6 +113,7 @@ def describe_member(
     is_active: bool,
     has_leader: bool,
     configuration_sequence: int = 0,
+    has_served: bool = False,
 ) -> MemberStatus:
     """Return the status of a member.
 
@@ -102,7 +124,8 @@ def describe_member(
     log = LogSummary(0) if has_leader or state.is_joining or not data.log else data.log
     is_damaged = not has_leader and (data.is_damaged or failures.is_damaged)
     position = NO_LOG if is_damaged else log.position
-    latest_change = None if has_leader else EpochPosition(state.epoch, *log.latest_change)
+    is_unknown = has_leader or data.is_damaged
+    latest_change = None if is_unknown else EpochPosition(state.epoch, *log.latest_change)
     if state.replaced_term:
         latest_change = state.replaced_change or EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
     return MemberStatus(
@@ -110,6 +133,9 @@ def describe_member(
         is_founder=state.is_founder,
         replaced_term=state.replaced_term,
         discard_limit=state.discard_limit,
+        earlier_discard_limits=state.earlier_discard_limits,
+        full_quorum_position=state.full_quorum_position,
+        has_served=has_served,
         is_voting=has_leader or (is_active and position != NO_LOG),
         has_leader=has_leader,
         is_damaged=is_damaged,

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.etcd.status import MemberData, MemberState
+from fedspectra.coordinator.etcd.status import STATE_FORMAT_VERSION, MemberData, MemberState
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError
@@ -24,8 +24,9 @@ LOCK_TIMEOUT = 5.0
 class MemberStorage:
     """`current/` holds the member; `discarded/` holds the previous one, for inspection."""
 
-    def __init__(self, directory: Path, descriptor: int) -> None:
+    def __init__(self, directory: Path, descriptor: int, replica_name: str | None = None) -> None:
         self.directory = directory
+        self._replica_name = replica_name
         self.descriptor = descriptor
         """Holds the directory's lock. etcd inherits it, so the lock also covers a dying etcd."""
         self.data_directory = directory / "current" / "data"
@@ -46,7 +47,8 @@ class MemberStorage:
 
     def write_state(self, state: MemberState) -> None:
         """Record `state` durably."""
-        content = msgspec.json.encode(msgspec.structs.replace(state, format_version=2))
+        state = msgspec.structs.replace(state, format_version=STATE_FORMAT_VERSION)
+        content = msgspec.json.encode(state)
         self._state_path.parent.mkdir(exist_ok=True)
         sync_directory(self.directory)
         write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
@@ -69,7 +71,15 @@ class MemberStorage:
             log = self._log_reader.read_summary()
         except DamagedLogError:
             return MemberData(state or MemberState(), is_damaged=True)
-        return MemberData(state or MemberState(), log, is_damaged=bool(log and not state))
+        is_damaged = bool(log) and (not state or self.is_foreign(state))
+        return MemberData(state or MemberState(), log, is_damaged)
+
+    def is_foreign(self, state: MemberState) -> bool:
+        """Return whether `state` names another replica than the one that opened the directory."""
+        return self._replica_name is not None and state.replica_name not in (
+            None,
+            self._replica_name,
+        )
 
     def reset_data(self, state: MemberState) -> None:
         """Leave the member with `state` and without data."""
@@ -108,8 +118,13 @@ class MemberStorage:
 
 
 @contextlib.asynccontextmanager
-async def open_member_storage(replica_data_directory: Path) -> AsyncIterator[MemberStorage]:
-    """Lock the member's directory, which only its owner may enter."""
+async def open_member_storage(
+    replica_data_directory: Path, replica_name: str | None = None
+) -> AsyncIterator[MemberStorage]:
+    """Lock the member's directory, which only its owner may enter.
+
+    With `replica_name`, the data of any other replica counts as damaged.
+    """
     directory = replica_data_directory / "etcd"
     directory.mkdir(parents=True, exist_ok=True)
     directory.chmod(0o700)
@@ -124,7 +139,7 @@ async def open_member_storage(replica_data_directory: Path) -> AsyncIterator[Mem
                     "Stop that process, or pass another --data-directory."
                 )
             await asyncio.sleep(0.02)
-        yield MemberStorage(directory, descriptor)
+        yield MemberStorage(directory, descriptor, replica_name)
     finally:
         os.close(descriptor)
 

@@ -1,41 +1,55 @@
 """Checks of a running member against the other replicas."""
 
 import asyncio
+import contextlib
 import logging
+import random
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS
-from fedspectra.coordinator.etcd.decisions import find_epoch_conflict, find_peer_with_leader
-from fedspectra.coordinator.etcd.failures import InvalidDataError
+from fedspectra.coordinator.etcd.decisions import find_epoch_conflict, list_peers_with_leader
+from fedspectra.coordinator.etcd.failures import InvalidDataError, StalledMemberError
 from fedspectra.coordinator.etcd.gateway import (
     EtcdChecksumError,
     EtcdError,
     EtcdGateway,
     EtcdUnavailableError,
 )
+from fedspectra.coordinator.etcd.member_rule import ClusterMember, has_full_quorum
 from fedspectra.coordinator.etcd.membership import (
     MISSING_REVISION,
     check_cluster_origin,
+    commit_full_quorum_position,
     compute_state_digest,
+    list_applied_members,
     list_members,
 )
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.restore_rule import select_epoch
-from fedspectra.coordinator.etcd.status import MemberStatus
+from fedspectra.coordinator.etcd.status import MemberState, MemberStatus
 from fedspectra.coordinator.etcd.storage import MemberStorage
+from fedspectra.coordinator.etcd.wal import NO_LOG
 
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL = 30.0
 CATCH_UP_TIMEOUT = 20.0
+_PEER_QUERY_TIMEOUT = 20.0
+"""Before a new member serves, etcd asks each peer in turn for the member list and for its version,
+and waits this long in all for one that hangs."""
+_APPLY_DELAY = 1.0
 _RETRY_DELAY = 0.05
 
 
 class EpochConflictError(EtcdUnavailableError):
     """The member belongs to an etcd cluster that is no longer in effect."""
+
+
+class ForeignMemberError(EtcdUnavailableError):
+    """The member has the id of another replica's member."""
 
 
 class MemberVerifier:
@@ -57,13 +71,17 @@ class MemberVerifier:
 
     async def wait_until_verified(self) -> None:
         """Return once the member votes, has applied a write barrier and has a majority's state."""
-        deadline = time.monotonic() + CATCH_UP_TIMEOUT
+        timeout = CATCH_UP_TIMEOUT
+        if self._storage.read_state().is_joining:
+            timeout += _PEER_QUERY_TIMEOUT * len(self._config.peers)
+        deadline = time.monotonic() + timeout
         while True:
             try:
-                await self._finish_join()
+                member_id = await self._finish_join()
+                self._check_identity(member_id, await list_applied_members(self._gateway))
                 if await self._is_state_confirmed() and await self._confirm_epoch():
                     return
-            except EpochConflictError:
+            except (EpochConflictError, ForeignMemberError):
                 raise
             except EtcdError as error:
                 logger.debug("etcd member is not verified: %s", error)
@@ -74,6 +92,7 @@ class MemberVerifier:
                 )
                 if await self._find_peer_with_leader() and not is_following:
                     raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
+                await self._check_writes_are_applied()
                 deadline = time.monotonic() + CATCH_UP_TIMEOUT
             await asyncio.sleep(_RETRY_DELAY)
 
@@ -86,14 +105,50 @@ class MemberVerifier:
                 await self._is_state_confirmed()
             except EtcdError as error:
                 logger.debug("skipping a comparison of the etcd state: %s", error)
+                await self._check_writes_are_applied()
+
+    async def record_full_quorum(self) -> None:
+        """After a restore, record the position at which raft's quorum has become a majority."""
+        while (state := self._storage.read_state()).epoch and state.full_quorum_position == NO_LOG:
+            await asyncio.sleep(2 * _RETRY_DELAY)
+            with contextlib.suppress(EtcdError):
+                majority = self._config.majority
+                if has_full_quorum(await list_applied_members(self._gateway), majority):
+                    position = await commit_full_quorum_position(self._gateway, majority)
+                    self._storage.update_state(full_quorum_position=position)
+
+    async def _check_writes_are_applied(self) -> None:
+        """Raise StalledMemberError if the member applies new entries, one of which is a write, and
+        its revision stays the same."""
+        try:
+            before = await self._gateway.call("maintenance/status", {})
+            if (peer := await self._find_peer_with_leader()) is None:
+                return
+            await self._peers.call_peer(peer, "members", list[ClusterMember])
+            await asyncio.sleep(_APPLY_DELAY)
+            after = await self._gateway.call("maintenance/status", {})
+        except EpochConflictError:
+            raise
+        except EtcdError:
+            return
+        applied_index, revision = int(after["raftAppliedIndex"]), after["header"]["revision"]
+        has_advanced = int(before["raftIndex"]) < applied_index == int(after["raftIndex"])
+        if has_advanced and revision == before["header"]["revision"]:
+            raise StalledMemberError(
+                f"etcd has reached raft index {applied_index}, but stays at revision {revision}"
+            )
 
     async def _find_peer_with_leader(self) -> str | None:
-        """Return another replica with a leader, or raise if another epoch is in effect."""
+        """Return another replica with a leader, or raise if another epoch is in effect.
+
+        The choice is random, because a replica whose disk hangs still reports its last leader.
+        """
         config, statuses = self._config, await self._peers.fetch_statuses()
         all_statuses = {**statuses, config.name: await self._read_status()}
         if conflict := find_epoch_conflict(config.name, all_statuses, len(config.replicas)):
             raise EpochConflictError(conflict)
-        return find_peer_with_leader(statuses, select_epoch(all_statuses, len(config.replicas)))
+        names = list_peers_with_leader(statuses, select_epoch(all_statuses, len(config.replicas)))
+        return random.choice(names) if names else None
 
     async def _has_leader(self) -> bool:
         try:
@@ -102,7 +157,15 @@ class MemberVerifier:
             return False
         return True
 
-    async def _finish_join(self) -> None:
+    def _check_identity(self, member_id: int, members: Sequence[ClusterMember]) -> None:
+        """Raise ForeignMemberError if the data, which names no replica, is that of a peer."""
+        urls = {member.peer_url for member in members if member.member_id == member_id}
+        if owner := next((p.name for p in self._config.peers if p.peer_url in urls), None):
+            self._storage.update_state(replica_name=owner)
+            raise ForeignMemberError(f"etcd runs on the data of {owner}")
+
+    async def _finish_join(self) -> int:
+        """Return the member's id once it is a voter."""
         status = await self._gateway.call("maintenance/status", {})
         # Before the promotion, because a voter's log must never be reported as absent.
         self._storage.sync_data_directories()
@@ -111,20 +174,29 @@ class MemberVerifier:
             if (peer := await self._find_peer_with_leader()) is not None:
                 await self._peers.call_peer(peer, "promote", type(None))
             raise EtcdUnavailableError("the member is a learner")
+        return int(status["header"]["member_id"])
 
     async def _confirm_epoch(self) -> bool:
         """Record that the member's epoch is in effect, and return whether a majority has done so.
 
-        No version may commit before that, because a tentative member reports none.
+        No version may commit before that, because a tentative member reports none. Once raft's
+        quorum is full, a majority must also have recorded that, so that any start hears of it.
         """
         self._storage.update_state(is_founder=False, replaced_term=None)
-        epoch = self._storage.read_state().epoch
+        state, majority = self._storage.read_state(), self._config.majority
+        members = await list_applied_members(self._gateway)
+        needs_position = bool(state.epoch) and has_full_quorum(members, majority)
+
+        def has_records(other: MemberState | MemberStatus) -> bool:
+            lacks_position = needs_position and other.full_quorum_position == NO_LOG
+            return other.epoch == state.epoch and not (other.replaced_term or lacks_position)
 
         def is_confirmed(statuses: dict[str, MemberStatus]) -> bool:
-            peer_count = sum(s.epoch == epoch and not s.replaced_term for s in statuses.values())
-            return 1 + peer_count >= self._config.majority
+            return 1 + sum(map(has_records, statuses.values())) >= majority
 
-        return is_confirmed(await self._peers.call_peers("status", MemberStatus, is_confirmed))
+        return has_records(state) and is_confirmed(
+            await self._peers.call_peers("status", MemberStatus, is_confirmed)
+        )
 
     async def _is_state_confirmed(self) -> bool:
         members = await list_members(self._gateway)

@@ -1,0 +1,75 @@
+"""Members that recover by themselves from a hung peer, a false report of damage or a stall."""
+
+import asyncio
+import re
+
+import pytest
+
+from fedspectra.coordinator.etcd import admission, verification
+from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord, record_failure
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from tests.coordinator.etcd.member_cluster import MemberCluster
+from tests.coordinator.etcd.test_member import install_failure_switch
+from tests.polling import wait_until
+
+
+def test_wal_repair_without_space_is_no_evidence_against_the_data():
+    error = EtcdExitedError(
+        '{"level":"fatal","msg":"failed to repair WAL","error":"unexpected EOF",'
+        '"stacktrace":"go.etcd.io/etcd/etcdserver.readWAL"}'
+    )
+    assert record_failure(FailureRecord(), error) == FailureRecord()
+
+
+async def test_members_that_reported_damage_try_their_data_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(admission, "DAMAGE_RETRY_INTERVAL", 2.0)
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_key(0, "key", b"value")
+        await cluster.stop_members(1, 2)
+        command = "echo 'panic: bbolt' >&2; exit 2"
+        markers = [install_failure_switch(cluster, index, command) for index in (1, 2)]
+        cluster.start_members(1, 2)
+        await wait_until(lambda: "replica-2, replica-3 is dam" in cluster.members[1].waiting_reason)
+        for marker in markers:
+            marker.unlink()
+        await cluster.wait_until_ready()
+        assert await cluster.read_key(2, "key") == b"value"
+
+
+@pytest.mark.parametrize("restarted_indices", [(3,), (1, 2, 3, 4)])
+async def test_peer_that_reports_a_leader_but_commits_nothing_blocks_no_start(
+    tmp_path, monkeypatch, restarted_indices
+):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        hung = cluster.members[0]
+        await wait_until(lambda: hung.has_leader)
+        status = await hung._unverified_gateway.call("maintenance/status", {})
+
+        async def answer_only_status(method, *_, **__):
+            if method != "maintenance/status":
+                raise EtcdUnavailableError("timeout")
+            return status
+
+        monkeypatch.setattr(hung._unverified_gateway, "call", answer_only_status)
+        await cluster.stop_members(*restarted_indices)
+        if len(restarted_indices) == 1:  # It then also needs a peer for its promotion.
+            cluster.wipe_disk(3)
+        cluster.start_members(*restarted_indices)
+        await cluster.wait_until_ready()
+
+
+async def test_member_with_a_flipped_consistent_index_rejoins(tmp_path, monkeypatch):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_key(0, "key", b"value")
+        await asyncio.sleep(1)  # etcd commits its database every 100 ms.
+        await cluster.stop_members(0)
+        [path] = (cluster.configs[0].data_directory / "etcd" / "current").rglob("db")
+        content = bytearray(path.read_bytes())
+        for match in list(re.finditer(b"consistent_index", content)):
+            content[match.end() + 3] ^= 16
+        path.write_bytes(content)
+        monkeypatch.setattr(verification, "CATCH_UP_TIMEOUT", 4.0)
+        cluster.start_members(0)
+        await cluster.wait_until_ready()
+        assert await cluster.read_key(0, "key") == b"value"
+        assert (cluster.configs[0].data_directory / "etcd" / "discarded").exists()
