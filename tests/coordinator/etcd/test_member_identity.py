@@ -10,7 +10,9 @@ from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.protocol.errors import ConfigurationError
+from tests.coordinator.etcd import member_cluster
 from tests.coordinator.etcd.member_cluster import MemberCluster
+from tests.coordinator.etcd.test_member import get_member_ids
 from tests.kits import write_kits
 from tests.polling import wait_until
 
@@ -111,3 +113,12 @@ async def test_empty_replica_alone_in_an_edited_kit_starts_no_cluster(cluster):
     cluster.configs[0] = load_replica_config(config.kit_directory, None, config.etcd_binary)
     cluster.start_members(0)
     await wait_for_reason(cluster, "the consortium has run before", 0)
+
+
+async def test_consortia_at_the_same_addresses_have_different_member_ids(tmp_path, monkeypatch):
+    addresses, member_ids = allocate_local_addresses(3), set()
+    monkeypatch.setattr(member_cluster, "allocate_local_addresses", lambda _: addresses)
+    for name in ("trial", "production"):
+        async with MemberCluster(tmp_path / name, 3) as cluster:
+            member_ids |= await get_member_ids(cluster)
+    assert len(member_ids) == 6

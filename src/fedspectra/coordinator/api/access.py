@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from fedspectra.coordinator.api.versions import check_known_version
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.http.messages import Request
 from fedspectra.coordinator.replica import Replica
@@ -42,11 +43,19 @@ class AccessControl:
                 f"{identity.name!r} with key {identity.key_digest} is not a current replica",
             )
 
+    def is_unknown_bank(self, request: Request) -> bool:
+        """Return whether the sender is a bank without any enrollment, such as one that a cluster
+        has lost together with its versions. That bank may still prove the loss."""
+        identity = request.identity
+        return identity.role == "bank" and identity.name not in self._replica.state.enrollments
+
     def check_party(self, request: Request) -> None:
         """Like `check_key`, and also refuse a revoked bank or observer."""
         self.check_key(request)
         identity, replica = request.identity, self._replica
         if request.path in _PUBLIC_PATHS:
+            return
+        if request.path == "/v1/proofs" and self.is_unknown_bank(request):
             return
         if identity.role == "bank" and (
             error := check_enrollment(replica.state, identity.name, identity.key_digest)
@@ -70,6 +79,8 @@ class AccessControl:
                 and check_enrollment(replica.state, identity.name, identity.key_digest)
             ):
                 await replica.metadata.write_barrier()  # Another replica may just have enrolled it.
+                if self.is_unknown_bank(request):
+                    await check_known_version(replica, request)
         self.check_party(request)
 
     async def _refresh_audit_log(self) -> None:

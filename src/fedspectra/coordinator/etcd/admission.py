@@ -38,6 +38,7 @@ from fedspectra.coordinator.etcd.status import (
 )
 from fedspectra.coordinator.etcd.storage import MemberStorage
 from fedspectra.coordinator.markers import has_start_record
+from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import KIT_FILE
 
@@ -122,7 +123,12 @@ class MemberAdmission:
                 logger.info("creating the etcd cluster")
                 await self._replace_data(MemberState())
                 peer_urls = {replica.name: replica.peer_url for replica in self._config.replicas}
-                return create_cluster_flags(peer_urls, "new")
+                flags = create_cluster_flags(peer_urls, "new")
+                # etcd derives its ids from the URLs and the token. Earlier releases pass no token.
+                if all(status.full_quorum_position is not None for status in statuses.values()):
+                    token = read_authority_digest(self._config.kit_directory)
+                    flags.append(f"--initial-cluster-token={token}")
+                return flags
             case Resume():
                 return []
             case Unblock():

@@ -140,7 +140,8 @@ def _has_committed_writes(
     quorum: set[str], statuses: Mapping[str, MemberStatus], replica_count: int
 ) -> bool:
     best = max(status.position for name, status in statuses.items() if name in quorum)
-    if any(status.commit_index > best.log_index for status in statuses.values()):
+    # A former leader's uncommitted entries can make its log longer than one of a later term.
+    if any(s.commit_index > best.log_index or s.commit_term > best.term for s in statuses.values()):
         return False
     if replica_count % 2 == 0:
         return True  # Two quorums share two members, of which at most one is rolled back.

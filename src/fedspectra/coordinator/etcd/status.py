@@ -1,13 +1,12 @@
 """What a replica records about its etcd member, and what it tells the other replicas."""
 
-from typing import Final, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
 from fedspectra.protocol.base import Message
 
 MAX_LOG_INDEX = 2**63 - 1
-STATE_FORMAT_VERSION: Final = 3
 
 
 class EpochTerm(NamedTuple):
@@ -28,10 +27,11 @@ class EpochPosition(NamedTuple):
 class MemberState(Message, frozen=True, kw_only=True):
     """What the supervisor records beside etcd's data.
 
-    Format 1 ends with `replaced_term`, and format 2 with `discard_limit`.
+    Format 1 ends with `replaced_term`, and format 2 with `discard_limit`. The later fields have a
+    file of their own, so that a replica can return to release 0.2 until an upgrade is complete.
     """
 
-    format_version: Literal[1, 2, 3] = STATE_FORMAT_VERSION
+    format_version: Literal[1, 2] = 2
     epoch: int = 0
     """Identifies the etcd cluster. Each restore creates one with a higher epoch."""
     is_joining: bool = False
@@ -89,6 +89,8 @@ class MemberStatus(
     """NO_LOG if the data is absent, an unfinished copy, or proved damaged."""
     commit_index: int = 0
     """The commit index in the WAL, also if the data is damaged."""
+    commit_term: int = 0
+    """The term of the entry at `commit_index`. 0 if unknown."""
     latest_change: EpochPosition | None = None
     """No later entry holds a model version or an operator's change. None if unknown."""
     configuration_sequence: int = 0
@@ -141,6 +143,7 @@ def describe_member(
         is_damaged=is_damaged,
         position=position,
         commit_index=log.commit_index,
+        commit_term=log.commit_term,
         latest_change=latest_change,
         configuration_sequence=configuration_sequence,
     )

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.etcd.status import STATE_FORMAT_VERSION, MemberData, MemberState
+from fedspectra.coordinator.etcd.status import MemberData, MemberState
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError
@@ -19,6 +19,9 @@ from fedspectra.system.files import sync_directory, try_lock_file, write_atomica
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"
 LOCK_TIMEOUT = 5.0
+_EXTENSION_FIELDS = ("earlier_discard_limits", "full_quorum_position", "replica_name")
+_EMPTY_FIELDS = {"replaced_change": None, "discard_limit": None}
+"""The values of the fields that format 1 lacks."""
 
 
 class MemberStorage:
@@ -34,6 +37,7 @@ class MemberStorage:
         self.wal_directory = self._member_directory / "wal"
         self.database_path = self._member_directory / "snap" / "db"
         self._state_path = directory / "current" / "state"
+        self._extension_path = directory / "current" / "state-extension"
         self._log_reader = LogReader(self.wal_directory)
 
     @property
@@ -47,11 +51,15 @@ class MemberStorage:
 
     def write_state(self, state: MemberState) -> None:
         """Record `state` durably."""
-        state = msgspec.structs.replace(state, format_version=STATE_FORMAT_VERSION)
-        content = msgspec.json.encode(state)
+        fields = msgspec.json.decode(msgspec.json.encode(state))
+        extension = {name: fields.pop(name) for name in _EXTENSION_FIELDS}
         self._state_path.parent.mkdir(exist_ok=True)
         sync_directory(self.directory)
-        write_atomically(self._state_path, compute_digest(content).encode() + b"\n" + content)
+        _write_fields(self._extension_path, extension)
+        recorded = _read_fields(self._state_path)
+        # A file of format 1 stays as it is while only the extension changes.
+        if recorded is None or _EMPTY_FIELDS | recorded != fields:
+            _write_fields(self._state_path, fields | {"format_version": 2})
 
     def update_state(self, **changes: object) -> None:
         """Record new values of the state's fields durably, if any of them differs."""
@@ -103,18 +111,31 @@ class MemberStorage:
             current.rename(discarded)
 
     def _read_recorded_state(self) -> MemberState | None:
-        try:
-            checksum, _, content = self._state_path.read_bytes().partition(b"\n")
-        except FileNotFoundError:
-            return None
-        if checksum != compute_digest(content).encode():
+        if (fields := _read_fields(self._state_path)) is None:
             return None
         try:
-            return msgspec.json.decode(content, type=MemberState)
+            # Without the extension, its defaults apply, and the next verification writes it again.
+            return msgspec.convert(fields | (_read_fields(self._extension_path) or {}), MemberState)
         except msgspec.ValidationError as error:
             raise ConfigurationError(
                 f"{self._state_path}: {error}. Run the fedspectra release that wrote it."
             ) from error
+
+
+def _write_fields(path: Path, fields: dict[str, object]) -> None:
+    content = msgspec.json.encode(fields)
+    write_atomically(path, compute_digest(content).encode() + b"\n" + content)
+
+
+def _read_fields(path: Path) -> dict[str, object] | None:
+    """Return the JSON object in `path`, or None if the file is absent or fails its checksum."""
+    try:
+        checksum, _, content = path.read_bytes().partition(b"\n")
+    except FileNotFoundError:
+        return None
+    if checksum != compute_digest(content).encode():
+        return None
+    return msgspec.json.decode(content, type=dict[str, object])
 
 
 @contextlib.asynccontextmanager

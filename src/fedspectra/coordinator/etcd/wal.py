@@ -46,6 +46,8 @@ class LogSummary(NamedTuple):
     """The entries up to this index are committed. Later ones may be."""
     latest_change: LogPosition = NO_LOG
     """No later entry holds a model version or an operator's change."""
+    commit_term: int = 0
+    """The term of the entry at `commit_index`, or 0 if the last segment lacks that entry."""
 
 
 class DamagedLogError(Exception):
@@ -128,7 +130,18 @@ def _summarize_log(segment: Segment, earlier_paths: Sequence[Path]) -> LogSummar
     if position.term > _MAX_TERM:
         raise DamagedLogError(f"{segment.path} ends with an entry of term {position.term}")
     latest_change = _find_latest_change(segment, position)
-    return LogSummary(metadata.fields.get(1, 0), position, commit_index, latest_change)
+    commit_term = _find_entry_term(segment, commit_index)
+    return LogSummary(metadata.fields.get(1, 0), position, commit_index, latest_change, commit_term)
+
+
+def _find_entry_term(segment: Segment, log_index: int) -> int:
+    """Return the term of the entry at `log_index`, or 0 if `segment` does not have it."""
+    for _, record in segment.iter_records(range(segment.frame_count - 1, 1, -1)):
+        if record.record_type == ENTRY_RECORD:
+            position = _get_entry_position(record)
+            if position.log_index <= log_index:
+                return position.term if position.log_index == log_index else 0
+    return 0
 
 
 def _find_latest_change(segment: Segment, end: LogPosition) -> LogPosition:

@@ -1,0 +1,87 @@
+"""Starts beside logs from a restore's first voters, and beside members of release 0.1."""
+
+import pytest
+
+from fedspectra.coordinator.etcd.decisions import (
+    Follow,
+    Replace,
+    Resume,
+    Wait,
+    decide_rejoin,
+    decide_start,
+)
+from fedspectra.coordinator.etcd.failures import FailureRecord
+from fedspectra.coordinator.etcd.member_rule import ClusterMember
+from fedspectra.coordinator.etcd.status import MemberData, MemberState, describe_member
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
+from fedspectra.protocol.configuration import Configuration
+from tests.faults.model.first_release import convert_status
+from tests.faults.model.state import create_address
+
+FULL_QUORUM = LogPosition(2, 50)
+
+
+def create_data(log_index, epoch=1, full_quorum_position=NO_LOG):
+    state = MemberState(epoch=epoch, full_quorum_position=full_quorum_position)
+    return MemberData(state, LogSummary(1, LogPosition(2, log_index)))
+
+
+def create_status(data, *, is_active=False, has_leader=False):
+    return describe_member(data, FailureRecord(), is_active=is_active, has_leader=has_leader)
+
+
+def create_configuration(replica_count):
+    return Configuration(replicas=tuple(map(create_address, range(replica_count))))
+
+
+def is_started(statuses, *, is_new_process=False):
+    """Return whether replica 1 starts, given every replica's status in order."""
+    answers = {str(index): status for index, status in enumerate(statuses)}
+    configuration = create_configuration(len(statuses))
+    return Resume() == decide_start(
+        "1", answers, configuration, awaits_silent_replicas=is_new_process
+    )
+
+
+@pytest.mark.parametrize("replica_count", [4, 5])
+@pytest.mark.parametrize("is_other_voting", [False, True])
+def test_one_log_from_before_the_full_quorum_votes_at_a_time(replica_count, is_other_voting):
+    current = create_status(create_data(90, full_quorum_position=FULL_QUORUM))
+    lagging = create_status(create_data(40), is_active=is_other_voting)
+    statuses = [current, create_status(create_data(30)), lagging, *[current] * (replica_count - 3)]
+    assert is_started(statuses) != is_other_voting
+
+
+@pytest.mark.parametrize(
+    ("log_index", "peer_position", "expected"),
+    [(49, FULL_QUORUM, Replace), (50, FULL_QUORUM, Resume), (50, NO_LOG, Wait)],
+)
+def test_log_from_before_the_full_quorum_is_replaced_under_a_leader(
+    log_index, peer_position, expected
+):
+    peer = create_status(create_data(90, full_quorum_position=peer_position), has_leader=True)
+    members = [ClusterMember(index, create_address(index).peer_url, False) for index in range(5)]
+    data, configuration = create_data(log_index), create_configuration(5)
+    decision = decide_rejoin("1", Follow("0", peer), data, FailureRecord(), members, configuration)
+    assert isinstance(decision, expected)
+
+
+@pytest.mark.parametrize(
+    ("released_index", "is_new_process", "expected"),
+    [(40, False, False), (20, True, False), (20, False, True), (90, True, True)],
+)
+def test_stopped_member_of_release_0_1_counts_unless_it_checks_the_quorum_itself(
+    released_index, is_new_process, expected
+):
+    logs = [create_status(create_data(index, epoch=0)) for index in (90, 30, released_index)]
+    statuses = [*logs[:2], convert_status(logs[2])]
+    assert is_started(statuses, is_new_process=is_new_process) == expected
+
+
+@pytest.mark.parametrize(("commit_term", "expected"), [(2, True), (3, False)])
+def test_uncommitted_tail_does_not_hide_a_commit_of_a_later_term(commit_term, expected):
+    log = LogSummary(1, LogPosition(commit_term, 60), commit_index=55, commit_term=commit_term)
+    damaged = create_status(MemberData(MemberState(), log, is_damaged=True))
+    former_leader = create_status(create_data(800, epoch=0), is_active=True)
+    statuses = [former_leader, create_status(create_data(30, epoch=0)), damaged]
+    assert is_started(statuses) == expected
