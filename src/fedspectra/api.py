@@ -19,7 +19,12 @@ from fedspectra.learning import Block, Network, NetworkShape, register_architect
 from fedspectra.operator.run_layout import RunLayout
 from fedspectra.operator.run_verification import iter_signed_manifests, read_signed_head, verify_run
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
+from fedspectra.protocol.errors import (
+    FedspectraError,
+    InputError,
+    VerificationError,
+    translate_os_errors,
+)
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.update import ModelVersion
@@ -58,10 +63,12 @@ __all__ = [
 def build_graph(accounts: Any, transfers: Any, options: TableOptions | None = None) -> Graph:
     """Return the graph of two Polars or pandas DataFrames, read by the rules for files."""
     options = options or TableOptions()
-    return build_canonical_graph(
+    graph = build_canonical_graph(
         convert_accounts(pl.DataFrame(accounts), options),
         convert_transfers(pl.DataFrame(transfers), options),
     )
+    graph.has_loose_ids = options.id_matching == "loose"
+    return graph
 
 
 def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None) -> Graph:
@@ -78,6 +85,7 @@ def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None
     )
 
 
+@translate_os_errors()
 def load_model(run_directory: Path | str, version: int | None = None) -> ModelVersion:
     """Return `version`, by default the last one, from the output directory of a simulation.
 
@@ -104,6 +112,7 @@ def load_model(run_directory: Path | str, version: int | None = None) -> ModelVe
     return ModelVersion(version, policy, recent[0], entry=None, averaged_parameters=average)
 
 
+@translate_os_errors()
 def verify_manifest(run_directory: Path | str, version: int) -> Manifest:
     """Return the manifest of `version` after checking it and every later one.
 

@@ -177,11 +177,14 @@ def test_label_past_class_count_is_ignored_with_a_warning(caplog):
     assert "account 17 has label 2, but the model's class_count is 2" in caplog.text
 
 
-def test_closed_fraud_accounts_do_not_make_dormant_accounts_suspect():
+@pytest.mark.parametrize("cleared_count", [0, 60])
+def test_closed_fraud_accounts_do_not_make_dormant_accounts_suspect(cleared_count):
     accounts, transfers = create_frames(0)
     closed = accounts.head(360).with_columns(pl.col("account_id") + 1000, label=pl.lit(1, pl.Int16))
     dormant = remove_labels(accounts.tail(30)).with_columns(pl.col("account_id") + 2000)
-    cleared = closed.head(60).with_columns(pl.col("account_id") + 500, label=pl.lit(0, pl.Int16))
+    cleared = closed.head(cleared_count).with_columns(
+        pl.col("account_id") + 500, label=pl.lit(0, pl.Int16)
+    )
     graph = build_graph(pl.concat([accounts, closed, cleared, dormant]), transfers)
     scores = predict_scores(graph, train_federated([graph], round_count=5), MODEL)[:, 1]
     assert scores[-30:].mean() < 0.3 < 0.6 < scores[:600][graph.labels[:600] == 1].mean()
@@ -197,6 +200,18 @@ def test_one_legitimate_label_hardly_changes_a_bank_that_labels_only_fraud():
         parameters = train_federated([graph])
         score_sums.append(predict_scores(graph, parameters, MODEL)[:, 1].sum())
     assert score_sums == pytest.approx([accounts["label"].sum()] * 2, rel=0.3)
+
+
+def test_one_legitimate_label_hardly_changes_the_scores_of_early_rounds():
+    accounts, transfers = create_frames(0, fraud_share=0.03)
+    accounts = accounts.with_columns(label=pl.when(pl.col("label") == 1).then("label"))
+    score_sums = []
+    for label in (None, 0):
+        accounts[0, "label"] = label
+        graph = build_graph(accounts, transfers)
+        parameters = train_federated([graph], round_count=3)
+        score_sums.append(predict_scores(graph, parameters, MODEL)[:, 1].sum())
+    assert score_sums[1] == pytest.approx(score_sums[0], rel=0.15)
 
 
 def test_missing_feature_column_is_refused():

@@ -10,22 +10,27 @@ from fedspectra.cli.logs import LogFormat, configure_logging
 
 def erase_accounts(
     config: ConfigArgument,
-    account_ids: Annotated[list[str], typer.Argument(help="Ids as in the output of `predict`.")],
+    account_ids: Annotated[list[str], typer.Argument(help="Ids as in the accounts table.")],
 ) -> None:
     """Delete the stored training examples that show any of these accounts."""
+    import numpy as np
     import polars as pl
 
+    from fedspectra.client.account_keys import compute_requested_keys
     from fedspectra.client.config import load_client_config
     from fedspectra.client.examples import open_example_store
+    from fedspectra.learning.examples import Examples
     from fedspectra.system.locks import keep_state_owner
-    from fedspectra.tables import TableOptions, convert_accounts
-    from fedspectra.tables.keys import compute_node_keys
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
     store = open_example_store(client_config.state_directory)
-    accounts = convert_accounts(pl.DataFrame({"account_id": account_ids}).unique(), TableOptions())
+    ids = pl.Series(account_ids, dtype=pl.String).unique(maintain_order=True)
+    keys = np.concatenate(compute_requested_keys(ids, client_config.source))
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        count = store.erase_accounts(compute_node_keys(accounts["account_id"]))
+        is_stored = (store.load_examples() or Examples()).find_stored_keys(keys)
+        count = store.erase_accounts(keys)
     print(f"Erased {count:,} training examples from {store.directory}.")
+    for account_id in ids.gather(np.flatnonzero(is_stored.reshape(-1, len(ids)).sum(axis=0) == 0)):
+        print(f"No label or example has the id {account_id!r}.")
     print("An account that is still in the input files can be captured again.")

@@ -62,8 +62,8 @@ def predict_accounts(
         os.nice(_BATCH_NICENESS)
     directory = client_config.state_directory
     with _open_scorer(client_config, version, requested_at) as (scorer, health):
-        is_stale = health.is_overdue("ingest")
-        scores = prediction.compute_scores(scorer, directory, account_ids)
+        is_stale = health.is_overdue("ingest") or health.checked_at < requested_at
+        scores = prediction.compute_scores(scorer, directory, account_ids, client_config.source)
     prediction.write_scores(scores, output)
     print(
         f"Wrote {scores.height:,} scores to {output} "

@@ -25,7 +25,12 @@ def show_upload(
     from fedspectra.client.upload_description import describe_upload
 
     state_directory = load_client_config(config_path).state_directory
-    if (record := Outbox(state_directory).load()) is None:
+    if (outbox := Outbox(state_directory)).is_outdated:
+        raise InputError(
+            f"{state_directory} lacks the latest upload, because the client could not write it. "
+            "Check the disk's free space, and try again after the next round."
+        )
+    if (record := outbox.load()) is None:
         raise InputError(f"{state_directory} has no update yet. Run `fedspectra client` first.")
     if body_path:
         with body_path.open("xb") as file:

@@ -1,9 +1,10 @@
 """The bank's process: it ingests and repairs continuously, and trains once per round."""
 
 import asyncio
+import itertools
 import logging
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import NoReturn
@@ -29,7 +30,7 @@ from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.protocol.errors import (
     ConfigurationError,
     FedspectraError,
-    StorageError,
+    translate_os_errors,
     unwrap_exception_group,
 )
 from fedspectra.protocol.kit import read_kit
@@ -50,6 +51,9 @@ _MAX_COMPACTION_INTERVAL = 600.0
 _WARNING_INTERVAL = 300.0
 _SCORING_CHECK_INTERVAL = 0.02
 _SCORING_RETRY_DELAY = 2.0
+_LOCK_RETRY_DELAY = 0.2
+_CLIENT_LOCK_NAME = "running.lock"
+"""Unlike the lock of the state, no command takes it."""
 
 
 class Client:
@@ -70,7 +74,10 @@ class Client:
         self._steps = StepRunner(self.health, self.metrics, self.handle_failure)
         self._notifier = Notifier(config.kit_directory, config.state_directory, self.health)
         self._entry: Contributor | None = None
+        """The latest decision about the bank, also from before a restart."""
+        self._logged_entry: Contributor | None = None
         self._model_version: ModelVersion | None = None
+        self._saved_version: ModelVersion | None = None
 
     @cached_property
     def graphs(self) -> ScoredGraphs:
@@ -96,28 +103,47 @@ class Client:
         """Take part in every round until cancelled."""
         share_malloc_arena()
         with ExitStack() as stack:
-            if not stack.enter_context(try_lock_state(self.config.state_directory)):
+            if not stack.enter_context(
+                try_lock_state(self.config.state_directory, _CLIENT_LOCK_NAME)
+            ):
                 raise ConfigurationError(
                     f"{self.config.state_directory} is in use by another fedspectra process. "
                     "Stop that process, or give each client its own state_directory."
                 )
+            await self._wait_for_state(stack)
             if self.config.metrics_port is not None:
                 stack.enter_context(self.metrics.serve_metrics(self.config.metrics_port))
             participant = Participant(
                 self.config.kit_directory, self.config.state_directory, averages_versions=True
             )
             self.metrics.last_contact.set_function(lambda: participant.last_contact_at or 0)
-            self._model_version = load_model_version(self.config.state_directory)
+            if saved := load_model_version(self.config.state_directory):
+                self._model_version = self._saved_version = saved
+                self._entry = saved.entry
+                self.metrics.record_version(saved)
             with unwrap_exception_group():
                 async with self._steps.task_group as tasks:
                     if self.poll_interval:
                         tasks.create_task(self._poll_files(self.poll_interval))
                         tasks.create_task(self._report_health(self.poll_interval))
                     if self._publisher:
-                        tasks.create_task(self._publish_scores(self._publisher))
+                        publish_scores = partial(self._publish_scores, self._publisher)
+                        tasks.create_task(self._steps.run_loop("publishing", publish_scores))
                     if self.config.webhook_url:
-                        tasks.create_task(self._notifier.run(self.config.webhook_url))
+                        run_notifier = partial(self._notifier.run, self.config.webhook_url)
+                        tasks.create_task(self._steps.run_loop("notifying", run_notifier))
                     await participant.run(self.produce_update, self.observe_version)
+
+    async def _wait_for_state(self, stack: ExitStack) -> None:
+        """Own the state directory until `stack` ends. `predict` owns it during its own ingest."""
+        for attempt in itertools.count():
+            with ExitStack() as lock:
+                if lock.enter_context(try_lock_state(self.config.state_directory)):
+                    stack.push(lock.pop_all())
+                    return
+            if attempt == 1:
+                logger.info("Waiting for the process that uses %s", self.config.state_directory)
+            await asyncio.sleep(_LOCK_RETRY_DELAY)
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Record the decision about the bank, and use the time until the round starts."""
@@ -126,13 +152,11 @@ class Client:
         self._model_version = model_version
         self.health.rounds = model_version.policy.rounds
         self.health.version_received_at = time.time()
-        self._steps.start_step(
-            "model_saving", lambda: save_model_version(self.config.state_directory, model_version)
-        )
-        if model_version.entry and model_version.entry != self._entry:
+        if model_version.entry and model_version.entry != self._logged_entry:
             self._log_decision(model_version.version, model_version.entry)
-            self._entry = model_version.entry
+            self._entry = self._logged_entry = model_version.entry
             self.graphs.record_decision(self._entry)
+        self._steps.start_step("model_saving", self._save_version)
         if self._entry and self._entry.flagged and self.config.repair:
             # A flagged bank ingests early, so that a paced round finds the repair finished.
             self._start_ingest(model_version)
@@ -162,10 +186,6 @@ class Client:
         """Report a failed step. The bank keeps taking part if it has a graph."""
         if step == "ingest" and self.graphs.current is None:
             raise error
-        if not self.graphs.store.directory.exists():
-            raise StorageError(
-                f"{self.graphs.store.directory} was deleted. Start the client again to rebuild it."
-            ) from error
         logger.error("%s: %s failed, and will be tried again: %s", self.client_id, step, error)
 
     async def _poll_files(self, interval: float) -> NoReturn:
@@ -211,15 +231,28 @@ class Client:
         while True:
             await asyncio.sleep(interval)
             self._steps.start_step("health_saving", save_health)
+            if self._model_version is not self._saved_version:
+                self._steps.start_step("model_saving", self._save_version)
             for subject, message in self.health.list_delays().items():
                 if time.time() - warning_times.get(subject, 0) > _WARNING_INTERVAL:
                     warning_times[subject] = time.time()
                     logger.warning("%s: %s", self.client_id, message)
 
+    def _save_version(self) -> None:
+        """Save the latest version with the latest decision, which a restart's repair needs."""
+        while (latest := self._model_version) and latest is not self._saved_version:
+            entry = latest.entry or self._entry
+            save_model_version(self.config.state_directory, replace(latest, entry=entry))
+            self._saved_version = latest
+
     def _start_ingest(self, model_version: ModelVersion) -> None:
         def ingest_files(source: BankSource) -> None:
             started_at = time.time()
-            self.graphs.ingest_snapshot(source, model_version)
+            try:
+                self.graphs.ingest_snapshot(source, model_version)
+            except Exception as error:
+                self.health.record_failed_ingest(self.graphs, started_at, error)
+                raise
             self.health.record_ingest(self.graphs, started_at)
             self.health.save(self.config.state_directory)
 
@@ -240,9 +273,11 @@ class Client:
             f"{self.client_id}: version {version}: snapshot {entry.snapshot} has "
             f"trust {entry.trust:.3f} and weight {entry.weight:.3g}"
         )
-        first_version = self._entry.base_version + 1 if self._entry else entry.base_version
+        first_version = (
+            logged.base_version + 1 if (logged := self._logged_entry) else entry.base_version
+        )
         for report in create_reports(entry, time.time()):
-            is_open_at_start = self._entry is None and report.closed_version is None
+            is_open_at_start = logged is None and report.closed_version is None
             if is_open_at_start or (report.closed_version or report.opened_version) > first_version:
                 logger.warning("%s", format_report(report))
         if entry.diagnosis is None:
@@ -267,4 +302,10 @@ class Client:
 
 def run_client(config: ClientConfig) -> NoReturn:
     """Take part in every round as the bank that `config` describes, until interrupted."""
-    uvloop.run(Client(config).run())
+    with suppress(RuntimeError):
+        asyncio.get_running_loop()
+        raise ConfigurationError(
+            "run_client cannot start in a running event loop. Use `await Client(config).run()`."
+        )
+    with translate_os_errors():
+        uvloop.run(Client(config).run())

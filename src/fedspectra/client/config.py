@@ -32,6 +32,9 @@ class ClientConfig:
     """Where the running client publishes scores; None publishes none."""
 
     def __post_init__(self) -> None:
+        for name in ("kit_directory", "state_directory", "scores_directory"):
+            if (path := getattr(self, name)) is not None:
+                object.__setattr__(self, name, Path(path))
         self.check_outside_input(self.state_directory, "state_directory")
         if self.scores_directory:
             self.check_outside_input(self.scores_directory, "output.scores")
@@ -78,6 +81,8 @@ def load_client_config(path: Path | str) -> ClientConfig:
     path = Path(path)
     try:
         config = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _ConfigFile)
+    except OSError as error:
+        raise ConfigurationError(f"{path}: {error.strerror}. Check the path.") from error
     except (ValueError, ConfigurationError) as error:
         raise ConfigurationError(f"{path}: {error}") from error
     if config.metrics_port is not None and not 0 < config.metrics_port < 65_536:

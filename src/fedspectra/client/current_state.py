@@ -2,6 +2,7 @@
 
 import logging
 import time
+from dataclasses import replace
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
@@ -66,7 +67,8 @@ def load_current_graph(
             # The state follows the latest version, also if an earlier one is to score it.
             latest = load_model_version(directory)
             if latest is None or latest.version < model_version.version:
-                save_model_version(directory, latest := model_version)
+                entry = model_version.entry or (latest.entry if latest else None)
+                save_model_version(directory, latest := replace(model_version, entry=entry))
                 health.version_received_at = time.time()
             graphs = ScoredGraphs.open_or_reset(directory, config.examples)
             graphs.ingest_snapshot(config.source, latest)
@@ -88,7 +90,7 @@ def load_current_graph(
 def _wait_for_ingest(config: ClientConfig, requested_at: float) -> Health:
     deadline = time.monotonic() + INGEST_TIMEOUT
     while (health := Health.load(config.state_directory)).checked_at < requested_at:
-        if health.is_overdue("ingest") or "ingest" in health.step_errors:
+        if health.is_overdue("ingest") or health.failed_at >= requested_at:
             break
         if time.monotonic() > deadline:
             logger.warning("The client has not read the latest files within %g s", INGEST_TIMEOUT)

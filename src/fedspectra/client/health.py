@@ -1,7 +1,6 @@
 """How current a bank's data and model are. The log, the probe and `predict` all report this."""
 
 import time
-from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Literal, Self
@@ -26,6 +25,8 @@ class Health(msgspec.Struct, kw_only=True):
     rounds: RoundPolicy = RoundPolicy()
     checked_at: float = 0.0
     """Start of the latest ingest that has succeeded. It saw every file delivered before then."""
+    failed_at: float = 0.0
+    """Start of the latest ingest that has failed before it saw every file."""
     version_received_at: float = msgspec.field(default_factory=time.time)
     delivery_times: tuple[float, ...] = ()
     """Modification times of the latest transfer files that were ingested, ascending."""
@@ -55,12 +56,24 @@ class Health(msgspec.Struct, kw_only=True):
     def record_ingest(self, graphs: ScoredGraphs, started_at: float) -> None:
         """Record an ingest into `graphs` of the files that were delivered before `started_at`."""
         assert graphs.current is not None
-        self.input_problems = tuple(problem.message for problem in graphs.store.read_problems())
-        with suppress(OSError, IndexError):  # The file may have been removed since.
-            modified_at = Path(graphs.current.graph.transfer_parts[-1].name).stat().st_mtime
-            if modified_at > max(self.delivery_times, default=0):
-                self.delivery_times = (*self.delivery_times[-_DELIVERY_GAP_COUNT:], modified_at)
+        # A table that is held for an invalid part has that part's message.
+        self.input_problems = tuple({each.message: None for each in graphs.store.read_problems()})
+        modified_at = graphs.store.find_delivery_time()
+        # Release 0.2 may have recorded the time of a file from a wrong clock.
+        times = tuple(each for each in self.delivery_times if each <= max(time.time(), modified_at))
+        if modified_at > max(times, default=0):
+            self.delivery_times = (*times[-_DELIVERY_GAP_COUNT:], modified_at)
         self.checked_at = started_at
+
+    def record_failed_ingest(
+        self, graphs: ScoredGraphs, started_at: float, error: Exception
+    ) -> None:
+        """Record an ingest that raised `error`. One that only holds a table has seen all files."""
+        held = [each.message for each in graphs.store.read_problems() if each.path is None]
+        if graphs.current and str(error) in held:
+            self.record_ingest(graphs, started_at)
+        else:
+            self.failed_at = started_at
 
     def is_overdue(self, step: str) -> bool:
         """Return whether `step` has been running for longer than a round's deadline."""

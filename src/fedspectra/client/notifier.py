@@ -83,9 +83,11 @@ class Notifier:
                 ) as transport:
                     await transport.request("GET", "/healthz", timeout=PROBE_TIMEOUT)
                 self._outage_times.pop(replica.name, None)
-            except FedspectraError:
+            except (FedspectraError, OSError) as error:
                 since = self._outage_times.setdefault(replica.name, int(time.time()))
                 text = f"{kit.name} cannot reach replica {replica.name} at {replica.url}."
+                if isinstance(error, OSError):  # The kit is unusable, as after its expiry.
+                    text += f" {error}"
                 conditions.append(
                     Notification(
                         id=f"{replica.name}-down-since-{since}", event="replica_down", text=text

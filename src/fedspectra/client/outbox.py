@@ -1,6 +1,7 @@
 """The bank's durable copy of its latest update."""
 
 import logging
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -45,20 +46,35 @@ class Outbox:
         except OSError as error:
             raise StorageError(f"{self._path}: cannot save the update: {error}") from error
 
+    def mark_outdated(self) -> None:
+        """Record that a later update is sent unsaved. A rename needs no free space."""
+        with suppress(OSError):
+            self._path.replace(self._outdated_path)
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the saved update precedes one that could not be saved."""
+        return self._outdated_path.exists() and not self._path.exists()
+
+    @property
+    def _outdated_path(self) -> Path:
+        return self._path.with_name("outbox-outdated.bin")
+
     def load(self) -> OutboxRecord | None:
         """Return the saved update, or None if there is none or it is damaged."""
-        if not self._path.exists():
+        path = self._outdated_path if self.is_outdated else self._path
+        if not path.exists():
             return None
-        stored = self._path.read_bytes()
+        stored = path.read_bytes()
         checksum, content = stored[:_CHECKSUM_BYTES], stored[_CHECKSUM_BYTES:]
         if checksum != xxhash.xxh3_64_digest(content):
             # The update can be trained again, and the coordinator never counts one twice.
-            logger.warning("%s: checksum mismatch; continuing without the update", self._path)
+            logger.warning("%s: checksum mismatch; continuing without the update", path)
             return None
         format_version = msgspec.msgpack.decode(content)["format_version"]
         if format_version != OUTBOX_FORMAT_VERSION:
             raise StorageError(
-                f"{self._path}: format version is {format_version}, expected "
+                f"{path}: format version is {format_version}, expected "
                 f"{OUTBOX_FORMAT_VERSION}. Run the release that wrote it, or delete the file."
             )
         return msgspec.msgpack.decode(content, type=OutboxRecord)

@@ -30,6 +30,8 @@ _FETCH_TIMEOUT = 60.0
 _MIN_POLLED_DELAY = 2.0
 """A shorter wait is not worth the connection that a cancelled long poll closes."""
 
+Observer = Callable[[ModelVersion], None]
+
 
 class Participant:
     """Fetches versions and submits one update per round, through failures and restarts.
@@ -73,7 +75,7 @@ class Participant:
     async def run(
         self,
         produce_update: Callable[[ModelVersion], Awaitable[Update]],
-        observe_version: Callable[[ModelVersion], None] | None = None,
+        observe_version: Observer | None = None,
     ) -> NoReturn:
         """Take part in every round until cancelled, then close the connections.
 
@@ -83,7 +85,7 @@ class Participant:
         """
         async with self:
             self._versions.headers[INSTANCE_HEADER] = secrets.token_hex(8)
-            download = await self._resume()
+            download = await self._resume(observe_version)
             while True:
                 if download.has_duplicate_client:
                     logger.warning(
@@ -103,7 +105,27 @@ class Participant:
                 except StorageError as error:
                     # After a restart the bank would train again, and only one update would count.
                     logger.warning("%s: %s; sending it unsaved", self.client_id, error)
-                download = await self._deliver_update(record, download.needs_admission)
+                    await asyncio.to_thread(self._outbox.mark_outdated)
+                download = await self._deliver_update(
+                    record, download.needs_admission, observe_version
+                )
+
+    async def _wait_for_commit(
+        self, round_number: int, observe_version: Observer | None
+    ) -> Download:
+        """Return the latest version once `round_number` has committed.
+
+        A rollback or a new policy belongs to an earlier round, and is only observed.
+        """
+        while (known := self._versions.known) and known.header.round < round_number:
+            download = await self._versions.download_after_version(known.header.version)
+            if download.known.header.round < round_number:
+                if observe_version:
+                    observe_version(await self._add_average(download))
+            elif download.model_version.entry:
+                return download
+        # Only this request finds the bank's entry if the latest version lacks it.
+        return await self._versions.download_after_round(round_number)
 
     async def _wait_for_round_start(self, download: Download) -> Download | None:
         """Return None at the round's start, or else a version that is published before it.
@@ -125,12 +147,12 @@ class Participant:
             return download.model_version
         return await self._averager.add_average(download)
 
-    async def _resume(self) -> Download:
+    async def _resume(self, observe_version: Observer | None) -> Download:
         """Deliver the saved update, if there is one, and return the version to train on."""
         if record := await asyncio.to_thread(self._outbox.load):
             self._versions.known = KnownVersion.from_signed_header(record.signed_header)
             try:
-                await self._deliver_update(record, needs_admission=True)
+                await self._deliver_update(record, True, observe_version)
             except RejectedError as error:
                 if error.code not in ("invalid", "too_large"):
                     raise
@@ -144,7 +166,9 @@ class Participant:
         body = encode_update(self.client_id, base.model_version.version, update)
         return OutboxRecord(signed_header=base.known.signed_header, body=body)
 
-    async def _deliver_update(self, record: OutboxRecord, needs_admission: bool) -> Download:
+    async def _deliver_update(
+        self, record: OutboxRecord, needs_admission: bool, observe_version: Observer | None
+    ) -> Download:
         """Send `record` until it is counted or refused, and return the next version to train on."""
         digest = compute_digest(record.body)
         base_version = KnownVersion.from_signed_header(record.signed_header).header.version
@@ -159,11 +183,11 @@ class Participant:
                 logger.warning("%s: %s", self.client_id, error)
                 if error.round is None:
                     return await self._versions.download_version(None, timeout=None)
-                download = await self._versions.download_after_round(error.round)
+                download = await self._wait_for_commit(error.round, observe_version)
                 if error.code == "conflict":
                     return download
             else:
-                return await self._versions.download_after_round(receipt.round)
+                return await self._wait_for_commit(receipt.round, observe_version)
 
     async def _send_update(self, body: bytes, upload: Upload) -> Receipt:
         response = await self._versions.request("POST", "/v1/updates", body, upload=upload)

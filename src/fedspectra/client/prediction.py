@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -10,11 +11,13 @@ import polars as pl
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.examples import open_example_store
 from fedspectra.client.participant import Participant
+from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.explanation import Explanation, explain_score
 from fedspectra.client.scoring.scorer import AccountScorer, resolve_account_ids
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.errors import ConfigurationError, translate_os_errors
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.repair.projection import project_repair
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import lock_whole_graph_work
 from fedspectra.tables import TableOptions
@@ -24,6 +27,7 @@ _FETCH_TIMEOUT = 20.0
 _FORMULA_PREFIX = r"^[=+\-@\t\r]"
 
 
+@translate_os_errors()
 def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersion:
     """Download and verify `version`, or the latest version if it is None."""
 
@@ -33,54 +37,79 @@ def fetch_model(config: ClientConfig, version: int | None = None) -> ModelVersio
         ) as participant:
             return await participant.fetch_version(version, _FETCH_TIMEOUT)
 
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        pass
+    else:
+        with ThreadPoolExecutor(1) as pool:  # A thread can run only one event loop.
+            return pool.submit(asyncio.run, fetch_version()).result()
     return asyncio.run(fetch_version())
+
+
+def _get_id_options(graph: Graph) -> TableOptions:
+    return TableOptions(id_matching="loose" if graph.has_loose_ids else None)
 
 
 def _create_scorer(
     graph: Graph, model_version: ModelVersion, state_directory: Path | None
 ) -> AccountScorer:
-    """Return the scorer of `graph`, which adapts to the examples in `state_directory` too."""
-    examples = open_example_store(state_directory).load_examples() if state_directory else None
+    """Return the scorer of `graph`, with the examples and the repair in `state_directory`."""
+    if state_directory is None:
+        return AccountScorer(graph, model_version, None)
+    if not state_directory.is_dir():
+        raise ConfigurationError(f"state_directory {state_directory} is not a directory.")
+    examples = open_example_store(state_directory).load_examples()
+    if stored := ScoredGraphs.open_current(state_directory):
+        graph = project_repair(stored.graph, graph)
     return AccountScorer(graph, model_version, examples, state_directory)
 
 
 def score_accounts(
     graph: Graph,
     model_version: ModelVersion,
-    state_directory: Path | None = None,
+    state_directory: Path | str | None = None,
     account_ids: Iterable[str | int] | None = None,
 ) -> pl.DataFrame:
     """Return `account_id` and `score` for each of `account_ids`, by default for every account.
 
     `score` is the probability of any class but 0. With more than two classes, `predicted_label` is
-    the most probable one. Given the bank's `state_directory`, it adapts to the examples stored
-    there, and keeps its temporary files there.
+    the most probable one. Given the bank's `state_directory`, it uses the examples and the repair
+    stored there, and keeps its temporary files there.
     """
-    scorer = _create_scorer(graph, model_version, state_directory)
-    return compute_scores(scorer, state_directory, account_ids).drop("model_version", "scored_at")
+    directory = None if state_directory is None else Path(state_directory)
+    with translate_os_errors():
+        scorer = _create_scorer(graph, model_version, directory)
+        scores = compute_scores(scorer, directory, account_ids, _get_id_options(graph))
+    return scores.drop("model_version", "scored_at")
 
 
 def explain_account(
     graph: Graph,
     model_version: ModelVersion,
     account_id: str | int,
-    state_directory: Path | None = None,
+    state_directory: Path | str | None = None,
     count: int = 5,
 ) -> Explanation:
     """Return the `count` transfers, counterparties and features that raise a score most.
 
     The score is that of `score_accounts` for `account_id`, with the same other arguments.
     """
-    scorer = _create_scorer(graph, model_version, state_directory)
-    return explain_score(scorer, account_id, count, TableOptions())
+    directory = None if state_directory is None else Path(state_directory)
+    with translate_os_errors():
+        scorer = _create_scorer(graph, model_version, directory)
+        return explain_score(scorer, account_id, count, _get_id_options(graph))
 
 
 def compute_scores(
-    scorer: AccountScorer, state_directory: Path | None, account_ids: Iterable[str | int] | None
+    scorer: AccountScorer,
+    state_directory: Path | None,
+    account_ids: Iterable[str | int] | None,
+    options: TableOptions | None = None,
 ) -> pl.DataFrame:
     """Return the scores of `account_ids`. None selects all, and waits for a running repair."""
     if account_ids is not None:
-        return scorer.score_rows(resolve_account_ids(scorer.graph, account_ids))
+        return scorer.score_rows(resolve_account_ids(scorer.graph, account_ids, options))
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
         return scorer.score_rows()
 

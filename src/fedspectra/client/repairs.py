@@ -11,12 +11,14 @@ import polars as pl
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import ROW_FAULT_KINDS
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, is_append, repair_stream, repair_window
+from fedspectra.repair.extension import match_parts
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from fedspectra.repair.periods import locate_incidents, merge_incidents
 from fedspectra.repair.report import write_repair_report
@@ -54,7 +56,7 @@ class Repairer:
 
     def update_repair(self, model_version: ModelVersion) -> None:
         """Match the current graph's overlay and the reports to `model_version.entry`."""
-        if self._graphs.current is None:
+        if not self._graphs.is_stored:
             return
         incidents = _list_incidents(model_version.entry) if self._config.repair else []
         inputs = (self._get_repair().graph.snapshot_id, model_version.version, incidents)
@@ -136,12 +138,11 @@ def _plan_repair(
     snapshot, previous, trusted = graphs.open_references()
     latest, model = incidents[-1], (model_version.parameters, model_version.policy.model)
     extent: Hashable
-    if 0 < snapshot.new_row_start < snapshot.row_count or (
-        previous and is_append(previous, snapshot)
-    ):
+    if _is_stream(snapshot, previous, latest):
         ranges, trusted = locate_incidents(snapshot, incidents), None
         is_affected = latest.is_open or any(ranges)
-        extent = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
+        growth = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
+        extent = growth, snapshot.full_read_id
         current = graphs.current.repair if graphs.current else None
         fit_repair = partial(repair_stream, snapshot, incidents, *model, current)
     else:
@@ -162,6 +163,23 @@ def _plan_repair(
         (faults, extent, model_version.version.bit_length()),
         fit_repair,
         locate_drop if is_dropping else None,
+    )
+
+
+def _is_stream(snapshot: Graph, previous: Graph | None, latest: Incident) -> bool:
+    """Return whether `snapshot` is of appended parts, even if all its files were read again."""
+    if 0 < snapshot.new_row_start < snapshot.row_count:
+        return True
+    if previous is None:  # After a rebuild. Only the evidence of a stream dates an incident.
+        return latest.started_at is not None and len(snapshot.transfer_parts) > 1
+    shared_count = sum(part.stop - part.start for part, _ in match_parts(previous, snapshot))
+    # Only a stream's incident has an end, and a full export has no row of a closed one.
+    has_ended = not latest.is_open and latest.ended_at is not None
+    return (
+        has_ended
+        or is_append(previous, snapshot)
+        or (shared_count > 0 and latest.started_at is not None)
+        or 2 * shared_count > snapshot.row_count
     )
 
 

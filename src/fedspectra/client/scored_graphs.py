@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedspectra.client.derived_data import DerivedData, DerivedStores
+from fedspectra.graph.storage.arrays import DamagedStoreError
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_concurrently
@@ -73,7 +74,10 @@ class ScoredGraphs:
     def __init__(
         self, state_directory: Path, example_settings: ExampleSettings | None = None
     ) -> None:
-        self.store = GraphStore(state_directory / _STORE_NAME, state_directory / "row-order")
+        self._open_store = partial(
+            GraphStore, state_directory / _STORE_NAME, state_directory / "row-order"
+        )
+        self.store = self._open_store()
         self.current: ScoredGraph | None = None
         self._unscored: tuple[Graph, Examples] | None = None
         self._record_path = state_directory / _RECORD_NAME
@@ -94,6 +98,11 @@ class ScoredGraphs:
             self.current = ScoredGraph(Repair(graph, changes), record.report, derived)
             self._trusted_snapshot_id = record.trusted_snapshot_id
             self.pin_current()
+
+    @classmethod
+    def open_current(cls, state_directory: Path) -> ScoredGraph | None:
+        """Return the published graph version, if there is one, also beside a running client."""
+        return cls(state_directory).current if (state_directory / _RECORD_NAME).exists() else None
 
     @classmethod
     def open_or_reset(
@@ -120,8 +129,33 @@ class ScoredGraphs:
     def ingest_snapshot(self, source: BankSource, model_version: ModelVersion) -> None:
         """Publish the next snapshot, if the files of `source` have changed.
 
-        `model_version` is the latest that the bank has, and selects the feature columns.
+        `model_version` is the latest that the bank has, and selects the feature columns. A store
+        that was deleted or damaged since it was opened is rebuilt.
         """
+        if self._record and not self.store.has_snapshot(self._record.report.snapshot_id):
+            self._reset_store(f"{self.store.directory} was deleted")
+        try:
+            self._ingest_files(source, model_version)
+        except DamagedStoreError as error:
+            self._reset_store(str(error))
+            self._ingest_files(source, model_version)
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether `current` is in the store, which it is not before or during a rebuild."""
+        return self._record is not None
+
+    def _reset_store(self, reason: str) -> None:
+        """Start an empty store. `current` stays usable until the next snapshot replaces it."""
+        logger.warning("Rebuilding the graph store from the input files: %s", reason)
+        with self._lock:
+            self._record_path.unlink(missing_ok=True)
+            shutil.rmtree(self.store.directory, ignore_errors=True)
+            self.store, self._record = self._open_store(), None
+            self._trusted_snapshot_id = self._counted_window = None
+            self._pinned_snapshot_ids, self._is_current_recorded = {}, True
+
+    def _ingest_files(self, source: BankSource, model_version: ModelVersion) -> None:
         if self.current and not self._is_current_recorded and not self.current.graph.is_outdated:
             snapshot = self.store.open_version(self.current.graph.snapshot_id)
             examples = self._derived_stores.record_examples(snapshot, None, model_version)

@@ -1,15 +1,23 @@
 """The client's steps, which run in threads and are reported in its health and its metrics."""
 
 import asyncio
+import logging
 import time
-from collections.abc import Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable
+from typing import NoReturn, TypeVar
+
+from polars.exceptions import PanicException
 
 from fedspectra.client.health import Health
 from fedspectra.client.metrics import ClientMetrics
-from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.errors import FedspectraError, unwrap_exception_group
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+_RESTART_DELAY = 5.0
+"""Seconds until a failed loop starts again, and until it then counts as recovered."""
 
 
 class StepRunner:
@@ -31,17 +39,28 @@ class StepRunner:
         try:
             with self._metrics.step_seconds.labels(step).time():
                 result = await asyncio.to_thread(function)
-        except (FedspectraError, OSError) as error:
-            self._metrics.step_failures.labels(step).inc()
-            # A step that fails on every poll is reported only when its error changes.
-            if self._health.step_errors.get(step) != str(error):
-                self._health.step_errors[step] = str(error)
-                self._handle_failure(step, error)
+        except (Exception, PanicException) as error:  # A custom network can raise any type.
+            self._report_failure(step, error)
             return None
         finally:
             del self._health.step_start_times[step]
         self._health.step_errors.pop(step, None)
         return result
+
+    async def run_loop(self, step: str, function: Callable[[], Awaitable[NoReturn]]) -> NoReturn:
+        """Await `function`, and start it again after each error, which is reported as a step's."""
+        while True:
+            recovery = asyncio.get_running_loop().call_later(
+                _RESTART_DELAY, self._health.step_errors.pop, step, None
+            )
+            try:
+                with unwrap_exception_group():
+                    await function()
+            except Exception as error:
+                self._report_failure(step, error)
+            finally:
+                recovery.cancel()
+            await asyncio.sleep(_RESTART_DELAY)
 
     def start_step(self, step: str, function: Callable[[], None], after: str | None = None) -> None:
         """Run `function` in the background once the step `after` is done, unless `step` runs."""
@@ -60,3 +79,17 @@ class StepRunner:
             return True
         done, _ = await asyncio.wait([self._tasks[step]], timeout=timeout)
         return bool(done)
+
+    def _report_failure(self, step: str, cause: BaseException) -> None:
+        self._metrics.step_failures.labels(step).inc()
+        if isinstance(cause, FedspectraError | OSError):
+            error = cause
+        else:
+            error = FedspectraError(f"{type(cause).__name__}: {cause}")
+            error.__cause__ = cause
+        # A step that fails on every poll is reported only when its error changes.
+        if self._health.step_errors.get(step) != str(error):
+            self._health.step_errors[step] = str(error)
+            if error is not cause:
+                logger.error("Unexpected error in the step %s", step, exc_info=cause)
+            self._handle_failure(step, error)

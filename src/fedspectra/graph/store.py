@@ -142,6 +142,20 @@ class GraphStore:
             record = self._read_latest_record()
             return self._open_latest(record) if record else None
 
+    def has_snapshot(self, snapshot_id: str) -> bool:
+        return snapshot_id in _list_versions(self._snapshots)
+
+    def find_delivery_time(self) -> float:
+        """Return the Unix time at which the newest stored transfer file was modified, or 0.
+
+        A file's inode change time limits a modification time in the future.
+        """
+        with self._lock_file("delete.lock", fcntl.LOCK_SH):
+            record = self._read_latest_record()
+        parts = record.source.transfers if record else ()
+        latest = max((min(part.modified_ns, part.changed_ns) for part in parts), default=0)
+        return latest // 10**9 + latest % 10**9 * 1e-9  # This rounds as `st_mtime` does.
+
     def open_version(self, version: str) -> Graph:
         """Return the snapshot or the repaired graph whose id is `version`."""
         with self._lock_file("delete.lock", fcntl.LOCK_SH):

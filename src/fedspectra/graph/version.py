@@ -61,6 +61,8 @@ class Graph:
         self.feature_names = layout.accounts.feature_names
         self.features = storage.features
         """Raw values by account row. NaN is a missing value."""
+        self.has_loose_ids = False
+        """Whether the Python API has built the graph under `id_matching = "loose"`."""
         self.node_count = len(self.node_keys)
         self.account_count = len(self.account_nodes)
         self.snapshot_row_count = layout.transfers.row_count
@@ -112,6 +114,11 @@ class Graph:
     def time_kind(self) -> TimeKind | None:
         """What `timestamp` holds: Unix seconds of instants or of dates, or step numbers."""
         return classify_times([part.rows for part in self.storage.layout.parts])
+
+    @property
+    def full_read_id(self) -> str:
+        """Equal for the snapshots that only appends and expiries separate from one full read."""
+        return self.storage.layout.node_keys.name
 
     @property
     def is_outdated(self) -> bool:

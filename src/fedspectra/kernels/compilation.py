@@ -2,16 +2,39 @@
 
 import logging
 from collections.abc import Callable
-from functools import cache, partial
+from contextlib import suppress
+from functools import cache
 from typing import Any, ParamSpec, TypeVar, cast
 
 import numba
+from numba.core.caching import FunctionCache
 from numpy.typing import NDArray
 
 from fedspectra.kernels.source_digest import compute_source_digest
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+class _KernelCache(FunctionCache):
+    """Takes a damaged or unwritable file for a cache miss. Numba writes without an fsync."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            return super().load_overload(sig, target_context)  # type: ignore[no-untyped-call]
+        except Exception as error:  # A damaged pickle raises many types.
+            logging.getLogger(__name__).warning(
+                "Compiling a kernel again, whose file in %s is damaged: %r", self.cache_path, error
+            )
+            with suppress(OSError):
+                self.flush()  # type: ignore[no-untyped-call]
+            return None
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        try:
+            super().save_overload(sig, data)  # type: ignore[no-untyped-call]
+        except Exception as error:  # It reads the index, which `flush` may have failed to replace.
+            logging.getLogger(__name__).warning("Cannot cache in %s: %r", self.cache_path, error)
 
 
 def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
@@ -21,12 +44,13 @@ def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
     dependencies in that name, a change to a callee or constant in another file is a cache miss.
     """
     function.__qualname__ += f"_{compute_source_digest(function)}"
-    compile_function = partial(numba.njit, function, nogil=True, error_model="numpy")
+    kernel: Any = numba.njit(function, nogil=True, error_model="numpy")
     try:
-        return cast(Callable[P, T], compile_function(cache=True))
+        # As `cache=True` does with `FunctionCache`.
+        kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
     except RuntimeError:
         _warn_without_cache()
-        return cast(Callable[P, T], compile_function())
+    return cast(Callable[P, T], kernel)
 
 
 def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:

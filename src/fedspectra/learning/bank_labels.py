@@ -16,7 +16,8 @@ logger = logging.getLogger(__name__)
 MEAN_DELAY_SHARE = 2 / 3
 """The mean time from a fraud to its label, as a share of the longest usual one."""
 _PLAUSIBLE_FRAUD_SHARES = (0.05, 0.25)
-_REPRESENTATIVE_COVERAGE = 0.3
+_PARTIAL_COVERAGES = (0.01, 0.3)
+"""Below, labels 0 are only a few cleared alerts. Above, they represent the bank."""
 
 _reported_invalid_labels: set[tuple[int, int]] = set()
 
@@ -90,7 +91,7 @@ def compute_implied_share(legitimate_count: int, fraud_count: int, unlabelled_co
     fraud_share = fraud_count / (fraud_count + legitimate_count)
     coverage = legitimate_count / (legitimate_count + unlabelled_count)
     implausibility = np.interp(fraud_share, _PLAUSIBLE_FRAUD_SHARES, (0, 1))
-    return float(implausibility * max(1 - coverage / _REPRESENTATIVE_COVERAGE, 0))
+    return float(implausibility * np.interp(coverage, _PARTIAL_COVERAGES, (1, 0)))
 
 
 def count_labels(labels: Labels, class_count: int) -> NDArray[np.int64]:

@@ -18,6 +18,9 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 
 LINK_EMBEDDING_SIZE = 16
+_PRIOR_STEP_SIZE = 0.02
+_MAX_PRIOR_RATIO = 5.0
+"""Bounds the step of a bank whose class shares are far from the consortium's."""
 
 # PyTorch layers draw from the global generator, which all threads share.
 _generator_lock = threading.RLock()
@@ -32,11 +35,24 @@ class ClassPrior(nn.Module):
     def __init__(self, class_count: int) -> None:
         super().__init__()
         pseudo_counts = torch.tensor([100.0, 3.0] if class_count == 2 else [1.0] * class_count)
+        self._total_count = float(pseudo_counts.sum())
         self.log_pseudo_counts = nn.Parameter(pseudo_counts.log())
         self.strength = nn.Parameter(torch.ones(1))
 
     def forward(self, label_counts: Tensor) -> Tensor:
         return self.strength * torch.log(label_counts + self.log_pseudo_counts.exp())
+
+    @torch.no_grad()
+    def update_pseudo_counts(self, class_counts: NDArray[np.floating]) -> None:
+        """Step toward a bank's class shares. The banks' steps cancel at their weighted mean.
+
+        The loss cannot do this: at a bank with many labels, it hardly depends on the pseudo-counts.
+        """
+        if class_counts.any():
+            pseudo_counts = self.log_pseudo_counts.exp()
+            counts = torch.from_numpy(class_counts).float().clip(min=0.5) + pseudo_counts
+            ratios = self._total_count * counts / counts.sum() / pseudo_counts
+            self.log_pseudo_counts.add_(_PRIOR_STEP_SIZE * (ratios.clip(max=_MAX_PRIOR_RATIO) - 1))
 
 
 class LinkHead(nn.Module):

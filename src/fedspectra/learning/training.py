@@ -71,6 +71,7 @@ def train_update(
         partial(train_link_head, module.link_head, *link_arguments),
     )
     assert validation is not None
+    module.prior.update_pseudo_counts(training_set.class_counts)
     return TrainingResult(_compute_delta(module, parameters), validation)
 
 
@@ -136,8 +137,8 @@ def _train_classifier(
     generator: np.random.Generator,
     phantom_rate: float,
 ) -> None:
-    """Take `training.local_steps` steps on the network and the class prior."""
-    parameters = [*module.network.parameters(), *module.prior.parameters()]
+    """Take `training.local_steps` steps on the network and the strength of the class prior."""
+    parameters = [*module.network.parameters(), module.prior.strength]
     optimizer = Adam(parameters, training.learning_rate, _DAMPING, training.weight_decay)
     seed = int(generator.integers(2**31))
     steps = training_set.draw_steps(training, generator, phantom_rate)

@@ -49,6 +49,8 @@ class TrainingSet:
             self._stored = StoredStratum(examples, graph, self._labels)
         stored_count = self._stored.fraud_count if self._stored else 0.0
         counts = self._labels.target_counts
+        self.class_counts = counts + self._labels.pending_counts
+        """The accounts of each class, with the fraud that awaits its label."""
         self.minority_count = float(counts.sum() - counts.max()) + stored_count
         """The labelled accounts outside the largest class."""
         self._stored_share = stored_count / max(self.minority_count, 1e-9)
@@ -75,7 +77,7 @@ class TrainingSet:
 
     def draw_validation_batch(self) -> Batch:
         """Return held-out accounts of the larger stratum, the same ones in each round."""
-        counts = self._labels.target_counts + self._labels.pending_counts
+        counts = self.class_counts
         # With too few legitimate accounts, none outranks any fraud, which inflates the AUPRC.
         imbalance = counts.sum() / max(counts.sum() - counts.max(), 1)
         size = int(np.clip(_VALIDATION_SIZE_FACTOR * imbalance, *_VALIDATION_SIZE_RANGE))

@@ -57,3 +57,12 @@ def unwrap_exception_group() -> Iterator[None]:
     except ExceptionGroup as group:
         error = group.exceptions[0]
         raise error from error.__cause__
+
+
+@contextmanager
+def translate_os_errors() -> Iterator[None]:
+    """Raise an `OSError` of the block as a `StorageError`, for the callers of the Python API."""
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(str(error)) from error

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.repair.changes import Change, Repair, apply_changes, merge_changes
 from fedspectra.repair.history import find_removed_accounts
@@ -14,11 +15,12 @@ from fedspectra.repair.pairs import PairClassifier
 def extend_repair(repair: Repair, snapshot: Graph) -> Repair:
     """Return `repair` for a later `snapshot`, judging only the appended rows.
 
-    The result has no changes unless appends and expiries alone lead to `snapshot`.
+    Unless appends and expiries alone lead to `snapshot`, it keeps only the hidden and the suspect
+    rows of the part files that are unchanged.
     """
     earlier = repair.graph
     if (expired_count := _count_expired_rows(earlier, snapshot)) is None:
-        return Repair(snapshot)
+        return _keep_unchanged_parts(repair, snapshot)
     shared = repair.select_rows(range(expired_count, earlier.snapshot_row_count))
     selections = [{reason: rows - np.uint32(expired_count) for reason, rows in shared.items()}]
     rows = range(earlier.snapshot_row_count - expired_count, snapshot.row_count)
@@ -34,6 +36,31 @@ def extend_repair(repair: Repair, snapshot: Graph) -> Repair:
 def is_append(earlier: Graph, snapshot: Graph) -> bool:
     """Return whether `snapshot` starts with the last part files of `earlier`."""
     return _count_expired_rows(earlier, snapshot) is not None
+
+
+def match_parts(earlier: Graph, snapshot: Graph) -> list[tuple[TransferPart, TransferPart]]:
+    """Return each file of `snapshot` that has the same rows in `earlier`, with that part."""
+    parts = {(part.name, part.digest): part for part in earlier.transfer_parts if part.name}
+    return [
+        (part, parts[part.name, part.digest])
+        for part in snapshot.transfer_parts
+        if (part.name, part.digest) in parts
+    ]
+
+
+def _keep_unchanged_parts(repair: Repair, snapshot: Graph) -> Repair:
+    if repair.unrepaired_share is None or not repair.changes:
+        return Repair(snapshot)  # The repair of a full export holds for that export alone.
+    selections = [
+        {
+            reason: rows - np.uint32(earlier.start) + np.uint32(part.start)
+            for reason, rows in repair.select_rows(range(earlier.start, earlier.stop)).items()
+        }
+        for part, earlier in match_parts(repair.graph, snapshot)
+    ]
+    graph = apply_changes(snapshot, changes := merge_changes(selections), None)
+    # Without a row filter, the next fit judges every row of the incidents.
+    return replace(repair, graph=graph, changes=changes, row_filter=None)
 
 
 def _count_expired_rows(earlier: Graph, snapshot: Graph) -> int | None:

@@ -8,13 +8,14 @@ import numpy as np
 import polars as pl
 import pyarrow.parquet
 
+from fedspectra.graph.part_files import PartReader
 from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.repair.changes import Change, Repair
 from fedspectra.repair.rows import CHUNK_ROW_COUNT, Rows
 from fedspectra.system.files import replace_atomically
-from fedspectra.tables import TableOptions, iter_transfers
+from fedspectra.tables import TableOptions
 from fedspectra.tables.write_errors import translate_write_errors
 
 FORMAT_VERSION = 2
@@ -59,14 +60,14 @@ def write_repair_report(path: Path, repair: Repair, options: TableOptions) -> No
 def _describe_changes(
     repair: Repair, options: TableOptions
 ) -> Iterator[tuple[Change, pl.DataFrame]]:
-    graph = repair.graph
+    graph, reader = repair.graph, PartReader(options)
     # The store has no id for an external node, whose account row -1 selects the null.
     account_ids = graph.read_account_ids().extend_constant(None, 1)
     own_changes = [change for change in repair.changes if change.action != "added"]
     for part in graph.transfer_parts:
         if not any(_slice_rows(change, part.start, part.stop)[1].size for change in own_changes):
             continue
-        for start, ids in _read_ids(graph, part, options):
+        for start, ids in _read_ids(graph, part, reader):
             for change in own_changes:
                 first, rows = _slice_rows(change, start, start + len(ids))
                 frame = _describe_rows(graph, account_ids, rows, first).with_columns(
@@ -96,13 +97,13 @@ def _slice_rows(change: Change, start: int, stop: int) -> tuple[int, Rows]:
 
 
 def _read_ids(
-    graph: Graph, part: TransferPart, options: TableOptions
+    graph: Graph, part: TransferPart, reader: PartReader
 ) -> Iterator[tuple[int, pl.Series]]:
     """Yield the first row and the ids of each batch of `part`; nulls if the file is gone."""
     start = part.start
     if part.name and graph.has_column("transfer_key"):
         with suppress(InputError, pl.exceptions.ColumnNotFoundError):
-            for frame in iter_transfers(Path(part.name), options):
+            for frame in reader.iter_frames(part.name):
                 yield start, (ids := frame["transfer_id"].head(part.stop - start))
                 start += len(ids)
     for first in range(start, part.stop, CHUNK_ROW_COUNT):

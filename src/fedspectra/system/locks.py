@@ -17,11 +17,11 @@ _WORK_LOCK_NAME = "whole-graph.lock"
 
 
 @contextmanager
-def try_lock_state(state_directory: Path) -> Iterator[bool]:
+def try_lock_state(state_directory: Path, name: str = "client.lock") -> Iterator[bool]:
     """Yield whether this caller owns `state_directory`. The lock ends with its process."""
     create_directory(state_directory, 0o700)
     (state_directory / _WORK_LOCK_NAME).touch()
-    with (state_directory / "client.lock").open("a") as file:
+    with (state_directory / name).open("a") as file:
         yield try_lock_file(file.fileno())
 
 

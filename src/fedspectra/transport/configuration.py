@@ -57,11 +57,12 @@ class ConfigurationStore:
     """Holds the latest configuration that the process has seen, and never returns to an older one.
 
     It starts from the kit and from `state_directory`, in which it saves. Without that directory,
-    it saves in the kit.
+    it saves in the kit. A bank saves in both, if its kit is writable.
     """
 
     def __init__(self, kit_directory: Path, state_directory: Path | None = None) -> None:
-        self._kit_replicas = _read_consistent_kit(kit_directory).replicas
+        kit = _read_consistent_kit(kit_directory)
+        self._kit_replicas, self._is_bank = kit.replicas, kit.role == "bank"
         self.current = Configuration(replicas=self._kit_replicas)
         self.signed = SignedConfiguration(configuration=msgspec.json.encode(self.current).decode())
         self._kit_directory = kit_directory
@@ -125,6 +126,12 @@ class ConfigurationStore:
                 key_path.chmod(0o644)
             write_atomically(self._path, msgspec.json.encode(self.signed))
             self._path.chmod(0o644)
+            if self._is_bank and self._path.parent != self._kit_directory:
+                # The copy outlives the state directory. A kit may be read-only.
+                with contextlib.suppress(OSError):
+                    path = self._kit_directory / CONFIGURATION_FILE
+                    write_atomically(path, msgspec.json.encode(self.signed))
+                    path.chmod(0o644)
         self.saved_sequence = sequence
 
     async def search_record(self) -> None:

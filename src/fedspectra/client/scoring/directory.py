@@ -5,7 +5,9 @@ position is the number of shards that it has ever completed. A file is named SEQ
 the names alone tell a restarted client where to continue, and which files a later pass supersedes.
 """
 
+import os
 import re
+import stat
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
@@ -66,8 +68,7 @@ class ScoreDirectory:
             temporary_path.open("wb") as file,
         ):
             scores.write_parquet(file, metadata={"format_version": "1"})
-            # Whoever may list the directory may read its files.
-            temporary_path.chmod(0o600 | self._path.stat().st_mode & 0o044)
+            _share_with_directory(temporary_path)
         self._files.append(_ScoreFile(sequence, position, path))
 
     def delete_superseded_files(self, *, is_forced: bool) -> None:
@@ -77,3 +78,19 @@ class ScoreDirectory:
             while self._files[0].position <= limit:
                 self._files[0].path.unlink(missing_ok=True)
                 del self._files[0]
+
+
+def _share_with_directory(path: Path) -> None:
+    """Let whoever may list the directory of `path` read it."""
+    directory = path.parent.stat()
+    mode = 0o600 | directory.st_mode & 0o044
+    if mode & stat.S_IRGRP and path.stat().st_gid != directory.st_gid:
+        try:
+            os.chown(path, -1, directory.st_gid)
+        except PermissionError:
+            # The client is not in that group. A directory that others cannot enter guards the file.
+            if not directory.st_mode & stat.S_IXOTH:
+                mode |= stat.S_IROTH
+            elif not mode & stat.S_IROTH:
+                mode = 0o600
+    path.chmod(mode)

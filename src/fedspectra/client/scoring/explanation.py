@@ -57,7 +57,7 @@ def explain_score(
 ) -> Explanation:
     """Return at most `count` reasons of each kind. `options` are those of the graph's files."""
     graph, model_version = scorer.graph, scorer.model_version
-    account_rows = resolve_account_ids(graph, [account_id])
+    account_rows = resolve_account_ids(graph, [account_id], options)
     attribution = Attribution(scorer.predictor, model_version.policy.model, account_rows[0])
     rows, features = attribution.rows, attribution.measure_features()
     partners = np.unique(attribution.partners)

@@ -54,7 +54,7 @@ class ScorePublisher:
         self._neighbors = NeighborQueue()
         # The previous process may have scored a snapshot that it had not made current yet.
         latest = graphs.store.get_latest()
-        self._min_snapshot = latest.snapshot if latest else 0
+        self._first_store, self._min_snapshot = graphs.store, latest.snapshot if latest else 0
         self._inputs: tuple[Graph, Examples | None] | None = None
         self._scorer: AccountScorer | None = None
         self.is_part_expected = False
@@ -69,7 +69,9 @@ class ScorePublisher:
     def is_due(self, model_version: ModelVersion) -> bool:
         """Return whether `publish_scores` has work to do now."""
         graph, _ = self._graphs.get_newest() or (None, None)
-        if graph is None or graph.is_outdated or graph.snapshot < self._min_snapshot:
+        # A rebuilt store numbers its snapshots from 1.
+        min_snapshot = self._min_snapshot if self._graphs.store is self._first_store else 0
+        if graph is None or graph.is_outdated or graph.snapshot < min_snapshot:
             return False
         return self._is_outdated(model_version) or self._are_neighbors_due() or self._is_sweep_due()
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
+from fedspectra.client.account_keys import compute_requested_keys
 from fedspectra.client.correction import add_correction
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_concurrently
@@ -17,7 +18,7 @@ from fedspectra.learning.label_log import find_account_rows
 from fedspectra.learning.labels import AccountRows
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables import TableOptions
 
 _MAX_LISTED_ID_COUNT = 5
 
@@ -77,10 +78,18 @@ class AccountScorer:
         )
 
 
-def resolve_account_ids(graph: Graph, account_ids: Iterable[str | int]) -> AccountRows:
-    """Return the account row of each of `account_ids`, or raise `InputError` for an unknown one."""
+def resolve_account_ids(
+    graph: Graph, account_ids: Iterable[str | int], options: TableOptions | None = None
+) -> AccountRows:
+    """Return the account row of each of `account_ids`, or raise `InputError` for an unknown one.
+
+    `options` are those of the graph's files.
+    """
     ids = pl.Series([str(each).strip() for each in account_ids], dtype=pl.String)
-    rows = find_account_rows(graph, compute_node_keys(ids))
+    printed, normalized = (
+        find_account_rows(graph, keys) for keys in compute_requested_keys(ids, options)
+    )
+    rows = np.where(printed >= 0, printed, normalized)
     if len(unknown_ids := ids.filter(rows < 0)):
         raise InputError(
             f"snapshot {graph.snapshot} of the accounts table lacks {len(unknown_ids)} of the "

@@ -5,22 +5,24 @@ import itertools
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from fedspectra.graph.part_files import PartReader
 from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables import TableOptions, iter_transfers
+from fedspectra.tables import TableOptions
 from fedspectra.tables.keys import compute_node_keys, recover_codes
 
 AccountId = str | int
 
 _MAX_READ_ROW_COUNT = 1 << 20
 """Ids are looked up in a part file only within this many leading rows, which bounds the time."""
+_MAX_RECOVERED_ID = 10**12
+"""An integer id is its own code, and a text id's code is a hash. One hash in 9M is this small."""
 
 
 class TransferDetails(msgspec.Struct, frozen=True, kw_only=True):
@@ -47,11 +49,12 @@ def describe_transfers(
     """
     stops = [part.stop for part in graph.transfer_parts]
     details: dict[int, TransferDetails] = {}
+    reader = PartReader(options)
     for index, group in itertools.groupby(
         sorted({*map(int, rows)}), lambda row: bisect.bisect(stops, row)
     ):
         part, part_rows = graph.transfer_parts[index] if index < len(stops) else None, list(group)
-        cells = dict(_read_cells(graph, part, part_rows, options)) if part and part.name else {}
+        cells = dict(_read_cells(graph, part, part_rows, reader)) if part and part.name else {}
         details |= {row: _describe_row(graph, row, part, cells.get(row, {})) for row in part_rows}
     return details
 
@@ -62,12 +65,12 @@ def convert_float(value: float) -> float | None:
 
 
 def _read_cells(
-    graph: Graph, part: TransferPart, rows: list[int], options: TableOptions
+    graph: Graph, part: TransferPart, rows: list[int], reader: PartReader
 ) -> Iterator[tuple[int, dict[str, Any]]]:
     """Yield those of the ascending `rows` that the file of `part` still has, with their cells."""
     rows, start = [row for row in rows if row - part.start < _MAX_READ_ROW_COUNT], part.start
     with suppress(InputError):
-        for frame in iter_transfers(Path(part.name), options) if rows else ():
+        for frame in reader.iter_frames(part.name) if rows else ():
             while rows and (row := rows[0]) < start + frame.height:
                 cells, stored = frame[rows.pop(0) - start], graph.slice_transfers(row, row + 1)
                 keys = [compute_node_keys(cells[name])[0] for name in ("src", "dst")]
@@ -100,8 +103,9 @@ def _find_node_id(graph: Graph, node: int, id_in_file: AccountId | None) -> Acco
     ids = graph.read_account_ids(rows[rows >= 0])
     if len(ids):
         return ids.item()  # type: ignore[no-any-return]
-    if id_in_file is None and ids.dtype.is_integer():
-        return int(recover_codes(graph.node_keys[[node]])[0])
+    code = int(recover_codes(graph.node_keys[[node]])[0])
+    if id_in_file is None and abs(code) < _MAX_RECOVERED_ID:
+        return code if ids.dtype.is_integer() else str(code)
     return id_in_file
 
 

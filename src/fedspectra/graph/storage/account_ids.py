@@ -1,6 +1,7 @@
 """Reads the accounts' original ids, which are stored as one Arrow IPC file per ingested batch."""
 
 import itertools
+from functools import cached_property
 
 import numpy as np
 import polars as pl
@@ -25,7 +26,7 @@ class AccountIds:
     def read_ids(self, rows: Int64Array | None) -> pl.Series:
         """Return the ids of the account `rows`, or of all accounts. The type is the same."""
         if rows is None:
-            return _concatenate_batches(self._batches)
+            return self._concatenate_batches(self._batches)
         order = rows.argsort(kind="stable")
         sorted_rows = rows[order]
         groups = np.split(sorted_rows, sorted_rows.searchsorted(self._first_rows[1:]))
@@ -35,12 +36,24 @@ class AccountIds:
         ]
         positions = np.empty_like(order)
         positions[order] = np.arange(len(order))
-        return _concatenate_batches(selected).gather(positions)
+        return self._concatenate_batches(selected).gather(positions)
 
+    @cached_property
+    def _dtype(self) -> pl.DataType:
+        """A type that holds every id. Other programs cannot read Polars' Int128."""
+        samples = {batch.type: batch[:0] for batch in self._batches}.values()
+        frames = [pl.DataFrame({"id": pl.Series(sample)}) for sample in samples]
+        dtype = pl.concat(frames, how="vertical_relaxed").dtypes[0]
+        if dtype != pl.Int128:
+            return dtype
+        ids = [pl.Series(batch) for batch in self._batches]
+        for dtype in (pl.Int64(), pl.UInt64()):
+            if not any(each.cast(dtype, strict=False).has_nulls() for each in ids):
+                return dtype
+        return pl.String()
 
-def _concatenate_batches(batches: list[pa.Array]) -> pl.Series:
-    frames = [
-        pl.DataFrame({"account_id": pl.Series(pa.chunked_array(list(group)))})
-        for _, group in itertools.groupby(batches, lambda batch: batch.type)
-    ]
-    return pl.concat(frames, how="vertical_relaxed").to_series()
+    def _concatenate_batches(self, batches: list[pa.Array]) -> pl.Series:
+        return pl.concat(
+            pl.Series("account_id", pa.chunked_array(list(group))).cast(self._dtype)
+            for _, group in itertools.groupby(batches, lambda batch: batch.type)
+        )

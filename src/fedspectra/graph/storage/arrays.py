@@ -190,9 +190,13 @@ class ArrayVerifier:
         self._prefixes = {array.name: (array.length, checksums[array.name]) for array in arrays}
 
 
+class DamagedStoreError(StorageError):
+    """A file of a graph store is unusable, so the store must be rebuilt."""
+
+
 def create_damage_error(path: Path, problem: str) -> StorageError:
     """Return the error for an unusable file in a subdirectory of a graph store."""
-    return StorageError(
+    return DamagedStoreError(
         f"{path} {problem}. Delete {path.parent.parent} to rebuild the graph store from the "
         "source files."
     )

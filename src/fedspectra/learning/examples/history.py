@@ -96,6 +96,15 @@ class Examples:
         kept = tuple(each for each in segments if len(each.examples))
         return replace(self, log=replace(self.log, entries=entries), segments=kept)
 
+    def find_stored_keys(self, keys: UInt64Array) -> NDArray[np.bool_]:
+        """Return whether the label log or an example has each of `keys`."""
+        is_stored = np.isin(keys, self.log.entries["key"])
+        for each in self.segments:
+            is_stored |= np.isin(keys, each.subgraph.node_keys) | np.isin(
+                keys, each.evidence["key"]
+            )
+        return is_stored
+
     def align_with_snapshot(self, graph: Graph) -> "Examples":
         """Return the examples as of the snapshot `graph`, without capturing any.
 

@@ -1,0 +1,21 @@
+"""The node keys of the account ids that a user names."""
+
+import polars as pl
+
+from fedspectra.arrays import UInt64Array
+from fedspectra.tables import TableOptions
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.identifiers import convert_account_ids
+from fedspectra.tables.keys import compute_node_keys
+
+
+def compute_requested_keys(
+    ids: pl.Series, options: TableOptions | None
+) -> tuple[UInt64Array, UInt64Array]:
+    """Return the keys of the text `ids` as `predict` prints them, and as files spell them.
+
+    `options` are those of the bank's files.
+    """
+    context = FileContext("the requested ids", options or TableOptions())
+    normalized = convert_account_ids(ids, context).cast(pl.String)
+    return compute_node_keys(ids.str.strip_chars()), compute_node_keys(normalized.fill_null(ids))

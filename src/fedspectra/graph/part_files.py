@@ -1,0 +1,42 @@
+"""Reads one of a snapshot's transfer files again, for the text ids that the store only hashes."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cached_property
+from pathlib import Path
+
+import polars as pl
+
+from fedspectra.graph.ingest.changes import get_absolute_name
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables import BankSource, Part, TableOptions, iter_transfers, list_parts
+from fedspectra.tables.chunks import iter_chunks
+from fedspectra.tables.source import TRANSFER_ROLES
+from fedspectra.tables.table import Table
+
+
+class PartReader:
+    """Given a `BankSource`, it reads a file as a part of its table, whose formats it may need."""
+
+    def __init__(self, options: TableOptions) -> None:
+        self._options = options
+
+    def iter_frames(self, name: str) -> Iterator[pl.DataFrame]:
+        """Yield the transfers of the file at the absolute path `name`, or raise `InputError`."""
+        if (part := self._parts.get(name)) is None:
+            yield from iter_transfers(Path(name), self._options)
+            return
+        for read_chunk in iter_chunks(part, self._table):
+            yield read_chunk().frame
+
+    @cached_property
+    def _parts(self) -> dict[str, Part]:
+        parts = []
+        if isinstance(self._options, BankSource):
+            with suppress(InputError):  # The file may be readable by itself.
+                parts = list_parts(self._options.transfers)
+        return {get_absolute_name(part): part for part in parts}
+
+    @cached_property
+    def _table(self) -> Table:
+        return Table([*self._parts.values()], TRANSFER_ROLES, self._options)

@@ -1,0 +1,43 @@
+"""Applies a stored repair to a graph that was built from the same transfers in memory."""
+
+from typing import Any
+
+import numpy as np
+import polars as pl
+
+from fedspectra.graph.transfers import ALL_COLUMNS
+from fedspectra.graph.version import Graph
+from fedspectra.repair.changes import Change, apply_changes
+
+
+def project_repair(repaired: Graph, graph: Graph) -> Graph:
+    """Return `graph` with the overlay of `repaired`, whose rows are matched by their values.
+
+    Of several equal rows, the n-th is hidden if `repaired` hides the n-th. Rows are added only if
+    both graphs have the same rows.
+    """
+    if repaired.overlay is None or graph.overlay is not None:
+        return graph
+    columns = [name for name in ALL_COLUMNS if repaired.has_column(name) and graph.has_column(name)]
+
+    def hash_rows(snapshot: Graph) -> pl.DataFrame:
+        rows = snapshot.slice_transfers(0, snapshot.snapshot_row_count, columns)
+        values: dict[str, Any] = {name: getattr(rows, name) for name in columns}
+        values |= {"src": snapshot.node_keys[rows.src], "dst": snapshot.node_keys[rows.dst]}
+        return pl.DataFrame({"hash": pl.DataFrame(values).hash_rows(), "row": rows.row})
+
+    stored, own = hash_rows(repaired), hash_rows(graph)
+    is_same = stored["hash"].sort().equals(own["hash"].sort())
+    hidden = stored[repaired.overlay.removed_rows]
+    stored, own = (
+        rows.join(hidden, "hash", "semi", maintain_order="left").with_columns(
+            repeat=pl.int_range(pl.len()).over("hash")
+        )
+        for rows in (stored, own)
+    )
+    own = own.join(stored.join(hidden, "row", "semi"), ["hash", "repeat"], "semi")
+    changes = [Change("copy", own["row"].to_numpy(writable=True))]
+    if is_same:
+        added_rows = np.arange(repaired.snapshot_row_count, repaired.row_count, dtype=np.uint32)
+        changes.append(Change("restored", added_rows))
+    return apply_changes(graph, changes, repaired)

@@ -1,0 +1,37 @@
+import numpy as np
+import pytest
+import torch
+
+from fedspectra.graph.build import build_graph
+from fedspectra.learning import predict_scores
+from fedspectra.learning.model import ClassPrior
+from tests.learning.small_banks import (
+    MODEL,
+    create_frames,
+    create_graph,
+    remove_labels,
+    train_federated,
+)
+
+
+def test_bank_without_labels_is_scored_near_the_base_rate():
+    graphs = [create_graph(seed, account_count=4000, fraud_share=0.01) for seed in range(2)]
+    accounts, transfers = create_frames(2, account_count=4000, fraud_share=0.01)
+    parameters = train_federated(graphs, round_count=50)
+    scores = predict_scores(build_graph(remove_labels(accounts), transfers), parameters, MODEL)
+    assert 0.5 < scores[:, 1].mean() / 0.01 < 2
+
+
+@pytest.mark.parametrize("pseudo_counts", [(100.0, 3.0), (1.0, 1.0)])
+@pytest.mark.parametrize("rates", [(0.001, 0.003), (0.01, 0.03), (0.2, 0.4)])
+def test_pseudo_counts_converge_to_the_mean_class_shares(pseudo_counts, rates):
+    prior, values, momentum = ClassPrior(2), torch.tensor(pseudo_counts).log(), 0
+    for _ in range(100):
+        steps = []
+        for rate in rates:
+            prior.log_pseudo_counts.data = values.clone()
+            prior.update_pseudo_counts(np.array([1 - rate, rate]) * 100_000)
+            steps.append(prior.log_pseudo_counts.data - values)
+        momentum = 0.8 * momentum + sum(steps) / len(steps)
+        values += momentum
+    assert values.softmax(0)[1].item() == pytest.approx(np.mean(rates), rel=0.05)
