@@ -12,6 +12,10 @@ update.
 neither minimum, and no version of three or more banks has exactly one trained update unless
 `min_contributors` is 1.
 
+The first version took every zero delta for a failure. But a bank without labels and with fewer than 32
+internal transfers trains nothing either, and would have halted a consortium of three. Its client now says so
+with `has_no_training_data`. On an earlier release, such a bank still counts as failed.
+
 Changing only the seal would deadlock: an accepted update is final and its bank waits for the round, so a
 repaired bank could never complete it. An untrained update is therefore held outside the round until the round
 no longer depends on its bank. After 10 s it gets `pending` without a round, on which every release trains

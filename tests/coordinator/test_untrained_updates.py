@@ -6,17 +6,23 @@ import dataclasses
 import random
 
 import numpy as np
+import polars as pl
 import pytest
 
+from fedspectra.client import updates
+from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.coordinator.pipeline import acceptor
+from fedspectra.coordinator.pipeline.validation import validate_update
 from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.coordinator.rounds.deferral import is_deferred
 from fedspectra.coordinator.rounds.records import Batch, Deferral
 from fedspectra.coordinator.rounds.sealing import can_seal
 from fedspectra.coordinator.rounds.state import apply_records
 from fedspectra.protocol.policy import RoundPolicy
+from fedspectra.protocol.tensors import TensorLayout, encode_tensors
+from tests.client.bank_files import BankFiles
 from tests.client.test_participant import Bank
-from tests.coordinator.cluster import Cluster, create_update
+from tests.coordinator.cluster import Cluster, create_update, encode_update
 from tests.coordinator.rounds.states import create_batch, create_state
 from tests.polling import TIMEOUT, wait_until
 
@@ -91,8 +97,8 @@ def offer_update(state, client_id, reason, policy):
         return state
     if is_deferred(state, policy, reason, state.account_counts.keys()):
         return apply_records(state, [Deferral(client_id, reason)] if reason else [])
-    updates = create_batch(UpdateKey(client_id, 0, client_id)).updates
-    return apply_records(state, [Batch("segment", updates, {client_id: reason} if reason else {})])
+    stored = create_batch(UpdateKey(client_id, 0, client_id)).updates
+    return apply_records(state, [Batch("segment", stored, {client_id: reason} if reason else {})])
 
 
 def test_no_arrival_order_exposes_an_update_or_blocks_the_round():
@@ -112,3 +118,19 @@ def test_no_arrival_order_exposes_an_update_or_blocks_the_round():
             reason = None if None in reasons.values() else reasons[client_id]
             state = offer_update(state, client_id, reason, policy)
         assert can_seal(state, policy) or None not in reasons.values()
+
+
+@pytest.mark.parametrize(("skip_training", "expected"), [(False, "unlabelled"), (True, "failed")])
+def test_bank_without_training_data_is_not_taken_for_failed(tmp_path, skip_training, expected):
+    files, graphs = BankFiles(tmp_path / "files"), ScoredGraphs(tmp_path / "state")
+    files.accounts.drop("label").write_parquet(files.source.accounts)
+    [path] = files.source.transfers.iterdir()
+    pl.read_parquet(path).head(20).write_parquet(path)
+    files.ingest_into(graphs)
+    version = files.create_version(0)
+
+    update = updates.create_update(graphs.current, version, "bank", skip_training=skip_training)
+
+    layout = TensorLayout.from_model(encode_tensors(version.parameters))
+    validated = validate_update(encode_update("bank", 0, update), layout, "bank", "")
+    assert (validated.norm, validated.untrained_reason) == (0, expected)

@@ -42,8 +42,10 @@ def create_update(
         )
     report = create_report(pinned, model_version.entry)
     totals = create_totals(pinned, model_version, client_id)
+    delta = round_delta(result.delta)
+    has_no_training_data = not (skip_training or any(each.any() for each in delta.values()))
     return Update(
-        pinned.graph.version, round_delta(result.delta), report, result.validation, totals
+        pinned.graph.version, delta, report, result.validation, totals, has_no_training_data
     )
 
 

@@ -36,3 +36,5 @@ class Update:
     report: ScoreReport
     validation: ValidationMetrics
     totals: ControlTotals | None = None
+    has_no_training_data: bool = False
+    """Tells a zero `delta` without labels and internal transfers from one after failed training."""

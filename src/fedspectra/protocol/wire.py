@@ -106,7 +106,7 @@ class VersionNotice(Message, frozen=True, kw_only=True):
     """Changes with the reply to `/v1/members`."""
 
 
-class UpdateMetadata(Message, frozen=True, kw_only=True):
+class UpdateMetadata(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The JSON that follows the tensors in an update."""
 
     client_id: ClientId
@@ -114,6 +114,7 @@ class UpdateMetadata(Message, frozen=True, kw_only=True):
     graph_version: Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
     report: ScoreReport
     validation: ValidationMetrics
+    has_no_training_data: bool = False
 
 
 class Receipt(Message, frozen=True, kw_only=True):
@@ -165,6 +166,7 @@ def encode_update(client_id: ClientId, base_version: int, update: Update) -> byt
         graph_version=update.graph_version,
         report=update.report,
         validation=update.validation,
+        has_no_training_data=update.has_no_training_data,
     )
     totals = _TOTALS_SEPARATOR + msgspec.msgpack.encode(update.totals) if update.totals else b""
     return encode_delta(update.delta) + msgspec.json.encode(metadata) + totals

@@ -88,6 +88,7 @@ def _check_scores(entry: dict, payload: Payload, rules: int) -> Iterator[str]:
         )
     sent = OMITTED_FIELDS | report | metadata
     del sent["report"]
+    sent.pop("has_no_training_data", None)
     if rules > 1 and "release" not in report and "volume" in report["scores"]:
         for name in ("scores", "repaired_scores"):
             sent[name] = sent[name] and convert_released_scores(sent[name])

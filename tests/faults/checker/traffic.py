@@ -66,6 +66,7 @@ class Metadata(Schema):
     graph_version: Name
     report: Report
     validation: Scalars
+    has_no_training_data: bool = False
 
 
 class Series(Schema):

@@ -56,15 +56,15 @@ def validate_update(
     if not norm <= MAX_UPDATE_NORM:
         raise ProtocolError(_describe_bad_values(body, layout, norm))
     key = UpdateKey(client_id, metadata.base_version, compute_digest(body))
-    reason = _find_untrained_reason(values, layout, norm)
+    reason = _find_untrained_reason(values, layout, norm, metadata)
     return ValidatedUpdate(key, body, norm, compute_checksum(body), key_digest, reason)
 
 
 def _find_untrained_reason(
-    values: NDArray[np.float32], layout: TensorLayout, norm: float
+    values: NDArray[np.float32], layout: TensorLayout, norm: float, metadata: UpdateMetadata
 ) -> UntrainedReason | None:
     if norm == 0:
-        return "failed"
+        return "unlabelled" if metadata.has_no_training_data else "failed"
     # Without labels, a bank still trains the link head.
     ranges = layout.network_ranges
     return "unlabelled" if ranges and not any(values[each].any() for each in ranges) else None
