@@ -1,5 +1,8 @@
 """Real clients of the released commit, beside upgraded replicas and then upgraded themselves."""
 
+import operator
+
+from fedspectra.learning.examples.store import ExampleStore
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from tests.faults.processes import REPOSITORY_DIRECTORY, ControlledProcess
@@ -51,12 +54,20 @@ def create_client(directory, name):
     return ControlledProcess("fedspectra", ["client", str(path)], directory / f"{name}.log")
 
 
+def count_examples(directory, banks):
+    stores = (ExampleStore(directory / "state" / bank.bank_id / "examples") for bank in banks)
+    histories = (store.load_examples() for store in stores)
+    return [sum(len(each.examples) for each in h.segments) if h else 0 for h in histories]
+
+
 async def read_flags(cluster):
     await cluster.wait_for_commits(3)
     return [entry["flagged"] for entry in (await read_latest_manifest(cluster))["contributors"]]
 
 
-async def test_banks_keep_their_flags_and_state_through_the_upgrade(tmp_path, release_tree):
+async def test_banks_keep_their_flags_and_state_through_the_upgrade(
+    tmp_path, release, release_tree
+):
     banks = list(generate_consortium(DATA))
     expected_flags = [bank.snapshots[0].fault is not None for bank in banks]
     for tree in (release_tree, REPOSITORY_DIRECTORY):
@@ -73,9 +84,12 @@ async def test_banks_keep_their_flags_and_state_through_the_upgrade(tmp_path, re
             await cluster.wait_until_ready(replica)
         assert await read_flags(cluster) == expected_flags
 
+        example_counts = count_examples(tmp_path, banks)
+        assert any(example_counts) or release.name == "0.1.0"
         for client in cluster.loads:
             await restart_process(client)
-        assert await read_flags(cluster) == expected_flags
+            assert await read_flags(cluster) == expected_flags
+        assert all(map(operator.ge, count_examples(tmp_path, banks), example_counts))
         for bank in banks:
             write_snapshot(tmp_path, bank, 1)
         assert await read_flags(cluster) == expected_flags
