@@ -2,6 +2,7 @@
 
 import os
 import stat
+import threading
 from pathlib import Path
 
 
@@ -14,6 +15,7 @@ class PowerLossModel:
         self._root = root
         self._contents = {}
         self._entries = {}
+        self._lock = threading.Lock()
         # An open descriptor keeps the number of a deleted inode from being used again.
         self._descriptors = {}
         self._fsync, self._replace = os.fsync, os.replace
@@ -22,10 +24,11 @@ class PowerLossModel:
 
     def read_durable(self, path):
         """Return the content of `path` after a power loss now, or None if it may be missing."""
-        inode = self._root.stat().st_ino
-        for name in path.relative_to(self._root).parts:
-            inode = self._entries.get(inode, {}).get(name)
-        return self._contents.get(inode)
+        return self._contents.get(self._find_inode(path))
+
+    def list_durable_names(self, directory):
+        """Return the names that `directory` has after a power loss now."""
+        return set(self._entries.get(self._find_inode(directory), ()))
 
     def list_volatile_files(self, directory):
         """Return the files below `directory` that a power loss now may change or delete."""
@@ -37,12 +40,17 @@ class PowerLossModel:
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
 
+    def _find_inode(self, path):
+        inode = self._root.stat().st_ino
+        for name in path.relative_to(self._root).parts:
+            inode = self._entries.get(inode, {}).get(name)
+        return inode
+
     def _record_fsync(self, descriptor):
         status, path = os.fstat(descriptor), Path(f"/proc/self/fd/{descriptor}")
         if stat.S_ISDIR(status.st_mode):
-            entries = {entry.name: entry.inode() for entry in os.scandir(path)}
-            # A concurrent fsync may have listed the directory later, so no entry is dropped.
-            self._entries.setdefault(status.st_ino, {}).update(entries)
+            with self._lock:
+                self._entries[status.st_ino] = {e.name: e.inode() for e in os.scandir(path)}
         else:
             self._contents[status.st_ino] = path.read_bytes()
             if status.st_ino not in self._descriptors:

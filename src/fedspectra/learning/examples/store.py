@@ -28,7 +28,7 @@ from fedspectra.learning.window import Window
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.system.files import replace_atomically, sync_directory
+from fedspectra.system.files import create_directory, replace_atomically, sync_directory
 
 logger = logging.getLogger(__name__)
 
@@ -63,8 +63,7 @@ class ExampleStore:
     def update_examples(self, update: Callable[[Examples | None], Examples]) -> Examples:
         """Replace the stored examples durably with `update(load_examples())`, and return that."""
         if not self.directory.is_dir():
-            self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            sync_directory(self.directory.parent)
+            create_directory(self.directory, 0o700)
         with self._lock_directory(fcntl.LOCK_EX):
             examples = update(self._read_examples())
             self._segments = {segment.name: segment for segment in examples.segments}
