@@ -207,3 +207,35 @@ def test_part_may_lack_a_mapped_column_that_only_some_parts_need(tmp_path):
     assert sum(map(len, iter_transfers(tmp_path, TableOptions(**options)))) == 2
     with pytest.raises(InputError, match='column "rial" not found'):
         read_parts(tmp_path, columns={"channel": "rial"})
+
+
+def test_repeated_header_in_another_case_is_no_row(tmp_path):
+    assert read_parts(tmp_path, "src,dst\n1,2\nSRC,Dst\n3,4\n").rows() == [(1, 2), (3, 4)]
+
+
+def test_dotted_dates_that_are_recent_only_with_the_year_first_are_ambiguous(tmp_path):
+    cells = [f"{datetime.now(UTC).year % 100 - 1}.12.{day}" for day in ("02", "13")]
+    with pytest.raises(InputError, match="--date-order year-first"):
+        read_column(tmp_path, "timestamp", cells)
+
+
+@pytest.mark.parametrize("number", [20200131, 43861])
+def test_feature_that_is_a_date_in_one_part_and_a_number_in_another_is_refused(tmp_path, number):
+    parts = {
+        "1.csv": "account_id,opened\n1,2020-01-31\n",
+        "2.csv": f"account_id,opened\n2,{number}\n",
+    }
+    write_files(tmp_path, parts)
+    with pytest.raises(InputError, match="scale of opened"):
+        read_accounts(tmp_path, TableOptions(settle_seconds=0))
+
+
+@pytest.mark.parametrize("features", [None, ()])
+@pytest.mark.parametrize(
+    ("name", "kept", "deleted"), [("Op", "U", "D"), ("_fivetran_deleted", 0, 1)]
+)
+def test_deleted_account_or_label_row_is_refused(tmp_path, features, name, kept, deleted):
+    text = f"account_id,label,{name}\n1,1,{kept}\n"
+    assert len(read_account_file(tmp_path, text, features=features)) == 1
+    with pytest.raises(InputError, match="marks an update or a deletion"):
+        read_account_file(tmp_path, f"{text}2,1,{deleted}\n", features=features)

@@ -54,16 +54,16 @@ def acknowledge_incident(
 
 
 def _format_table(reports: "list[IncidentReport]") -> str:
-    from fedspectra.detection.incident_reports import format_time
+    from fedspectra.detection.incident_reports import format_incident_time
 
     rows = [("Incident", "Kind", "Rate", "Started", "Detected", "Ended", "Acknowledged")] + [
         (
             each.incident_id,
             each.kind,
             f"{each.rate:.0%}",
-            format_time(each.started_at),
-            format_time(each.detected_at),
-            "OPEN" if each.ended_at is None else format_time(each.ended_at),
+            format_incident_time(each, "started_at"),
+            format_incident_time(each, "detected_at"),
+            "OPEN" if each.ended_at is None else format_incident_time(each, "ended_at"),
             repr(each.note) if each.note else "yes" if each.acknowledged_at else "no",
         )
         for each in reports

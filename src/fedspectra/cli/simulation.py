@@ -12,7 +12,7 @@ import typer
 from fedspectra.protocol.policy import Aggregation
 from fedspectra.simulation.settings import CONVERGENCE_ROUND_COUNT, SimulationSettings
 
-SeedOption = Annotated[int, typer.Option(min=0, help="Seed of every random choice.")]
+SeedOption = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Seed of every random choice.")]
 
 
 def simulate_dataset(

@@ -7,7 +7,7 @@ from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
-from fedspectra.protocol.notification import IncidentReport, Notification
+from fedspectra.protocol.notification import IncidentReport, IncidentTime, Notification
 
 _LISTED_STATISTIC_COUNT = 4
 _MAX_TIME = 10**10
@@ -20,8 +20,13 @@ def create_reports(entry: Contributor, current_time: float) -> list[IncidentRepo
 
 
 def _create_report(entry: Contributor, incident: Incident, current_time: float) -> IncidentReport:
-    def select_time(data_time: int | None) -> float:
-        return data_time if data_time is not None and 0 <= data_time < _MAX_TIME else current_time
+    commit_times: list[IncidentTime] = []
+
+    def select_time(name: IncidentTime, data_time: int | None) -> float:
+        if data_time is not None and 0 <= data_time < _MAX_TIME:
+            return data_time
+        commit_times.append(name)
+        return current_time
 
     evidence = sorted(incident.evidence.items(), key=lambda item: -abs(item[1]))
     disagreement = describe_disagreement(incident, entry.counterparty_counts)
@@ -31,9 +36,9 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
         bank_id=entry.client_id,
         kind=incident.kind,
         rate=incident.rate,
-        started_at=select_time(incident.started_at or incident.detected_at),
-        detected_at=select_time(incident.detected_at),
-        ended_at=None if incident.is_open else select_time(incident.ended_at),
+        started_at=select_time("started_at", incident.started_at or incident.detected_at),
+        detected_at=select_time("detected_at", incident.detected_at),
+        ended_at=None if incident.is_open else select_time("ended_at", incident.ended_at),
         opened_version=incident.opened_version,
         closed_version=incident.closed_version,
         resolution=None if incident.is_open else "accepted" if incident.is_accepted else "fixed",
@@ -43,6 +48,7 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
             for name, deviation in evidence[:_LISTED_STATISTIC_COUNT]
         ),
         advice=get_advice(incident),
+        commit_times=tuple(commit_times),
     )
 
 
@@ -51,19 +57,31 @@ def format_time(timestamp: float) -> str:
     return f"{datetime.fromtimestamp(timestamp, UTC):%F %R}"
 
 
+def format_incident_time(report: IncidentReport, name: IncidentTime) -> str:
+    """Return the time `name` of `report` with its clock, such as "2026-02-02 14:05 bank time".
+
+    Midnight on the bank's clock stands for a whole day, because its timestamps can be dates.
+    """
+    text = format_time(getattr(report, name))
+    return (
+        f"{text} UTC" if name in report.commit_times else f"{text.removesuffix(' 00:00')} bank time"
+    )
+
+
 def format_report(report: IncidentReport) -> str:
     """Return `report` as text for the bank, without the operator's note."""
     end = (
         "not yet"
         if report.ended_at is None
-        else f"{format_time(report.ended_at)} ({report.resolution})"
+        else f"{format_incident_time(report, 'ended_at')} ({report.resolution})"
     )
+    detection = format_incident_time(report, "detected_at")
     rows = [
         ("Incident", report.incident_id),
         ("Bank", report.bank_id),
         ("Fault", f"{report.kind}: {report.summary}"),
-        ("Started", f"about {format_time(report.started_at)}"),
-        ("Detected", f"{format_time(report.detected_at)}, in version {report.opened_version}"),
+        ("Started", f"about {format_incident_time(report, 'started_at')}"),
+        ("Detected", f"{detection}, in version {report.opened_version}"),
         ("Ended", end),
         *(("Evidence", text) for text in report.evidence),
         ("Advice", report.advice),

@@ -32,6 +32,16 @@ class RunLayout:
         return self.directory / "decisions.parquet"
 
     @property
+    def audit_log_path(self) -> Path:
+        """The operator's changes during the run, as a JSON list of `AuditRecord`."""
+        return self.directory / "audit.json"
+
+    @property
+    def dataset_digest_path(self) -> Path:
+        """The digest of the transfers that were simulated."""
+        return self.directory / "dataset.digest"
+
+    @property
     def report_path(self) -> Path:
         """The self-contained HTML report."""
         return self.directory / "report.html"

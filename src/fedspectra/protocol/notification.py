@@ -8,6 +8,7 @@ from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.operator import OperationId
 from fedspectra.protocol.signature import FaultKind
 
+IncidentTime = Literal["started_at", "detected_at", "ended_at"]
 NotificationEvent = Literal["incident_opened", "incident_closed", "round_stalled", "replica_down"]
 
 
@@ -21,8 +22,8 @@ class Acknowledgement(Message, frozen=True, kw_only=True):
 class IncidentReport(Message, frozen=True, kw_only=True):
     """An `Incident` for a person.
 
-    Times are Unix seconds on the clock of the bank's timestamps. If the evidence has no times, they
-    are those of the versions that opened and closed the incident.
+    Times are Unix seconds on the clock of the bank's timestamps. Those that `commit_times` names
+    are in UTC, and are those of the versions that opened and closed the incident.
     """
 
     incident_id: str
@@ -40,6 +41,7 @@ class IncidentReport(Message, frozen=True, kw_only=True):
     advice: str
     acknowledged_at: float | None = None
     note: str | None = None
+    commit_times: tuple[IncidentTime, ...] = ()
 
 
 class Notification(Message, frozen=True, kw_only=True, omit_defaults=True):

@@ -9,10 +9,11 @@
 A simulation reads `banks/` only.
 """
 
+import hashlib
 import math
+import os
 import shutil
-import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -20,9 +21,13 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.injection import Fault
+from fedspectra.system.files import try_lock_file
+from fedspectra.system.interrupts import ignore_stop_signals
+from fedspectra.tables.keys import encode_ids
 
 GROUND_TRUTH_FORMAT_VERSION = "1"
 NON_MEMBER_CODE = "non-member"
+_STAGING_NAME = ".fedspectra-staging"
 _SETTING_RANGES = {
     "bank_count": (1, 1000),
     "min_account_count": (50, 10_000_000),
@@ -122,6 +127,19 @@ def list_banks(dataset: Path) -> dict[str, list[SnapshotFiles]]:
     return banks
 
 
+def hash_transfers(banks: Mapping[str, list[SnapshotFiles]]) -> str:
+    """Return a digest of the values of all transfers, which does not depend on their encoding."""
+    digest = hashlib.sha256()
+    for snapshots in banks.values():
+        for snapshot in snapshots:
+            for column in pl.read_parquet(snapshot.transfers, glob=False):
+                if column.dtype.is_float() or column.dtype.is_temporal():
+                    digest.update(column.to_physical().cast(pl.Float64).to_numpy().tobytes())
+                elif not column.dtype.is_nested() and column.dtype != pl.Binary:
+                    digest.update(encode_ids(column).tobytes())
+    return digest.hexdigest()
+
+
 def _list_directories(directory: Path) -> list[Path]:
     return sorted(path for path in directory.glob("[!.]*") if path.is_dir())
 
@@ -155,11 +173,32 @@ def _list_snapshots(bank_directory: Path) -> list[SnapshotFiles]:
 
 
 def write_dataset(banks: Iterable[Bank], dataset: Path) -> None:
-    """Write `banks` to the new or empty directory `dataset`, completely or not at all."""
-    if dataset.exists() and (not dataset.is_dir() or any(dataset.iterdir())):
-        raise InputError(f"{dataset}: already exists and is not empty. Choose a new directory.")
+    """Write `banks` to the new or empty directory `dataset`, completely or not at all.
+
+    What a killed call has left there counts as empty.
+    """
+    refusal = InputError(f"{dataset}: already exists and is not empty. Choose a new directory.")
+    if dataset.exists() and not dataset.is_dir():
+        raise refusal
+    dataset = dataset.absolute()  # Polars would expand a leading "~".
     dataset.mkdir(parents=True, exist_ok=True)
-    staging = Path(tempfile.mkdtemp(dir=dataset, prefix=".staging-"))
+    staging, descriptor = dataset / _STAGING_NAME, os.open(dataset, os.O_RDONLY)
+    try:
+        if not try_lock_file(descriptor):
+            raise InputError(f"another process writes a dataset to {dataset}.")
+        names = {path.name for path in dataset.iterdir()}
+        if names == {_STAGING_NAME, "ground_truth"} and (staging / "banks").exists():
+            (dataset / "ground_truth").rename(staging / "ground_truth")
+        elif names - {_STAGING_NAME}:
+            raise refusal
+        shutil.rmtree(staging, ignore_errors=True)
+        _write_staged(banks, staging)
+    finally:
+        os.close(descriptor)
+
+
+def _write_staged(banks: Iterable[Bank], staging: Path) -> None:
+    """Write `banks` to the new directory `staging`, and move the result to its parent."""
     try:
         (staging / "ground_truth" / "labels").mkdir(parents=True)
         truth_rows = [row for bank in banks for row in _write_bank(bank, staging)]
@@ -167,10 +206,12 @@ def write_dataset(banks: Iterable[Bank], dataset: Path) -> None:
             staging / "ground_truth" / "snapshots.parquet",
             metadata={"format_version": GROUND_TRUTH_FORMAT_VERSION},
         )
-        for name in ("ground_truth", "banks"):
-            (staging / name).rename(dataset / name)
+        with ignore_stop_signals():
+            for name in ("ground_truth", "banks"):
+                (staging / name).rename(staging.parent / name)
     finally:
-        shutil.rmtree(staging)
+        with ignore_stop_signals():
+            shutil.rmtree(staging)
 
 
 def _write_bank(bank: Bank, dataset: Path) -> list[tuple[object, ...]]:

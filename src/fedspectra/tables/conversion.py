@@ -1,6 +1,7 @@
 """Converts a batch of a file's columns to a canonical frame."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import polars as pl
 
@@ -15,7 +16,7 @@ from fedspectra.tables.features import (
 from fedspectra.tables.identifiers import convert_account_ids, convert_references
 from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.labels import convert_labels
-from fedspectra.tables.marker_columns import find_marker_check
+from fedspectra.tables.marker_columns import find_deletion_check, find_marker_check
 from fedspectra.tables.numbers import convert_numbers, learn_decimal_separator
 from fedspectra.tables.routing import convert_channels, qualify_ids
 from fedspectra.tables.row_kinds import reject_double_entries, reject_split_entries
@@ -57,12 +58,13 @@ class Converter:
         if roles == ACCOUNT_ROLES:
             self._features = None
             self.number_columns = select_feature_columns(header, self.roles.values(), options)
-        used = {*map(normalize_name, [*options.ignore, *self.roles.values(), *self.number_columns])}
+        used = {*map(normalize_name, [*options.ignore, *self.roles.values()])}
+        find_check = partial(find_deletion_check, is_labels_table=options.features == ())
         self._marker_checks = {
             name: check
             for name in header.names
-            if "src" in self.roles and normalize_name(name) not in used
-            if (check := find_marker_check(name))
+            if normalize_name(name) not in used
+            if (check := find_marker_check(name) if "src" in self.roles else find_check(name))
         }
         columns = [*self.roles.values(), *self.number_columns, *self._marker_checks]
         self.columns = list(dict.fromkeys(columns))
@@ -85,7 +87,11 @@ class Converter:
             if column not in categorical and context.get_format("decimal_separator") is None:
                 learn_decimal_separator(batch[column].head(_FORMAT_SAMPLE_SIZE), context)
         convert = self._convert_transfers if "src" in self.roles else self._convert_accounts
-        return convert(batch, context)
+        rows = convert(batch, context)
+        for column, check in self._marker_checks.items():
+            if not batch[column].dtype.is_nested():
+                check(batch[column].cast(pl.String, strict=False), rows, context)
+        return rows
 
     def reject_total_rows(
         self, batch: pl.DataFrame, last_rows: Sequence[int], context: FileContext
@@ -142,9 +148,6 @@ class Converter:
         reject_double_entries(transfers, context)
         if "amount" in self.roles:
             reject_split_entries(self.roles["amount"], transfers, context)
-        for column, check in self._marker_checks.items():
-            if not batch[column].dtype.is_nested():
-                check(batch[column].cast(pl.String, strict=False), transfers, context)
         return transfers
 
     def _convert_ids(

@@ -25,6 +25,7 @@ from fedspectra.tables.source import TableOptions
 
 _SEPARATORS = ",;\t|"
 _PADDING = ' \t"\xa0\x1a\ufeff'
+_CASE_CHANGES = (str, str.lower, str.upper, str.title, str.capitalize)
 _HEADER_LINE_LIMIT = 50
 _LINE_LENGTH_LIMIT = 1 << 20
 _BLOCK_SIZE = 1 << 24
@@ -179,17 +180,19 @@ class CsvFile:
         first = pl.first().fill_null("")
         is_candidate = (first < "#") | (first >= "\xa0")
         if self.names[0]:
-            is_candidate |= first.str.starts_with(self.names[0]) | first.is_in(self._header)
+            is_candidate |= first.str.starts_with(self.names[0])
+        is_candidate |= first.is_in([*{f(name) for name in self._header for f in _CASE_CHANGES}])
         indices = batch.select(is_candidate.arg_true()).to_series()
         if indices.is_empty():
             return batch
         cells = [pl.col(name).str.strip_chars(_PADDING).fill_null("") for name in batch.columns]
+        cells, header = [cell.str.to_lowercase() for cell in cells], [*map(str.lower, self._header)]
         candidates = batch[indices].with_columns(index=indices)
         is_blank = pl.all_horizontal(cell == "" for cell in cells)
         is_header = pl.all_horizontal(
-            cell == name for cell, name in zip(cells, self._header, strict=True)
+            cell == name for cell, name in zip(cells, header, strict=True)
         )
-        is_reordered = pl.concat_list(cells).list.sort() == sorted(self._header)
+        is_reordered = pl.concat_list(cells).list.sort() == sorted(header)
         if len(reordered := candidates.filter(is_reordered & ~is_header)):
             names = ", ".join(map(str, reordered.row(0)[:-1]))
             raise InputError(

@@ -6,7 +6,7 @@ digest of its normalized value. Banks therefore need no shared vocabulary, and e
 
 import hashlib
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +22,7 @@ from fedspectra.tables.numbers import (
     convert_numbers,
     parse_plain_numbers,
 )
+from fedspectra.tables.numeric_times import get_scale_name
 from fedspectra.tables.source import LABEL_ROLES, TableOptions
 from fedspectra.tables.text import (
     SPREADSHEET_ERROR,
@@ -37,6 +38,7 @@ CATEGORY_BIT_COUNT = 8
 CATEGORY_LIMIT = 10_000
 _SECONDS_PER_DAY = 86_400
 _SAMPLE_SIZE = 10_000
+_DATE_SAMPLE_SIZE = 64
 _CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
 _REGION_CODE = re.compile(r"[a-z]{2}|emea|apac|latam")
 _ROW_INDEX_NAME = re.compile(r"|Unnamed: \d+|__index_level_\d+__")
@@ -127,7 +129,17 @@ def convert_features(
             bits = codes[feature.column] // (1 << feature.category_bit) % 2
             values = bits.cast(pl.Float32).fill_null(np.nan)
         converted.append(values.alias(feature.name))
+    _record_date_numbers(finite_columns.values(), context)
     return converted
+
+
+def _record_date_numbers(columns: Iterable[pl.Series], context: FileContext) -> None:
+    """Record the columns of numbers like 20240131 or 45322, which may not be dates elsewhere."""
+    sample = pl.DataFrame([*columns]).head(_DATE_SAMPLE_SIZE).fill_nan(None)
+    is_date = pl.all().is_between(1.9e7, 2.1e7) | pl.all().is_between(32_874, 54_789)
+    for matches in sample.select(is_date.all() & pl.all().is_not_null().any()):
+        if matches[0]:
+            context.set_format(get_scale_name(matches), "plain numbers")
 
 
 def _convert_finite_columns(

@@ -30,7 +30,7 @@ class SharedFormats:
                 raise InputError(
                     f"{origin}: as the {name}, the file has {value} but {first_origin} has "
                     f"{first_value}. Give all parts the same {name.split()[0]}"
-                    + (", or pass --time-unit." if name.startswith("scale") else ".")
+                    + (", or pass --time-unit." if "step numbers" in (value, first_value) else ".")
                 )
         self._first_uses = shared | self._first_uses
 

@@ -1,4 +1,4 @@
-"""Checks the columns without a role that change what a transfer row means.
+"""Checks the columns without a role that change what a row means.
 
 They are a change-data operation, a debit or credit indicator, and a currency.
 """
@@ -20,6 +20,8 @@ Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
 """Takes a marker column as text and the converted transfers, and may raise `InputError`."""
 
 _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
+_DELETION_WORDS = r"d|-[ud]|update_?(preimage|before)|deleted?|remove"
+_GENERIC_NAME = r"(is)?deleted(flag|at)?|action|event(name|type)|operation(type|code|flag)?"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
 MARK_WORD = f"{_DEBIT}|{_CREDIT}"
@@ -39,6 +41,22 @@ def find_marker_check(column: str) -> Check | None:
     """Return the check of a transfers column of this name, or None if it is not a marker."""
     name = normalize_name(column).replace("_", "")
     return next((check for pattern, check in _CHECKS.items() if re.fullmatch(pattern, name)), None)
+
+
+def find_deletion_check(column: str, *, is_labels_table: bool) -> Check | None:
+    """Return the check of an accounts or labels column of this name, or None for another column.
+
+    An update is valid in these tables. An account's own flag such as `is_deleted` can be a feature.
+    """
+    name = normalize_name(column).replace("_", "")
+    if not is_labels_table and re.fullmatch(_GENERIC_NAME, name):
+        return None
+    check = find_marker_check(column)
+    if check is _check_operations or re.fullmatch("action|event(name|type)", name):
+        return partial(_reject_changes, _DELETION_WORDS)
+    if name == "$operation":
+        return partial(_reject_changes, "[13]")
+    return check if "deleted" in name else None
 
 
 def _match_values(text: pl.Series, pattern: str) -> pl.Series:

@@ -1,5 +1,6 @@
 """Parses dates and times from text, in ISO 8601 or in a locale's format."""
 
+import math
 import re
 import time
 from contextlib import suppress
@@ -44,6 +45,7 @@ _DIALECT_REWRITES = {
     # XML Schema: 2024-01-31Z
     r"^(\d{4}-\d\d-\d\d)(Z|\+\d\d:\d\d)$": "${1}T00:00${2}",
 }
+_DECADE_MICROSECONDS = 3653 * 86_400 * 10**6
 _TWO_DIGIT_YEAR = r"^\d\d?\W+\w+\W+\d\d?$"
 _ISO_FORMATS = {
     r"(\d{4})(\d\d)(\d\d)": "%Y %m %d",
@@ -133,7 +135,7 @@ def _parse_dates(dates: pl.Series, values: pl.Series, context: FileContext) -> p
     distinct = dates.drop_nulls().unique(maintain_order=True)
     order = context.get_format("date_order")
     orders = [order] if order else list(_ORDERED_FORMATS)
-    if not order and distinct.str.contains(r"^\d+\.\d").any():
+    if not order and distinct.str.contains(r"^\d+\.\d").any() and not _suggest_year_first(distinct):
         orders.remove("year-first")  # The locales that write 31.01.24 put the year last.
     is_year_first = context.options.date_order == "year-first"
     readings = {name: [_parse_date(d, name, is_year_first) for d in distinct] for name in orders}
@@ -158,6 +160,17 @@ def _parse_dates(dates: pl.Series, values: pl.Series, context: FileContext) -> p
             AmbiguityError,
         )
     return expand_reading(best[0])
+
+
+def _suggest_year_first(dates: pl.Series) -> bool:
+    """Return whether `dates` such as 25.12.02 are recent only with the year first."""
+    now = time.time() * 1e6
+
+    def are_recent(order: str, end: float) -> bool:
+        times = (_parse_date(text, order, False) for text in dates)
+        return all(each is not None and now - _DECADE_MICROSECONDS < each <= end for each in times)
+
+    return are_recent("year-first", now) and not are_recent("day-first", math.inf)
 
 
 @lru_cache(maxsize=1 << 17)

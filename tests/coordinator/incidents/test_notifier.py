@@ -1,8 +1,12 @@
+import asyncio
 import dataclasses
+from types import SimpleNamespace
 
 import pytest
+from yarl import URL
 
 from fedspectra.coordinator.config import load_replica_config
+from fedspectra.coordinator.incidents.notifier import Notifier
 from fedspectra.transport import webhook
 from tests.coordinator import cluster as cluster_module
 from tests.coordinator.cluster import run_cluster
@@ -52,3 +56,31 @@ async def test_stalled_round_and_lost_replica_are_reported(tmp_path, receiver, m
                 >= {"round-1-stalled", "replica-3-down-at-version-0"}
             )
         )
+
+
+async def test_replacing_webhook_is_told_of_the_open_incident(tmp_path, receiver):
+    async with run_cluster(tmp_path, BANKS) as cluster, run_receiver() as replacement:
+        await run_round(cluster, 0, is_faulty=True)
+        opened = await receiver.wait_for_event("incident_opened")
+        gateway = cluster.replicas[0].member.gateway
+        while (await gateway.read_range("/fedspectra/notifications/version")).items[
+            0
+        ].value != b"1":
+            await asyncio.sleep(0.05)
+        await cluster.stop_replicas(0)
+        receiver.url = replacement.url
+        await cluster.start_replicas(0)
+        assert (await replacement.wait_for_event("incident_opened"))["id"] == opened["id"]
+
+
+async def test_outages_that_replicas_start_into_have_distinct_ids():
+    replica = SimpleNamespace(
+        config=SimpleNamespace(name="replica-1", describe_exclusion=lambda: None),
+        health=SimpleNamespace(has_majority=False),
+        chain=SimpleNamespace(versions=[]),
+        describe_unreadiness=lambda: "no majority",
+    )
+    (first,) = await Notifier(replica, URL("http://localhost"))._list_conditions()
+    await asyncio.sleep(0.01)
+    (second,) = await Notifier(replica, URL("http://localhost"))._list_conditions()
+    assert first.id != second.id

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from fedspectra.operator.run_verification import verify_run
 from fedspectra.simulation.dataset import write_dataset
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.simulation.results.evaluation import evaluate_run
 from tests.guides import read_code_blocks
 from tests.polling import is_running
 
@@ -147,7 +149,9 @@ def test_demo_kills_a_coordinator_and_reports_the_result(output, start_command):
     assert process.returncode == 0, text
     assert "Sent SIGKILL to coordinator" in text
     assert "round   4" in text
-    assert "caught" in text
+    evaluation = evaluate_run(output / "dataset", output)
+    caught_count = sum(outcome.result == "caught" for outcome in evaluation.outcomes)
+    assert re.search(rf"Corrupted banks caught\W+{caught_count} of 3", text), text
     assert verify_run(output).version_count > 4
 
 
@@ -195,3 +199,12 @@ def test_bank_that_replays_its_parts_is_flagged_and_trains_on_its_repair(
     parts = sorted(tmp_path.glob(f"dataset/banks/{entry.client_id}/*/*transfers.parquet"))
     ids = pl.read_parquet(parts)["transfer_id"].cast(pl.String)
     assert report["transfer_id"].to_list() == ids.filter(~ids.is_first_distinct()).to_list()
+
+
+def test_default_demo_catches_each_corrupted_bank_and_flags_no_other(output, start_command):
+    process = start_command("demo", "--output", output)
+    text = process.communicate()[0]
+
+    assert process.returncode == 0, text
+    assert re.search(r"Corrupted banks caught\W+3 of 3", text), text
+    assert "false flag" not in text

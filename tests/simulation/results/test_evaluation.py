@@ -5,8 +5,8 @@ import pytest
 from sklearn.metrics import average_precision_score
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.dataset import read_snapshot_truth
-from fedspectra.simulation.results.evaluation import evaluate_run
+from fedspectra.simulation.dataset import hash_transfers, list_banks, read_snapshot_truth
+from fedspectra.simulation.results.evaluation import _list_outcomes, evaluate_run
 
 
 def rewrite_table(path, transform):
@@ -94,3 +94,27 @@ def test_more_than_two_classes_give_an_accuracy(example_dataset, example_run, tm
     evaluation = evaluate_run(dataset, example_run)
     assert evaluation.auprc is None
     assert evaluation.accuracy == pytest.approx(0.5, abs=0.05)
+
+
+def test_dataset_with_other_transfers_is_an_error(example_dataset, example_run, tmp_path):
+    dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
+    (example_run / "dataset.digest").write_text(hash_transfers(list_banks(dataset)))
+    path = list_banks(dataset)["bank-001"][-1].transfers
+    pl.read_parquet(path).write_parquet(path, compression="gzip", row_group_size=100)
+    assert evaluate_run(dataset, example_run).bank_count == 8
+    rewrite_table(path, lambda table: table.with_columns(src="dst", dst="src"))
+    with pytest.raises(InputError, match="other transfers"):
+        evaluate_run(dataset, example_run)
+
+
+def test_unreported_snapshot_does_not_split_an_incident():
+    flags = [None, True, None, True, None, False, True]
+    snapshots = pl.DataFrame({"snapshot": range(1, 8), "flagged": flags}).with_columns(
+        bank_id=pl.lit("a"),
+        corrupted=True,
+        fault_mode=pl.lit("random_drop"),
+        fault_rate=0.5,
+        diagnosis=pl.lit("drop"),
+        trust=0.01,
+    )
+    assert _list_outcomes(snapshots)[0].flagged_snapshots == [2, 3, 4, 7]

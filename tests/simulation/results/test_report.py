@@ -1,5 +1,9 @@
+import re
+
+import msgspec
 from playwright.sync_api import expect
 
+from fedspectra.protocol.operator import AuditRecord
 from fedspectra.simulation.results.evaluation import evaluate_run
 from fedspectra.simulation.results.report import write_report
 from tests.browser import open_page
@@ -23,3 +27,16 @@ def test_report_links_a_caught_bank_to_its_diagnosis(example_dataset, example_ru
         expect(page.locator("#overview")).to_be_hidden()
         page.get_by_role("link", name="All banks").click()
         expect(page.locator("#banks tbody tr:visible")).to_have_count(8)
+
+
+def test_report_shows_an_acknowledgement(example_run):
+    (incident_id, *_) = re.findall(r"<code>(bank-\d+-\w+)<", write_report(example_run).read_text())
+    record = AuditRecord(
+        recorded_at=1.0,
+        operator="operator",
+        action="acknowledge",
+        subject=incident_id,
+        detail="T-7",
+    )
+    (example_run / "audit.json").write_bytes(msgspec.json.encode([record]))
+    assert "<td>T-7" in write_report(example_run).read_text()

@@ -18,7 +18,9 @@ from fedspectra.coordinator.dashboard.summaries import (
     find_stale_feeds,
 )
 from fedspectra.coordinator.dashboard.version_range import VersionRange, select_versions
+from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.http.messages import Request, Response
+from fedspectra.coordinator.incidents.log import apply_acknowledgements
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.chain import Entry
 from fedspectra.detection.incident_reports import create_reports
@@ -34,6 +36,7 @@ ROUTES = RouteTable()
 _HEADER_SAMPLE_COUNT = 120
 _MANIFEST_SAMPLE_COUNT = 48
 _REPORT_TIMEOUT = 15.0
+_REFRESH_TIMEOUT = 2.0
 
 
 @ROUTES.add_route("GET", "/dashboard/", *MONITORING_ROLES)
@@ -94,19 +97,24 @@ async def _read_history(replica: Replica, version_range: VersionRange) -> list[V
 
 
 async def _read_incidents(replica: Replica, banks: Sequence[BankSummary]) -> list[IncidentReport]:
-    """Return the incident log or, while it is unavailable, those in the entries of `banks`."""
-    with contextlib.suppress(UnavailableError):
-        if replica.is_ready:
-            return await replica.read_incidents()
-    time = replica.chain.latest.header.committed_at
-    return [report for bank in banks if bank.entry for report in create_reports(bank.entry, time)]
+    """Return the incident log as last known, with the latest entries of `banks` if it is behind."""
+    with contextlib.suppress(EtcdError, UnavailableError, TimeoutError):
+        async with asyncio.timeout(_REFRESH_TIMEOUT):
+            if replica.is_ready:
+                return await replica.read_incidents()
+    log, time = replica.incidents, replica.chain.latest.header.committed_at
+    reports = {report.incident_id: report for report in log.list_reports()}
+    for bank in banks:
+        if bank.entry and (bank.version or 0) > log.version and bank.state != "revoked":
+            reports |= {each.incident_id: each for each in create_reports(bank.entry, time)}
+    return apply_acknowledgements(reports, replica.audit_log.records)
 
 
 def _find_awaited_banks(replica: Replica, status: ClusterStatus) -> tuple[ClientId, ...]:
     """Return the banks whose absence keeps the round from its quorum."""
     timeout = min(replica.chain.latest.policy.rounds.round_deadline, _REPORT_TIMEOUT)
     is_stalled = status.round.phase == "quorum" and status.round.elapsed_seconds > timeout
-    return status.round.missing_clients if is_stalled and status.has_majority else ()
+    return status.round.missing_clients if is_stalled else ()
 
 
 async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[ClientId, BankSummary]:
@@ -124,8 +132,10 @@ async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[Clie
         elif stored and entry and stored.version >= oldest_recent_version:
             state = classify_entry(entry, stale_feeds)
         version = stored.version if stored else None
+        weight = entry.weight if entry and version == latest.header.version else None
+        is_awaited = bank.client_id in awaited_banks
         banks[bank.client_id] = BankSummary(
-            bank.client_id, bank.account_count, version, entry, state
+            bank.client_id, bank.account_count, version, entry, state, weight, is_awaited
         )
     return banks
 
@@ -145,6 +155,7 @@ def _render_page(
         status.head.version,
         status.has_majority,
         status.clients,
+        len(replica.audit_log.records),
         _find_awaited_banks(replica, status),
     )
     page = views.render_template(

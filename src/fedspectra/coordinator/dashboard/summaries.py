@@ -35,6 +35,17 @@ class BankSummary:
     version: int | None
     entry: Contributor | None
     state: BankState
+    weight: float | None = None
+    """Its weight in the latest version, or None if that version did not count it."""
+    is_awaited: bool = False
+    """Whether the round lacks its quorum and this bank's update, whatever its `state`."""
+
+    @property
+    def warning(self) -> BankState | None:
+        """The state under which the overview names the bank, apart from its incidents."""
+        return (
+            "not reported" if self.is_awaited else self.state if self.style == "warning" else None
+        )
 
     @property
     def style(self) -> str:

@@ -25,7 +25,7 @@ from fedspectra.detection.explanation import (
     find_monitoring_limit,
     summarize_fault,
 )
-from fedspectra.detection.incident_reports import format_time
+from fedspectra.detection.incident_reports import format_incident_time, format_time
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contributor
@@ -58,6 +58,7 @@ _environment.filters |= {
 }
 _environment.globals |= {
     "draw_history": draw_history,
+    "format_incident_time": format_incident_time,
     "summarize_fault": summarize_fault,
 }
 

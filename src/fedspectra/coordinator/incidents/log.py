@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Literal, NoReturn
 
@@ -33,7 +33,7 @@ _RETRY_DELAY = 1.0
 class IncidentIndex(msgspec.Struct, kw_only=True):
     """The incidents up to `version`, whose header has `header_digest`."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     version: int = -1
     header_digest: Digest | None = None
     reports: dict[str, IncidentReport] = {}
@@ -68,15 +68,7 @@ class IncidentLog:
 
     def list_reports(self, audit_log: Iterable[AuditRecord] = ()) -> list[IncidentReport]:
         """Return every incident, oldest first, with its acknowledgement in `audit_log`."""
-        reports = dict(self._index.reports)
-        for record in audit_log:
-            if record.action == "acknowledge" and (report := reports.get(record.subject)):
-                reports[record.subject] = replace(
-                    report,
-                    acknowledged_at=report.acknowledged_at or record.recorded_at,
-                    note=record.detail or report.note,
-                )
-        return list(reports.values())
+        return apply_acknowledgements(self._index.reports, audit_log)
 
     async def wait_until_current(self) -> None:
         """Return once the log covers the chain. Raise `UnavailableError` if it is far behind."""
@@ -151,6 +143,21 @@ class IncidentLog:
         return len(versions) - bisect_right(versions, index.version) > 2 * _SAVE_INTERVAL
 
 
+def apply_acknowledgements(
+    reports: Mapping[str, IncidentReport], audit_log: Iterable[AuditRecord]
+) -> list[IncidentReport]:
+    """Return `reports`, which are by incident id, with their acknowledgements in `audit_log`."""
+    reports = dict(reports)
+    for record in audit_log:
+        if record.action == "acknowledge" and (report := reports.get(record.subject)):
+            reports[record.subject] = replace(
+                report,
+                acknowledged_at=report.acknowledged_at or record.recorded_at,
+                note=record.detail or report.note,
+            )
+    return list(reports.values())
+
+
 def find_changed_reports(
     reports: dict[str, IncidentReport], manifest_content: bytes
 ) -> dict[str, IncidentReport]:
@@ -164,8 +171,14 @@ def find_changed_reports(
         for report in create_reports(entry, manifest.committed_at):
             earlier = reports.get(report.incident_id, report)
             if earlier is report or earlier.ended_at is None:
+                commit_times = [*earlier.commit_times]
+                if earlier is not report and "ended_at" in report.commit_times:
+                    commit_times.append("ended_at")
                 changes[report.incident_id] = replace(
-                    report, started_at=earlier.started_at, detected_at=earlier.detected_at
+                    report,
+                    started_at=earlier.started_at,
+                    detected_at=earlier.detected_at,
+                    commit_times=tuple(commit_times),
                 )
     for report in reports.values() if manifest.revoked_clients else ():
         if report.ended_at is None and report.bank_id in manifest.revoked_clients:
@@ -174,5 +187,6 @@ def find_changed_reports(
                 ended_at=manifest.committed_at,
                 closed_version=manifest.version,
                 resolution="revoked",
+                commit_times=(*report.commit_times, "ended_at"),
             )
     return changes

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from operator import itemgetter
 from typing import NoReturn
 
@@ -11,14 +12,18 @@ from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.replica import Replica
 from fedspectra.detection.incident_reports import list_notifications
+from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.notification import Notification
 from fedspectra.transport.webhook import deliver_notification, report_conditions
 
 logger = logging.getLogger(__name__)
 
-_CURSOR_KEY = "/fedspectra/notifications/version"
+_KEY_PREFIX = "/fedspectra/notifications/"
+_CURSOR_KEY = f"{_KEY_PREFIX}version"
 """The webhook has confirmed every incident event up to this version."""
+_RECEIVER_KEY = f"{_KEY_PREFIX}receiver"
+"""The digest of that webhook's URL, which may hold a secret. Release 0.2 did not write it."""
 _POLL_INTERVAL = 0.5
 _ETCD_TIMEOUT = 10.0
 
@@ -29,6 +34,8 @@ class Notifier:
     def __init__(self, replica: Replica, url: URL) -> None:
         self._replica, self._url = replica, url
         self._delivered_version = -1
+        self._receiver = compute_digest(str(url).encode()).encode()
+        self._started_at = time.time()
 
     async def run(self) -> NoReturn:
         """Send notifications until cancelled. No round waits for them."""
@@ -51,7 +58,10 @@ class Notifier:
         log = self._replica.incidents
         await log.wait_until_current()
         version, reports = log.version, log.list_reports()
-        if (cursor := await self._read_cursor()) is None:
+        cursor, receiver = await self._read_cursor()
+        if cursor is not None and receiver is None:
+            await self._write_cursor(cursor)
+        elif cursor is None or receiver != self._receiver:
             open_versions = [each.opened_version for each in reports if each.closed_version is None]
             await self._write_cursor(cursor := min([*open_versions, version + 1]) - 1)
         events = [
@@ -67,16 +77,19 @@ class Notifier:
             await self._write_cursor(version)
         self._delivered_version = version
 
-    async def _read_cursor(self) -> int | None:
+    async def _read_cursor(self) -> tuple[int | None, bytes | None]:
+        """Return the cursor, and the digest of the URL that it belongs to."""
         async with asyncio.timeout(_ETCD_TIMEOUT):
-            items = (await self._replica.member.gateway.read_range(_CURSOR_KEY)).items
-        return int(items[0].value) if items else None
+            result = await self._replica.member.gateway.read_range(_KEY_PREFIX, prefix=True)
+        values = {item.key: item.value for item in result.items}
+        cursor = values.get(_CURSOR_KEY)
+        return None if cursor is None else int(cursor), values.get(_RECEIVER_KEY)
 
     async def _write_cursor(self, version: int) -> None:
         """A delayed write can move the cursor back, which only repeats deliveries."""
         async with asyncio.timeout(_ETCD_TIMEOUT):
             await self._replica.member.gateway.transact(
-                [], [Put(_CURSOR_KEY, str(version).encode())]
+                [], [Put(_CURSOR_KEY, str(version).encode()), Put(_RECEIVER_KEY, self._receiver)]
             )
 
     async def _list_conditions(self) -> list[Notification]:
@@ -84,7 +97,9 @@ class Notifier:
         if replica.config.describe_exclusion():
             return []
         if not replica.health.has_majority:
-            version = replica.chain.versions[-1] if replica.chain.versions else "unknown"
+            # A replica that starts into an outage has not loaded its versions.
+            unknown = f"unknown-to-{replica.config.name}-since-{self._started_at:.3f}"
+            version = replica.chain.versions[-1] if replica.chain.versions else unknown
             text = f"No round can commit at this replica: {replica.describe_unreadiness()}."
             return [
                 Notification(

@@ -72,6 +72,11 @@ class RunRecorder:
             )
         return header, manifest
 
+    async def record_audit_log(self, operator: OperatorClient) -> None:
+        """Write the operator's changes so far, which include the acknowledgements."""
+        content = msgspec.json.encode(await operator.get_audit_log())
+        await asyncio.to_thread(write_atomically, self._layout.audit_log_path, content)
+
     def write_decisions(self) -> None:
         """Write a row per contributor of each recorded version."""
         decisions = pl.DataFrame(self._decisions, schema=_DECISION_SCHEMA, orient="row")

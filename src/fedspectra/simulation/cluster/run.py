@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import shutil
 import time
 from pathlib import Path
@@ -17,15 +18,30 @@ from fedspectra.simulation.cluster.local import REPLICA_COUNT, LocalCluster, sel
 from fedspectra.simulation.cluster.processes import ProcessSpec, ProcessSupervisor
 from fedspectra.simulation.cluster.recorder import RunRecorder
 from fedspectra.simulation.cluster.schema import infer_schema
-from fedspectra.simulation.dataset import list_banks
+from fedspectra.simulation.dataset import hash_transfers, list_banks
 from fedspectra.simulation.prepare import compile_kernels
 from fedspectra.simulation.settings import SimulationSettings
 from fedspectra.system.files import write_atomically
+from fedspectra.system.interrupts import ignore_stop_signals
 from fedspectra.system.locks import try_lock_state
 
 logger = logging.getLogger(__name__)
 
 _LISTED_BANK_COUNT = 4
+_MARKER_NAME = ".fedspectra-simulation"
+"""Proves that a simulation, and not the user, created the outputs beside it."""
+_OUTPUT_NAMES = (
+    *(".nodes", "cluster.json", "logs", "initial", "manifests", "models", "states", "head.json"),
+    *(
+        "signing.pem",
+        "decisions.parquet",
+        "predictions",
+        "repairs",
+        "report.html",
+        "audit.json",
+        "dataset.digest",
+    ),
+)
 
 
 def run_simulation(dataset: Path, output_directory: Path, settings: SimulationSettings) -> None:
@@ -39,9 +55,15 @@ def run_simulation(dataset: Path, output_directory: Path, settings: SimulationSe
 
 
 def check_output_directory(directory: Path) -> None:
-    """Raise `InputError` if a simulation would overwrite the results in `directory`."""
+    """Raise `InputError` if a simulation would overwrite a run or another file in `directory`."""
     if RunLayout(directory).list_versions():
         raise InputError(f"{directory} already holds a run. Choose a new --output.")
+    names = [name for name in _OUTPUT_NAMES if os.path.lexists(directory / name)]
+    if names and not (directory / _MARKER_NAME).exists():
+        raise InputError(
+            f"{directory} has {', '.join(names)}, which a simulation would overwrite. "
+            "Choose a new --output."
+        )
 
 
 class _Simulation:
@@ -63,7 +85,9 @@ class _Simulation:
             weighting=WeightingPolicy(aggregation=settings.aggregation),
         )
         self._recorder = RunRecorder(layout, self._banks)
-        (layout.directory / "predictions").mkdir(parents=True, exist_ok=True)
+        layout.directory.mkdir(parents=True, exist_ok=True)
+        (layout.directory / _MARKER_NAME).touch()
+        (layout.directory / "predictions").mkdir(exist_ok=True)
         self._supervisor = ProcessSupervisor(
             layout.directory / "cluster.json", layout.directory / "logs"
         )
@@ -82,9 +106,11 @@ class _Simulation:
                 with unwrap_exception_group():
                     asyncio.run(self._run_cluster(cluster))
             finally:
-                self._supervisor.stop_processes()
-                shutil.rmtree(directory, ignore_errors=True)
+                with ignore_stop_signals():
+                    self._supervisor.stop_processes()
+                    shutil.rmtree(directory, ignore_errors=True)
         self._recorder.write_decisions()
+        self._layout.dataset_digest_path.write_text(hash_transfers(self._banks))
 
     async def _run_cluster(self, cluster: LocalCluster) -> None:
         clients = cluster.plan_clients(self._banks, self._round_count, self._settings, self._layout)
@@ -105,6 +131,7 @@ class _Simulation:
         async with OperatorClient(cluster.operator_kit) as operator, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._supervisor.supervise_processes())
             final_version = await self._record_versions(operator)
+            await self._recorder.record_audit_log(operator)
             logger.info("Scoring every account under version %d", final_version)
             write_atomically(cluster.final_version_path, str(final_version).encode())
 
@@ -147,6 +174,9 @@ class _Simulation:
         )
 
     def _log_version(self, header: VersionHeader, manifest: Manifest, duration: float) -> None:
+        if manifest.origin != "training":
+            logger.info("version %d is a %s", manifest.version, manifest.origin)
+            return
         flags = [
             f"{entry.client_id} ({entry.diagnosis.kind})"
             for entry in manifest.contributors

@@ -10,7 +10,12 @@ from fedspectra.learning.validation import compute_average_precision
 from fedspectra.operator.run_layout import RunLayout, read_run_table
 from fedspectra.operator.run_verification import iter_signed_manifests, read_signed_head
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.dataset import list_banks, read_labels, read_snapshot_truth
+from fedspectra.simulation.dataset import (
+    hash_transfers,
+    list_banks,
+    read_labels,
+    read_snapshot_truth,
+)
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 from fedspectra.simulation.results.feature_baseline import predict_from_features
 from fedspectra.simulation.results.incidents import IncidentSummary, summarize_incidents
@@ -73,6 +78,7 @@ def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
     decisions = read_run_table(RunLayout(run_directory).decisions_path)
     snapshots = _join_decisions(truth, decisions, run_directory)
     _check_snapshot_numbers(truth, decisions, RunLayout(run_directory))
+    _check_dataset_digest(dataset, RunLayout(run_directory))
     reported = snapshots.drop_nulls("flagged")
     corrupted = reported.filter("corrupted")
     healthy = reported.filter(~pl.col("corrupted"))
@@ -146,6 +152,16 @@ def _join_decisions(
     )
 
 
+def _check_dataset_digest(dataset: Path, layout: RunLayout) -> None:
+    """Refuse a dataset with other transfers. A run of release 0.2 or earlier has no digest."""
+    path = layout.dataset_digest_path
+    if path.exists() and path.read_bytes().strip() != hash_transfers(list_banks(dataset)).encode():
+        raise InputError(
+            f"{layout.directory}: the run was trained on other transfers than those in {dataset}. "
+            "Pass the dataset that was simulated."
+        )
+
+
 def _check_snapshot_numbers(
     truth: pl.DataFrame, decisions: pl.DataFrame, layout: RunLayout
 ) -> None:
@@ -165,6 +181,8 @@ def _check_snapshot_numbers(
 
 
 def _list_outcomes(snapshots: pl.DataFrame) -> list[BankOutcome]:
+    flagged = pl.col("flagged")
+    is_between_flags = flagged.forward_fill() & flagged.backward_fill()
     banks = (
         snapshots.filter((pl.col("corrupted") | pl.col("flagged")).any().over("bank_id"))
         .group_by("bank_id", maintain_order=True)
@@ -173,7 +191,7 @@ def _list_outcomes(snapshots: pl.DataFrame) -> list[BankOutcome]:
             pl.col("fault_rate").max(),
             pl.col("diagnosis").drop_nulls().last(),
             corrupted_snapshots=pl.col("snapshot").filter("corrupted"),
-            flagged_snapshots=pl.col("snapshot").filter("flagged"),
+            flagged_snapshots=pl.col("snapshot").filter(is_between_flags),
             min_trust=pl.col("trust").min(),
         )
     )

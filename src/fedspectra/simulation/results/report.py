@@ -16,12 +16,14 @@ from fedspectra.coordinator.dashboard.views import (
     render_overview,
     render_template,
 )
-from fedspectra.coordinator.incidents.log import find_changed_reports
+from fedspectra.coordinator.incidents.log import apply_acknowledgements, find_changed_reports
 from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.manifest import Contributor, Manifest, summarize_validation
 from fedspectra.protocol.notification import IncidentReport
+from fedspectra.protocol.operator import AuditRecord
+from fedspectra.protocol.wire import decode_message
 from fedspectra.simulation.results.evaluation import Evaluation
 from fedspectra.simulation.results.evaluation_text import (
     OUTCOME_HEADINGS,
@@ -58,12 +60,18 @@ def write_report(run_directory: Path, evaluation: Evaluation | None = None) -> P
     stale_feeds = find_stale_feeds(layout.get_state_path(head.detector_state_digest).read_bytes())
     banks = [
         BankSummary(
-            client_id, entry.account_count, version, entry, classify_entry(entry, stale_feeds)
+            client_id,
+            entry.account_count,
+            version,
+            entry,
+            classify_entry(entry, stale_feeds),
+            entry.weight if version == head.version else None,
         )
         for client_id, (version, entry) in sorted(latest.items())
     ]
     shown_history = [each for each in history if each.version in shown_versions]
-    reports = list(incidents.values())
+    audit_log = layout.audit_log_path.read_bytes() if layout.audit_log_path.exists() else b"[]"
+    reports = apply_acknowledgements(incidents, decode_message(audit_log, list[AuditRecord]))
     flagged_count = sum(bank.state == "flagged" for bank in banks)
     figures = [("Flagged banks", str(flagged_count), "in their last contribution")]
     page = render_template(

@@ -44,6 +44,11 @@ document.addEventListener("input", (event) => {
   if (event.target.id === "filter") changeView({ filter: event.target.value });
 });
 
+// A form's `id` property is its input of that name, if it has one.
+function getId(node) {
+  return node.getAttribute?.("id") ?? "";
+}
+
 // Makes `node` equal to `source` in place, which keeps the focus, selection, input and scrolling.
 function updateNode(node, source) {
   if (node.isEqualNode(source)) return;
@@ -57,7 +62,7 @@ function updateNode(node, source) {
   let next = node.firstChild;
   for (const child of [...source.childNodes]) {
     let match = next;
-    while (match && (match.nodeName !== child.nodeName || match.id !== child.id)) match = child.id && match.nextSibling;
+    while (match && (match.nodeName !== child.nodeName || getId(match) !== getId(child))) match = getId(child) && match.nextSibling;
     if (match) updateNode(match, child);
     if (match && match === next) next = next.nextSibling;
     else node.insertBefore(match || child, next);
