@@ -29,7 +29,7 @@ def list_names(directory):
 
 def test_each_snapshot_and_each_deletion_is_durable(bank, root, model):
     create_directory(root / "graph")
-    store = GraphStore(root / "graph")
+    store = GraphStore(root / "graph", root / "row-order")
     for _ in range(3):
         bank.add_transfers(100)
         store.ingest(bank.source)

@@ -34,7 +34,7 @@ from fedspectra.protocol.configuration import CONFIGURATION_FILE, Configuration
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import Kit, read_kit
-from fedspectra.system.files import sync_directory, write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 
 
 async def replace_signing_key(operator: OperatorClient, *, force: bool = False) -> None:
@@ -107,8 +107,7 @@ async def replace_operator_key(kit_directory: Path, timeout: float | None) -> Di
     """
     kit, authority = read_kit(kit_directory, "operator"), Authority.load(kit_directory)
     replaced_directory = kit_directory / layout.REPLACED_KEYS
-    replaced_directory.mkdir(exist_ok=True)
-    sync_directory(kit_directory)
+    create_directory(replaced_directory)
     previous = get_identity(read_certificate(kit_directory / layout.CERTIFICATE))
     write_atomically(replaced_directory / previous.key_digest, b"")
     key = create_private_key()
