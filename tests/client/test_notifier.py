@@ -47,3 +47,20 @@ async def test_stall_and_unreachable_replica_are_reported(tmp_path, monkeypatch)
         async with run_notifier(cluster, receiver, Health(version_received_at=0.0)):
             assert "no model version" in (await receiver.wait_for_event("round_stalled"))["text"]
             assert "replica-1" in (await receiver.wait_for_event("replica_down"))["text"]
+
+
+async def test_replacing_webhook_is_told_of_the_open_incident(tmp_path):
+    async with (
+        run_cluster(tmp_path, BANKS) as cluster,
+        run_receiver() as first,
+        run_receiver() as second,
+        Participant(cluster.get_kit_directory("a"), tmp_path / "state") as participant,
+    ):
+        await run_round(cluster, 0, is_faulty=True)
+        for receiver in (first, second):
+            async with run_notifier(cluster, receiver, Health()) as instance:
+                instance.observe_version(await participant.fetch_version())
+                assert (await receiver.wait_for_event("incident_opened"))["incident"][
+                    "rate"
+                ] == 0.25
+                await wait_until((tmp_path / "notifications.json").exists)

@@ -11,6 +11,7 @@ from yarl import URL
 
 from fedspectra.client.health import Health
 from fedspectra.detection.incident_reports import create_reports, list_notifications
+from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.notification import Notification
@@ -26,6 +27,8 @@ PROBE_TIMEOUT = 5.0
 class _Deliveries(msgspec.Struct, kw_only=True):
     format_version: Literal[1] = 1
     ids: set[str] = set()
+    receiver: Digest | None = None
+    """The digest of the webhook's URL, which may hold a secret. Release 0.2 did not write it."""
 
 
 class Notifier:
@@ -51,6 +54,12 @@ class Notifier:
         # Without the file, the recent events are only delivered again.
         with contextlib.suppress(OSError, msgspec.DecodeError):
             deliveries = msgspec.json.decode(self._path.read_bytes(), type=_Deliveries)
+        receiver = compute_digest(str(url).encode())
+        if deliveries.ids and deliveries.receiver is None:
+            deliveries.receiver = receiver
+            await self._save_deliveries(deliveries)
+        elif deliveries.receiver != receiver:
+            deliveries = _Deliveries(receiver=receiver)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(report_conditions(url, self._list_conditions))
             while True:
@@ -59,10 +68,11 @@ class Notifier:
                 for event in [each for each in self._events if each.id not in deliveries.ids]:
                     await deliver_notification(url, event)
                     deliveries.ids.add(event.id)
-                    with contextlib.suppress(OSError):
-                        await asyncio.to_thread(
-                            write_atomically, self._path, msgspec.json.encode(deliveries)
-                        )
+                    await self._save_deliveries(deliveries)
+
+    async def _save_deliveries(self, deliveries: _Deliveries) -> None:
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(deliveries))
 
     async def _list_conditions(self) -> list[Notification]:
         kit, health, conditions = read_kit(self._kit_directory), self._health, []
