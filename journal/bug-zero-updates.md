@@ -16,6 +16,11 @@ The first version took every zero delta for a failure. But a bank without labels
 internal transfers trains nothing either, and would have halted a consortium of three. Its client now says so
 with `has_no_training_data`. On an earlier release, such a bank still counts as failed.
 
+It also stalled clients that follow the protocol page of release 0.2, which resend the same bytes on `pending`,
+as soon as one sent a zero delta. No answer makes such a client train again without being final. Every release
+sends failed training without validation metrics, so a zero delta that has metrics is an ordinary update again.
+The rule thus relies on what a bank reports, as it would anyway: a tiny delta cannot be told from a real one.
+
 Changing only the seal would deadlock: an accepted update is final and its bank waits for the round, so a
 repaired bank could never complete it. An untrained update is therefore held outside the round until the round
 no longer depends on its bank. After 10 s it gets `pending` without a round, on which every release trains

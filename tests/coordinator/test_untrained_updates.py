@@ -18,11 +18,12 @@ from fedspectra.coordinator.rounds.deferral import is_deferred
 from fedspectra.coordinator.rounds.records import Batch, Deferral
 from fedspectra.coordinator.rounds.sealing import can_seal
 from fedspectra.coordinator.rounds.state import apply_records
+from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import RoundPolicy
 from fedspectra.protocol.tensors import TensorLayout, encode_tensors
 from tests.client.bank_files import BankFiles
 from tests.client.test_participant import Bank
-from tests.coordinator.cluster import Cluster, create_update, encode_update
+from tests.coordinator.cluster import Cluster, create_update, encode_update, run_cluster
 from tests.coordinator.rounds.states import create_batch, create_state
 from tests.polling import TIMEOUT, wait_until
 
@@ -134,3 +135,10 @@ def test_bank_without_training_data_is_not_taken_for_failed(tmp_path, skip_train
     layout = TensorLayout.from_model(encode_tensors(version.parameters))
     validated = validate_update(encode_update("bank", 0, update), layout, "bank", "")
     assert (validated.norm, validated.untrained_reason) == (0, expected)
+
+
+async def test_zero_delta_with_validation_metrics_gets_its_receipt_at_once(tmp_path):
+    update = dataclasses.replace(create_update(0.0), validation=ValidationMetrics(loss=0.1))
+    async with run_cluster(tmp_path, dict.fromkeys("abc", 1), min_contributors=3) as cluster:
+        assert (await cluster.submit("a", 0, update)).round == 1
+        assert len((await cluster.run_round(0, "b", "c")).contributors) == 3

@@ -33,7 +33,11 @@ class AuditLog:
         A `serializable` read needs no majority.
         """
         result = await self._gateway.read_range(
-            _AUDIT_PREFIX, True, min_mod_revision=self.revision + 1, serializable=serializable
+            _AUDIT_PREFIX,
+            True,
+            min_mod_revision=self.revision + 1,
+            serializable=serializable,
+            require_leader=not serializable,
         )
         # A concurrent call may have added some of the items.
         items = [item for item in result.items if item.mod_revision > self.revision]

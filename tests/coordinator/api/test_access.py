@@ -114,6 +114,8 @@ async def test_revoked_observer_is_refused_in_a_long_poll_and_in_an_outage(tmp_p
         for path in ("/v1/status", "/metrics", "/dashboard/"):
             assert await request_status(first, tmp_path / "revoked", path) == 403
             assert await request_status(first, tmp_path / "current", path) == 200
+        await wait_until(lambda: not cluster.replicas[0].member.has_leader)
+        await cluster.replicas[0].audit_log.refresh(serializable=True)
 
 
 async def test_observer_has_a_limit_on_concurrent_requests(tmp_path):

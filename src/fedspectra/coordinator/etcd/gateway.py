@@ -108,19 +108,22 @@ class EtcdGateway:
         revision: int = 0,
         min_mod_revision: int = 0,
         serializable: bool = False,
+        require_leader: bool = True,
     ) -> RangeResult:
         """Read `key`, or the keys that start with it, at `revision` (0: the current one).
 
         Older etcd releases can answer with stale data after a process pause. Where freshness
         matters, read inside a transaction that writes, or call `write_barrier` first. A
-        `serializable` read takes the member's local state without asking the leader.
+        `serializable` read takes the member's local state without asking the leader, but
+        succeeds on a member that has none only without `require_leader`.
         """
         options = {
             "revision": revision,
             "min_mod_revision": min_mod_revision,
             "serializable": serializable,
         }
-        reply = await self.call("kv/range", {**encode_key_range(key, prefix), **options})
+        request = {**encode_key_range(key, prefix), **options}
+        reply = await self.call("kv/range", request, require_leader=require_leader)
         return RangeResult(_get_revision(reply), [_decode_item(kv) for kv in reply.get("kvs", ())])
 
     async def write_barrier(self) -> int:

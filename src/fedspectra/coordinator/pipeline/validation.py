@@ -12,6 +12,7 @@ from fedspectra.coordinator.storage.disk import compute_checksum
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.limits import MAX_UPDATE_NORM
+from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import validate_signature
 from fedspectra.protocol.tensors import TensorLayout, decode_tensors, get_encoded_length
 from fedspectra.protocol.totals import validate_totals
@@ -64,6 +65,8 @@ def _find_untrained_reason(
     values: NDArray[np.float32], layout: TensorLayout, norm: float, metadata: UpdateMetadata
 ) -> UntrainedReason | None:
     if norm == 0:
+        if metadata.validation != ValidationMetrics():
+            return None  # The network has run on labels. Failed training has no metrics.
         return "unlabelled" if metadata.has_no_training_data else "failed"
     # Without labels, a bank still trains the link head.
     ranges = layout.network_ranges

@@ -14,7 +14,7 @@ EARLIER_HEAD_FORMAT_VERSIONS: dict[str | None, int] = {None: 2, "0.2.0": 3}
 
 
 UntrainedReason = Literal["failed", "unlabelled"]
-"""`failed`: the whole delta is zero, despite training data. `unlabelled`: the network's part is."""
+"""`failed`: a zero delta without validation metrics. `unlabelled`: the network's part is zero."""
 
 
 class StoredUpdate(Message, frozen=True, array_like=True):
