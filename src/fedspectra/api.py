@@ -6,7 +6,9 @@ Names that are not in `__all__` here are internal and can change in any release.
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import polars as pl
+import pyarrow as pa
 
 from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.client.bank import Client, run_client
@@ -64,8 +66,8 @@ def build_graph(accounts: Any, transfers: Any, options: TableOptions | None = No
     """Return the graph of two Polars or pandas DataFrames, read by the rules for files."""
     options = options or TableOptions()
     graph = build_canonical_graph(
-        convert_accounts(pl.DataFrame(accounts), options),
-        convert_transfers(pl.DataFrame(transfers), options),
+        convert_accounts(_convert_frame(accounts), options),
+        convert_transfers(_convert_frame(transfers), options),
     )
     graph.has_loose_ids = options.id_matching == "loose"
     return graph
@@ -127,3 +129,19 @@ def _check_version_exists(layout: RunLayout, version: int) -> None:
     path = layout.get_manifest_path(version)
     if version < 0 or not path.is_file():
         raise InputError(f"{path}: file not found. The run has no version {version}.")
+
+
+def _convert_frame(frame: Any) -> pl.DataFrame:
+    """Return `frame` for Polars. A named pandas index is a column, and a mixed column is text."""
+    if not hasattr(frame, "reset_index"):
+        return pl.DataFrame(frame)
+    if names := [name for name in frame.index.names if name and name not in frame.columns]:
+        frame = frame.reset_index(names)
+    if not frame.columns.is_unique:
+        raise InputError(f"the DataFrame's columns {[*frame.columns]} repeat a name. Rename one.")
+    for name in frame.columns[frame.dtypes == np.dtype(object)]:
+        try:
+            pa.array(frame[name])
+        except (pa.ArrowException, OverflowError):
+            frame = frame.astype({name: "string"})
+    return pl.DataFrame(frame)

@@ -6,7 +6,6 @@ import pytest
 
 from fedspectra.graph.store import GraphStore
 from fedspectra.learning.examples import ExampleStore
-from fedspectra.system.files import create_directory
 from tests.learning.examples.streams import replay_weeks
 from tests.power_loss import PowerLossModel
 
@@ -28,7 +27,6 @@ def list_names(directory):
 
 
 def test_each_snapshot_and_each_deletion_is_durable(bank, root, model):
-    create_directory(root / "graph")
     store = GraphStore(root / "graph", root / "row-order")
     for _ in range(3):
         bank.add_transfers(100)

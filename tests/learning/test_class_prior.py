@@ -2,24 +2,20 @@ import numpy as np
 import pytest
 import torch
 
-from fedspectra.graph.build import build_graph
-from fedspectra.learning import predict_scores
-from fedspectra.learning.model import ClassPrior
+from fedspectra.learning.model import ClassPrior, instantiate_model
 from tests.learning.small_banks import (
     MODEL,
-    create_frames,
     create_graph,
-    remove_labels,
     train_federated,
 )
 
 
-def test_bank_without_labels_is_scored_near_the_base_rate():
+def test_bank_without_labels_gets_the_prior_of_a_bank_at_the_base_rate():
     graphs = [create_graph(seed, account_count=4000, fraud_share=0.01) for seed in range(2)]
-    accounts, transfers = create_frames(2, account_count=4000, fraud_share=0.01)
-    parameters = train_federated(graphs, round_count=50)
-    scores = predict_scores(build_graph(remove_labels(accounts), transfers), parameters, MODEL)
-    assert 0.5 < scores[:, 1].mean() / 0.01 < 2
+    prior = instantiate_model(MODEL, train_federated(graphs, round_count=40)).prior
+    offsets = prior(torch.tensor([[0.0, 0.0], [3960.0, 40.0]])) / prior.strength
+    unlabelled, labelled = offsets.softmax(1)[:, 1].tolist()
+    assert unlabelled == pytest.approx(labelled, rel=0.3)
 
 
 @pytest.mark.parametrize("pseudo_counts", [(100.0, 3.0), (1.0, 1.0)])

@@ -62,3 +62,21 @@ def test_fault_that_spans_the_history_has_the_diagnosed_rate():
 
     assert fault.start_time is None
     np.testing.assert_allclose(fault.rates, (0, 0, 0.3), atol=0.05)
+
+
+def estimate_fault_with_volumes(shares):
+    """Return the residual fault of a healthy stream whose weeks have `shares` of their rows."""
+    accounts, rows = BANK.export_tables(28)
+    weeks = ((rows["timestamp"].to_numpy() - BANK.epoch) // (7 * DAY)).clip(0, 3).astype(int)
+    rows = rows.filter(np.random.default_rng(0).random(len(rows)) < np.array(shares)[weeks])
+    incident = create_incident("duplicate", 0.3, started_at=int(BANK.epoch + 21 * DAY))
+    return repair_stream(build_graph(accounts, rows), [incident], PARAMETERS, MODEL).residual_fault
+
+
+def test_one_busy_reference_week_is_no_drop():
+    assert estimate_fault_with_volumes([0.7, 0.7, 1, 0.7]) is None
+
+
+@pytest.mark.xfail(reason="K17: a quiet week has the volume of a drop", strict=True)
+def test_quiet_week_is_no_drop():
+    assert estimate_fault_with_volumes([1, 1, 1, 0.8]) is None

@@ -250,3 +250,15 @@ def test_added_rows_survive_new_labels_but_not_the_erasure_of_their_account():
     expected = [row for row in read_rows(repair.graph) if erased_key not in row[:2]]
     assert snapshot.row_count < len(expected) < repair.graph.transfer_count
     assert read_rows(extended.graph) == expected
+
+
+@pytest.mark.xfail(reason="K17: a true repeated payment equals a copy with a new id", strict=True)
+def test_true_identical_payment_stays_among_copies_with_new_ids():
+    rows = export_days(40, 43)
+    repeat = rows.tail(1).with_columns(transfer_id=pl.lit(10**9, pl.Int64))
+    faulty = pl.concat([corrupt_rows(rows, "duplicate_new_id")[0], repeat])
+    snapshot = append_rows(create_graph(export_days(0, 40)), faulty)
+
+    hidden_rows = repair_since_onset(snapshot, "duplicate").graph.overlay.removed_rows
+
+    assert snapshot.row_count - 1 not in hidden_rows

@@ -4,9 +4,8 @@ import polars as pl
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.tables import TableOptions
-from fedspectra.tables.context import FileContext
-from fedspectra.tables.identifiers import convert_account_ids
 from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.routing import normalize_id_arguments
 
 
 def compute_requested_keys(
@@ -16,6 +15,5 @@ def compute_requested_keys(
 
     `options` are those of the bank's files.
     """
-    context = FileContext("the requested ids", options or TableOptions())
-    normalized = convert_account_ids(ids, context).cast(pl.String)
+    normalized = normalize_id_arguments(ids, options or TableOptions()).cast(pl.String)
     return compute_node_keys(ids.str.strip_chars()), compute_node_keys(normalized.fill_null(ids))

@@ -43,6 +43,7 @@ class Outbox:
             if not self._path.parent.exists():
                 create_directory(self._path.parent)
             write_atomically(self._path, xxhash.xxh3_64_digest(content) + content)
+            self._outdated_path.unlink(missing_ok=True)
         except OSError as error:
             raise StorageError(f"{self._path}: cannot save the update: {error}") from error
 

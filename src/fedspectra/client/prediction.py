@@ -1,11 +1,13 @@
 """Fraud scores for a bank's accounts."""
 
 import asyncio
+import logging
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 
 from fedspectra.client.config import ClientConfig
@@ -14,6 +16,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.explanation import Explanation, explain_score
 from fedspectra.client.scoring.scorer import AccountScorer, resolve_account_ids
+from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import ConfigurationError, translate_os_errors
 from fedspectra.protocol.update import ModelVersion
@@ -23,7 +26,12 @@ from fedspectra.system.locks import lock_whole_graph_work
 from fedspectra.tables import TableOptions
 from fedspectra.tables.write_errors import translate_write_errors
 
+logger = logging.getLogger(__name__)
+
 _FETCH_TIMEOUT = 20.0
+_PASS_BYTES_PER_NODE = 200
+"""The states of a pass over all accounts, in memory and in temporary files."""
+_BATCH_SIZE = 1 << 13
 _FORMULA_PREFIX = r"^[=+\-@\t\r]"
 
 
@@ -107,9 +115,22 @@ def compute_scores(
     account_ids: Iterable[str | int] | None,
     options: TableOptions | None = None,
 ) -> pl.DataFrame:
-    """Return the scores of `account_ids`. None selects all, and waits for a running repair."""
+    """Return the scores of `account_ids`. None selects all.
+
+    A single pass over all accounts waits for a running repair. If it would displace the graph store
+    from the page cache, and so stop a client's live scores, small batches take its place.
+    """
     if account_ids is not None:
         return scorer.score_rows(resolve_account_ids(scorer.graph, account_ids, options))
+    graph = scorer.graph
+    if state_directory and not graph.has_spare_memory(_PASS_BYTES_PER_NODE * graph.node_count):
+        logger.warning("Scoring in batches, which is slower, because a single pass lacks memory")
+        frames, progress = [], ProgressLog("Scoring batches of accounts", graph.account_count)
+        for start in range(0, graph.account_count, _BATCH_SIZE):
+            rows = np.arange(start, min(start + _BATCH_SIZE, graph.account_count))
+            frames.append(scorer.score_rows(rows))
+            progress.add_items(len(rows))
+        return pl.concat(frames)
     with lock_whole_graph_work(state_directory) if state_directory else nullcontext():
         return scorer.score_rows()
 

@@ -39,6 +39,7 @@ from fedspectra.graph.ingest.problems import (
 from fedspectra.graph.ingest.reading import apply_change, recycle_memory
 from fedspectra.graph.ingest.row_order import RowHistory
 from fedspectra.graph.ingest.stored_rows import StoredRows
+from fedspectra.graph.memory import check_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
 from fedspectra.graph.storage.layout import READER_VERSION, iter_references
@@ -55,7 +56,7 @@ from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import InputError, StorageError
-from fedspectra.system.files import sync_directory, try_lock_file
+from fedspectra.system.files import create_directory, sync_directory, try_lock_file
 from fedspectra.tables import BankSource
 
 
@@ -75,7 +76,7 @@ class GraphStore:
         self._overlays = directory / "overlays"
         self._problems_path = directory / "problems.json"
         self._confirmation_path = directory / "confirmed"
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(directory, 0o700)
         for path in (self._arrays, self._snapshots, self._overlays):
             path.mkdir(exist_ok=True)
         sync_directory(directory)
@@ -244,7 +245,9 @@ class GraphStore:
             return None
         base = self._open_latest(record).storage if record and not is_reread else None
         if not transfers.kept:
-            added = restore_part_order(self._order_directory, transfers.added)
+            added = restore_part_order(
+                self._order_directory, transfers.added, record.source.transfers if record else ()
+            )
             change["transfers"] = dataclasses.replace(transfers, added=added)
         if is_reread:
             change = {
@@ -313,6 +316,7 @@ class GraphStore:
 
     def _open_record(self, record: SnapshotRecord, indexes: NodeIndexes | None = None) -> Graph:
         snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays, self._mappings), indexes)
+        check_memory(snapshot.byte_count, len(snapshot.account_nodes))
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)
         return self._track_graph(Graph(snapshot))
 

@@ -10,6 +10,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from fedspectra.graph import memory
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
@@ -201,6 +202,10 @@ class Graph:
         names = self._select_column_names(columns)
         rows = np.arange(start, min(stop, self.snapshot_row_count), dtype=np.uint32)
         return Transfers(rows, **{name: self.storage.columns[name][start:stop] for name in names})
+
+    def has_spare_memory(self, byte_count: int) -> bool:
+        """Return whether `byte_count` bytes fit beside this graph and a client that uses it."""
+        return memory.has_spare_memory(self.storage.byte_count, self.account_count, byte_count)
 
     def has_resident_rows(self) -> bool:
         """Return whether the snapshot's endpoints and `columns` are in memory."""

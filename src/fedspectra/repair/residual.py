@@ -1,6 +1,7 @@
 """Estimates how many faulty rows remain after a repair, without identifying any of them."""
 
 import math
+from statistics import median_low
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from fedspectra.repair.rows import (
 _MAX_DROP_RATE = 0.9
 _MIN_DROP_RATE = 0.1
 _MIN_PHANTOM_RATE = 0.05
+_MAX_REFERENCE_COUNT = 5
 _MIN_WINDOW_SHARE = 0.02
 """A shorter incident costs less AUPRC than can be measured."""
 
@@ -58,7 +60,7 @@ def estimate_residual_fault(
 
 def _measure_rates(graph: Graph, period: Period, sample: Sample) -> FaultRates:
     """Compare the rows of `period` with the others: phantoms dilute the recurring pairs, and a
-    drop leaves fewer true rows than the same hours of an earlier week have."""
+    drop leaves fewer true rows than the same hours of earlier weeks have."""
     rows, classes = sample
     is_kept = ~find_members(rows, graph.overlay.removed_rows if graph.overlay else rows[:0])
     transfers, is_recurring = graph.read_transfers(rows[is_kept]), classes[is_kept] != ONE_OFF
@@ -73,7 +75,11 @@ def _measure_rates(graph: Graph, period: Period, sample: Sample) -> FaultRates:
     share = min(deficit / expected_count, _MAX_DROP_RATE) if deficit > min_deficit else 0.0
     drop_rate = 0.0
     if shift := find_reference_shift(start, end, first):
-        usual_count = _is_in_period(transfers, (start - shift, end - shift)).sum()
+        # One busy reference period must not make this one look like a drop.
+        shifts = shift * np.arange(1, min((start - first) // shift, _MAX_REFERENCE_COUNT) + 1)
+        usual_count = median_low(
+            [_is_in_period(transfers, (start - each, end - each)).sum() for each in shifts]
+        )
         drop_rate = min(1 - (1 - share) * (is_inside.sum() + 1) / (usual_count + 1), _MAX_DROP_RATE)
     uniform_share = min(_measure_uniform_share(graph, period), share) if share else 0.0
     return _round_rates(drop_rate if drop_rate > _MIN_DROP_RATE else 0, share, uniform_share)

@@ -29,7 +29,7 @@ from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import decode_reply
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.transport.pool import ConnectionPool
 from fedspectra.transport.proxy import find_proxy
 
@@ -119,7 +119,7 @@ class ConfigurationStore:
         """Save the current configuration durably, if it is a signed one."""
         sequence = self.current.sequence
         if self.signed.signature:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
+            create_directory(self._path.parent, 0o700)
             key = self.current.keys.verification_key
             if key and self._path.parent == self._kit_directory:
                 write_atomically(key_path := self._kit_directory / layout.VERIFICATION_KEY, key)

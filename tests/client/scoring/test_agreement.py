@@ -136,3 +136,15 @@ def test_group_of_the_scores_directory_can_read_its_files(tmp_path, monkeypatch,
     (status,) = (path.stat() for path in tmp_path.iterdir())
     expected = (True, 0o640) if may_change_group else (False, 0o644)
     assert (status.st_gid == group_id, status.st_mode & 0o777) == expected
+
+
+def test_pandas_index_is_a_column_and_a_mixed_column_is_harmless(files):
+    accounts, transfers = read_tables(files.source)
+    expected = api.build_graph(accounts, transfers)
+    frame = transfers.to_pandas().set_index("timestamp")
+    frame["note"] = [1, *["text"] * (len(frame) - 1)]
+
+    graph = api.build_graph(accounts.to_pandas().set_index("account_id"), frame)
+
+    assert graph.transfer_parts == expected.transfer_parts
+    assert graph.read_account_ids().equals(expected.read_account_ids())

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from fedspectra.graph.ingest.builder import MAX_NODE_COUNT, MAX_TRANSFER_COUNT, check_limit
 from fedspectra.graph.ingest.changes import SourceChange, TableName, count_rows
+from fedspectra.graph.memory import check_memory
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.protocol.errors import InputError, StorageError
 from fedspectra.tables import Part
@@ -55,6 +56,7 @@ def check_capacity(
             roles = OpenPart(tables["transfers"], part).converter.roles
             byte_count += transfer_count * sum(_TRANSFER_BYTES[role] for role in roles)
     check_free_space(directory, byte_count, "the next snapshot")
+    check_memory(byte_count, account_count)
 
 
 def estimate_row_count(parts: Sequence[Part]) -> int:

@@ -5,6 +5,7 @@ jobs write their own directories.
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -28,12 +29,16 @@ def save_part_order(directory: Path, parts: Sequence[IngestedPart]) -> None:
     write_atomically(directory / _FILE_NAME, msgspec.json.encode(record))
 
 
-def restore_part_order(directory: Path, parts: Sequence[Part]) -> tuple[Part, ...]:
-    """Return `parts` in their saved order. Any other part follows its predecessor in `parts`."""
-    try:
-        paths = msgspec.json.decode((directory / _FILE_NAME).read_bytes(), type=_Record).paths
-    except (FileNotFoundError, ValueError):
-        return tuple(parts)
+def restore_part_order(
+    directory: Path, parts: Sequence[Part], stored: Sequence[IngestedPart]
+) -> tuple[Part, ...]:
+    """Return `parts` in the order of the `stored` ones or, without any, in their saved order.
+
+    Any other part follows its predecessor in `parts`.
+    """
+    if not (paths := [part.path for part in stored]):
+        with suppress(FileNotFoundError, ValueError):
+            paths = msgspec.json.decode((directory / _FILE_NAME).read_bytes(), type=_Record).paths
     saved_indices, index, indices = {path: index for index, path in enumerate(paths)}, -1, {}
     for part in parts:
         indices[part] = index = saved_indices.get(get_absolute_name(part), index)

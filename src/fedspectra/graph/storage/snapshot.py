@@ -47,6 +47,10 @@ class LoadedSnapshot:
         }
         self.indexes = indexes or NodeIndexes()
 
+    @property
+    def byte_count(self) -> int:
+        return sum(values.nbytes for values in self.arrays.values())
+
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1."""
         nodes = self.get_node_table().find_nodes(keys)
