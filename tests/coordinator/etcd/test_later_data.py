@@ -1,5 +1,8 @@
 """Which replicas keep their data from a restore: damaged ones, and those of earlier epochs."""
 
+import asyncio
+import time
+
 import msgspec
 import pytest
 
@@ -8,8 +11,10 @@ from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.member_rule import ClusterMember
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_later_data
 from fedspectra.coordinator.etcd.status import MemberData, MemberState, describe_member
+from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.wal import LogPosition, LogSummary
 from fedspectra.protocol.configuration import Configuration
+from tests.coordinator.cluster import run_cluster
 from tests.faults.model.state import create_address
 
 INTACT = FailureRecord()
@@ -72,3 +77,29 @@ def test_incomplete_restore_ends_the_limits_of_earlier_epochs(incomplete_index):
     for index in range(3):
         data = restore_and_confirm(data, is_complete=index != incomplete_index)
     assert has_later_data(create_status(create_data(4)), create_status(data))
+
+
+@pytest.mark.parametrize("is_committed_afterwards", [False, True])
+async def test_discarding_restore_keeps_what_running_replicas_commit_afterwards(
+    tmp_path, is_committed_afterwards
+):
+    async def read_member_data(index):
+        async with open_member_storage(cluster.load_config(index).data_directory) as storage:
+            return storage.read_data()
+
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.run_round(1, "a")
+        restore_time = time.time_ns()
+        if is_committed_afterwards:
+            await asyncio.sleep(1)  # The times are compared in whole seconds.
+            await cluster.run_round(2, "a")
+        await cluster.get_status()
+        await cluster.stop_replicas(0, 1, 2)
+        restored, other = await read_member_data(0), await read_member_data(1)
+    restored = restored._replace(log=restored.log._replace(position=other.log.position))
+    state = create_restored_state(
+        restored, restore_time, is_complete=False, discard_later_data=True
+    )
+    target = create_status(create_data(5, state))
+    assert has_later_data(create_status(other), target) == is_committed_afterwards

@@ -1,6 +1,7 @@
 """Members that recover by themselves from a hung peer, a false report of damage or a stall."""
 
 import asyncio
+import contextlib
 import re
 
 import pytest
@@ -73,3 +74,45 @@ async def test_member_with_a_flipped_consistent_index_rejoins(tmp_path, monkeypa
         await cluster.wait_until_ready()
         assert await cluster.read_key(0, "key") == b"value"
         assert (cluster.configs[0].data_directory / "etcd" / "discarded").exists()
+
+
+async def read_item(cluster, index):
+    gateway = cluster.members[index].gateway
+    return (await cluster.retry_request(lambda: gateway.read_range("key"))).items[0]
+
+
+@pytest.mark.parametrize(
+    "is_compared",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="K5: no recorded digest covers the key")
+        ),
+    ],
+)
+async def test_flipped_revision_does_not_spread_in_a_snapshot(tmp_path, monkeypatch, is_compared):
+    monkeypatch.setattr(verification, "CHECK_INTERVAL", 0.5 if is_compared else 3600.0)
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.stop_members(2)
+        await cluster.write_key(0, "key", b"value")
+        expected = await read_item(cluster, 0)
+        # etcd keeps 5,000 entries before its latest snapshot, so member 2 will need that snapshot.
+        for _ in range(105):
+            await asyncio.gather(*(cluster.write_key(0, f"padding-{n}", b"") for n in range(100)))
+        revision = await cluster.retry_request(cluster.members[0].gateway.write_barrier)
+        await wait_until(lambda: any(member.is_leader for member in cluster.members.values()))
+        [leader] = [index for index, member in cluster.members.items() if member.is_leader]
+        storage = cluster.members[leader]._storage
+        await wait_until(lambda: not is_compared or storage.read_confirmed_digest()[0] > revision)
+        await cluster.stop_members(1 - leader)
+        with contextlib.suppress(EtcdUnavailableError):
+            await cluster.members[leader].gateway.write_barrier()  # Only the longer log can win.
+        await asyncio.sleep(1)  # etcd commits its database every 100 ms.
+        await cluster.stop_members(leader)
+        content = bytearray(storage.database_path.read_bytes())
+        for match in list(re.finditer(b"\x0a\x03key\x10", content)):
+            content[match.end()] ^= 1  # The first byte of `create_revision`.
+        storage.database_path.write_bytes(content)
+        cluster.start_members(0, 1, 2)
+        await cluster.wait_until_ready()
+        assert [await read_item(cluster, index) for index in range(3)] == [expected] * 3

@@ -70,10 +70,10 @@ def remove_member(
         return None
     elif (index := placeholder) is None:
         index, world = len(world.replicas), _add_machine(world, is_dead=True)
-    return _commit_role(world, leader, quorum, index, is_removed=isinstance(step, RemoveMember))
+    return commit_role(world, leader, quorum, index, is_removed=isinstance(step, RemoveMember))
 
 
-def _commit_role(
+def commit_role(
     world: World, leader: int, quorum: Sequence[int], index: int, *, is_removed: bool
 ) -> World:
     entry = raft.create_entry(world, leader)
@@ -87,7 +87,7 @@ def _iter_delayed_removals(world: World, leader: int) -> Iterator[Step]:
     for index, role in raft.list_roles(world, leader).items():
         if world.replicas[index].delayed_removal_id == role.member_id:
             for basis, quorum in raft.iter_commits(world, leader):
-                result = _commit_role(basis, leader, quorum, index, is_removed=True)
+                result = commit_role(basis, leader, quorum, index, is_removed=True)
                 yield Step(f"{quorum} commit the delayed removal of {index}", result)
 
 

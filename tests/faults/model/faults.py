@@ -76,9 +76,17 @@ def iter_two_empty_disks(world: World) -> Iterator[Step]:
 def iter_snapshots(world: World) -> Iterator[Step]:
     """Copy the disk of one running member, and kill another, whose log then lags.
 
-    A rollback to that copy alone leaves far fewer states than one to any earlier disk.
+    Both logs have a quorum below a majority, at least until their last entry is applied. A rollback
+    to that copy alone leaves far fewer states than one to any earlier disk.
     """
-    running = [index for index, each in enumerate(world.replicas) if each.is_running]
+    running = [
+        index
+        for index, each in enumerate(world.replicas)
+        if each.is_running
+        and any(
+            raft.find_running_voters(world, index, end)[1] < world.majority for end in (None, -1)
+        )
+    ]
     for index, other in permutations(running, 2):
         copied = world.replicas[index]._replace(snapshot=world.replicas[index].disk)
         result = world.replace_replicas(
@@ -123,7 +131,7 @@ def iter_restores_beside_empty_disks(world: World) -> Iterator[Step]:
         for index, each in enumerate(step.world.replicas)
         if not each.disk.state.is_founder
     }
-    result = step.world.replace_replicas(replicas, has_lost_majority=True)
+    result = step.world.replace_replicas(replicas, has_lost_majority=True, has_pauses=False)
     yield Step(f"{step.description}, and the others lose their disks", result)
 
 
@@ -214,8 +222,11 @@ def _replace_disk(
     members = [world.replicas[each] for each in world.list_members()]
     if world.phases[-1].action == "add-replica":
         members = [each for each in members if each.parts[-1] == "member"]
-        # Without the fourth voter, the other 3 may need a quorum that they cannot check.
-        may_halt |= len(members) == 3 and replica.parts[-1] == "changing"
+        # Until they have recorded the fourth voter, the other 3 cannot check their quorum.
+        is_recorded = all(
+            r.disk.state.fourth_voter_sequence == len(world.phases) - 1 for r in members
+        )
+        may_halt |= len(members) == 3 and replica.parts[-1] == "changing" and not is_recorded
     majority = len(members) // 2 + 1
     intact = [
         r for r in members if r.disk.is_usable and not r.disk_fault and r.disk.state.epoch == epoch
@@ -242,8 +253,12 @@ def _replace_disk(
 def is_in_shared_restore(world: World, index: int) -> bool:
     """Return whether replica `index` and another hold a tentative restore.
 
-    If either then loses that data, the cluster may halt, as docs/guarantees.md says.
+    If either then loses that data, the cluster may halt, as docs/guarantees.md says, unless
+    `index` is the second member, and the founder remains.
     """
     epoch = world.replicas[index].disk.state.epoch
     members = [each for each in world.replicas if each.disk.state.epoch == epoch]
+    others = [each for each in members if each is not world.replicas[index]]
+    if len(others) == 1 and others[0].disk.state.is_founder and others[0].disk.is_usable:
+        return False
     return epoch not in world.serving_epochs and sum(each.disk.is_usable for each in members) > 1

@@ -129,6 +129,8 @@ class World(NamedTuple):
     """Whether a majority of the disks was ever lost or restored at once."""
     may_halt: bool = False
     """Whether the faults so far exceed those that the cluster survives without an operator."""
+    has_pauses: bool = True
+    """Whether a replica may pause before it joins a restore. Long sequences omit those states."""
     phases: tuple[Phase, ...] = (Phase(),)
 
     @property

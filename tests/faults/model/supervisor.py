@@ -10,7 +10,12 @@ from fedspectra.coordinator.etcd import decisions
 from fedspectra.coordinator.etcd.decisions import Bootstrap, Follow, Replace, Resume, Unblock
 from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord
 from fedspectra.coordinator.etcd.member_rule import ClusterMember, find_other_learner
-from fedspectra.coordinator.etcd.restore_rule import find_latest_restore, has_later_data
+from fedspectra.coordinator.etcd.restore_rule import (
+    find_latest_restore,
+    has_later_data,
+    has_lost_second_voter,
+)
+from fedspectra.coordinator.etcd.start_rule import is_adding_fourth_replica
 from fedspectra.coordinator.etcd.status import MemberState, MemberStatus, describe_member
 from fedspectra.coordinator.etcd.wal import NO_LOG
 from fedspectra.protocol.configuration import Configuration
@@ -79,7 +84,11 @@ class Supervisors:
             elif len(world.terms) > 1 and self._find_conflict(index, connected, configuration):
                 result = world.replace_replicas({index: replica.stop_etcd()}, is_connected=True)
                 yield Step(f"{index} stops for another epoch", result, is_recovery=True)
+            elif replica.disk.state.is_founder and _is_last_log(world, index, followers):
+                result = world.replace_replicas({index: replica.stop_etcd()})
+                yield Step(f"{index} stops without a leader", result, is_recovery=True)
         for leader in leaders:
+            yield from _iter_fourth_voter_records(world, leader)
             yield from _iter_promotions(world, leader)
             yield from _iter_verifications(world, leader)
 
@@ -168,6 +177,13 @@ def _apply_decision(
         case Resume() if replica.runs_first_release:
             result = world.replace_replicas({index: replica._replace(is_admitted=True)})
             yield Step(f"{index} decides to start", result, is_recovery)
+        case Resume(is_last_founder=True) if _has_lost_second_voter(world, index):
+            result = world
+            for other in raft.list_roles(world, index).keys() - {index}:
+                result = changes.commit_role(result, index, [index], other, is_removed=True)
+            yield Step(
+                f"{index} starts as the only member", _start_etcd(result, index), is_recovery
+            )
         case Resume():
             yield Step(f"{index} starts", _start_etcd(world, index), is_recovery)
         case Unblock(blocking_sets):
@@ -183,9 +199,15 @@ def _apply_decision(
             yield from _iter_rejoins(world, index, status, is_recovery)
             # One replica at a time acts on a decision that has become outdated.
             is_paused = any(each.followed_status for each in world.replicas)
-            if status.replaced_term and not (is_paused or world.is_connected):
+            if status.replaced_term and world.has_pauses and not (is_paused or world.is_connected):
                 result = world.replace_replicas({index: replica._replace(followed_status=status)})
                 yield Step(f"{index} decides to join epoch {status.epoch}, and pauses", result)
+
+
+def _has_lost_second_voter(world: World, index: int) -> bool:
+    ends = range(1, len(world.replicas[index].disk.log) + 1)
+    roles = (raft.list_roles(world, index, end).values() for end in ends)
+    return has_lost_second_voter([sum(not role.is_learner for role in each) for each in roles])
 
 
 def _start_etcd(world: World, index: int) -> World:
@@ -304,6 +326,40 @@ def _update_state(world: World, index: int, **fields) -> World:
     return world.replace_replicas({index: replica.write_disk(replica.disk._replace(state=state))})
 
 
+def _is_last_log(world: World, index: int, followers: Sequence[int]) -> bool:
+    epoch = world.replicas[index].disk.state.epoch
+    disks = [each.disk for each in world.replicas if each.disk.state.epoch == epoch]
+    return index not in followers and sum(disk.is_usable for disk in disks) == 1
+
+
+def _apply_membership(world: World, leader: int, running: Sequence[int]) -> World:
+    """Return `world` after a write, by which `running` have applied every membership change."""
+    last_entry = world.replicas[leader].disk.log[-1]
+    is_unapplied = any(each.roles[-1].entry == last_entry for each in world.replicas if each.roles)
+    entries = [raft.create_entry(world, leader)] * is_unapplied
+    return raft.replicate_log(world, leader, running, *entries)
+
+
+def _iter_fourth_voter_records(world: World, leader: int) -> Iterator[Step]:
+    configuration = world.get_configuration()
+    running, quorum_size = raft.find_running_voters(world, leader)
+    if not is_adding_fourth_replica(configuration) or quorum_size < world.majority:
+        return
+    disks = {index: world.replicas[index].disk for index in running}
+    indices = [
+        index
+        for index, disk in disks.items()
+        if disk.state.fourth_voter_sequence < disk.sequence == configuration.sequence
+    ]
+    for recording in (
+        dict.fromkeys([tuple(indices), *((index,) for index in indices)]) if indices else ()
+    ):
+        result = _apply_membership(world, leader, running)
+        for index in recording:
+            result = _update_state(result, index, fourth_voter_sequence=configuration.sequence)
+        yield Step(f"{recording} record the fourth voter", result, is_recovery=True)
+
+
 def _iter_promotions(world: World, leader: int) -> Iterator[Step]:
     for index, role in raft.list_roles(world, leader).items():
         replica = world.replicas[index]
@@ -338,11 +394,8 @@ def _iter_verifications(world: World, leader: int) -> Iterator[Step]:
         unrecorded = []
     if unrecorded and any(each.delayed_removal_id is not None for each in world.replicas):
         return  # The position is committed only after the recorded removal.
-    # Each record follows a write, after which the last membership change is applied.
-    last_entry = world.replicas[leader].disk.log[-1]
-    is_unapplied = any(each.roles[-1].entry == last_entry for each in world.replicas if each.roles)
-    if (tentative or unrecorded) and is_unapplied:
-        world = raft.replicate_log(world, leader, running, raft.create_entry(world, leader))
+    if tentative or unrecorded:
+        world = _apply_membership(world, leader, running)
     verified, position = world, world.replicas[leader].disk.position
     for index in unrecorded:
         if len(unrecorded) == len(running):

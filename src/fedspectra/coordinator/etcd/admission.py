@@ -27,8 +27,10 @@ from fedspectra.coordinator.etcd.failures import (
 )
 from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdUnavailableError
 from fedspectra.coordinator.etcd.member_rule import ClusterMember
+from fedspectra.coordinator.etcd.membership import MISSING_REVISION, compute_state_digest
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
+from fedspectra.coordinator.etcd.restore_rule import has_lost_second_voter
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
 from fedspectra.coordinator.etcd.status import (
     MemberData,
@@ -37,6 +39,7 @@ from fedspectra.coordinator.etcd.status import (
     describe_member,
 )
 from fedspectra.coordinator.etcd.storage import MemberStorage
+from fedspectra.coordinator.etcd.wal import list_voter_counts
 from fedspectra.coordinator.markers import has_start_record
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.errors import ConfigurationError
@@ -129,7 +132,12 @@ class MemberAdmission:
                     token = read_authority_digest(self._config.kit_directory)
                     flags.append(f"--initial-cluster-token={token}")
                 return flags
-            case Resume():
+            case Resume(is_last_founder):
+                if is_last_founder and has_lost_second_voter(
+                    await asyncio.to_thread(list_voter_counts, self._storage.wal_directory)
+                ):
+                    logger.warning("continuing the restore without the voter that lost its data")
+                    return ["--force-new-cluster"]
                 return []
             case Unblock():
                 raise EtcdUnavailableError(_BLOCKED_REASON)
@@ -174,7 +182,8 @@ class MemberAdmission:
     async def _check_snapshot_source(
         self, data: MemberData, peer_statuses: Collection[MemberStatus]
     ) -> None:
-        """Verify the database's checksums, if etcd would send it to a lagging peer.
+        """Verify the database's checksums and its last confirmed digest, which also covers the
+        revision numbers, if etcd would send it to a lagging peer.
 
         A running member is verified only after an election, when its damage may have spread.
         """
@@ -185,6 +194,15 @@ class MemberAdmission:
         try:
             async with serve_database_copy(self._config, self._storage) as gateway:
                 await gateway.read_range("", prefix=True)
+                if confirmed := self._storage.read_confirmed_digest():
+                    revision, digest = confirmed
+                    if await compute_state_digest(gateway, revision) not in (
+                        digest,
+                        MISSING_REVISION,
+                    ):
+                        raise EtcdChecksumError(
+                            f"etcd revision {revision} has changed on this disk"
+                        )
         except EtcdChecksumError as error:
             self.record_exit(InvalidDataError(str(error)))
             raise

@@ -44,6 +44,9 @@ class Bootstrap:
 class Resume:
     """Start on the present data."""
 
+    is_last_founder: bool = False
+    """Whether the member founded a tentative epoch, and every other replica has no log of it."""
+
 
 @dataclass(frozen=True)
 class Unblock:
@@ -112,7 +115,7 @@ def decide_start(
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
         counted = select_counted_members(name, members, configuration)
         if is_only_member or can_start(name, *counted, unannounced_names=unannounced_names):
-            return Resume()
+            return Resume(is_last_founder=is_only_member and not silent_names)
         # A founder's log may predate every join, in which case its vote replaces no other.
         if not is_founder and (sets := find_blocking_sets(name, *counted, unannounced_names)):
             return Unblock(tuple(sets))

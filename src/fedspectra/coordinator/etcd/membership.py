@@ -17,7 +17,7 @@ from fedspectra.coordinator.etcd.member_rule import (
     plan_removal,
 )
 from fedspectra.coordinator.etcd.operations import Compare, Put
-from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
+from fedspectra.coordinator.etcd.wal import LogPosition
 from fedspectra.coordinator.storage.metadata import read_configuration
 from fedspectra.protocol.kit import ReplicaAddress
 
@@ -129,11 +129,11 @@ async def commit_position(gateway: EtcdGateway) -> LogPosition:
     return LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
 
 
-async def commit_full_quorum_position(gateway: EtcdGateway, majority: int) -> LogPosition:
-    """Return a position from which on raft's quorum is at least `majority`; NO_LOG if it is not."""
+async def commit_full_quorum_position(gateway: EtcdGateway, majority: int) -> LogPosition | None:
+    """Return a position from which on raft's quorum is at least `majority`; None if it is not."""
     if has_full_quorum(await remove_members(gateway, (), (), majority), majority):
         return await commit_position(gateway)
-    return NO_LOG
+    return None
 
 
 async def _list_members_for_join(

@@ -4,7 +4,7 @@ A restore changes one replica and cannot fence the others. So it records how muc
 accounts for, and no replica discards more than that.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -56,7 +56,14 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
     if change.term <= BOOTSTRAP_TERM or change.epoch == target.epoch:
         return False
     limits = _list_discard_limits(target)
-    return not any(change.epoch == limit.epoch and change <= limit for limit in limits)
+    restore_epochs = (target.epoch, *(limit.epoch for limit in limits))
+    for limit, restore_epoch in zip(limits, restore_epochs, strict=False):
+        if change.epoch == limit.epoch and change <= limit:
+            # Replicas that the restore could not reach may have committed on in the same term.
+            # Only the clocks tell, and an epoch is the time of its restore in nanoseconds.
+            is_open_ended = limit.log_index == MAX_LOG_INDEX
+            return is_open_ended and status.latest_change_time * 10**9 > restore_epoch
+    return True
 
 
 def _list_discard_limits(state: MemberState | MemberStatus) -> tuple[EpochPosition, ...]:
@@ -74,6 +81,15 @@ def is_superseded_founder(
     positions = [each.position for each in members if each.has_log and not each.replaced_term]
     has_majority = len(positions) > replica_count // 2
     return status.is_founder and has_majority and max(positions) > status.position
+
+
+def has_lost_second_voter(voter_counts: Sequence[int]) -> bool:
+    """Return whether a founder that holds the only log of its epoch may become the only voter.
+
+    `voter_counts` has the number of voters after each change in that log. With at most two, every
+    commit needed the founder, which confirmed nothing, so the epoch has no version.
+    """
+    return bool(voter_counts) and max(voter_counts) == voter_counts[-1] == 2
 
 
 def find_latest_restore(statuses: Mapping[str, MemberStatus]) -> MemberStatus | None:

@@ -53,6 +53,14 @@ def list_small_quorum_names(statuses: Mapping[str, MemberStatus]) -> list[str]:
     ]
 
 
+def is_adding_fourth_replica(configuration: Configuration) -> bool:
+    """Return whether raft's quorum is 2 or 3, depending on the progress of an addition."""
+    change = configuration.change
+    return (
+        change is not None and change.action == "add-replica" and len(configuration.replicas) == 4
+    )
+
+
 def select_counted_members(
     name: str, statuses: Mapping[str, MemberStatus], configuration: Configuration
 ) -> tuple[dict[str, MemberStatus], list[str]]:
@@ -60,9 +68,16 @@ def select_counted_members(
 
     Between 3 and 4 replicas, the quorum may be 2 or 3. Either includes a majority of the 3, so they
     decide as if the fourth did not exist. If it leaves without a log, all 3 may have to vote.
+    So may they if it has joined, which `name` can rely on once all 3 have the same configuration.
     """
     change, names, counted = configuration.change, configuration.names, dict(statuses)
     if change is None or change.name == name:
+        return counted, names
+    has_fourth_voter = (
+        is_adding_fourth_replica(configuration)
+        and statuses[name].fourth_voter_sequence == configuration.sequence
+    )
+    if has_fourth_voter and {change.name, *statuses} >= set(names):
         return counted, names
     if change.is_lost and len(names) < 5:  # With 5, a start needs no answer from it.
         counted.setdefault(change.name, MemberStatus())

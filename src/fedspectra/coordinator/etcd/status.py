@@ -50,6 +50,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     full_quorum_position: LogPosition = NO_LOG
     """After a restore: a committed entry from which on raft's quorum is a majority of the replicas.
     NO_LOG until the member has applied such an entry."""
+    fourth_voter_sequence: int = 0
+    """The configuration, which adds a fourth replica, under which the member applied its vote."""
     replica_name: str | None = None
     """The replica that owns the data. None if no start has recorded it yet."""
 
@@ -76,6 +78,7 @@ class MemberStatus(
     replaced_term: EpochTerm | None = None
     discard_limit: EpochPosition | None = None
     earlier_discard_limits: tuple[EpochPosition, ...] = ()
+    fourth_voter_sequence: int = 0
     full_quorum_position: LogPosition | None = None
     """These are the fields of `MemberState`. Releases before 0.3 send None for the last."""
     has_served: bool = False
@@ -93,6 +96,8 @@ class MemberStatus(
     """The term of the entry at `commit_index`. 0 if unknown."""
     latest_change: EpochPosition | None = None
     """No later entry holds a model version or an operator's change. None if unknown."""
+    latest_change_time: int = 0
+    """The Unix time that the latest of those records, or 0."""
     configuration_sequence: int = 0
     """The number of the latest configuration that the replica has saved."""
 
@@ -137,6 +142,7 @@ def describe_member(
         discard_limit=state.discard_limit,
         earlier_discard_limits=state.earlier_discard_limits,
         full_quorum_position=state.full_quorum_position,
+        fourth_voter_sequence=state.fourth_voter_sequence,
         has_served=has_served,
         is_voting=has_leader or (is_active and position != NO_LOG),
         has_leader=has_leader,
@@ -145,5 +151,6 @@ def describe_member(
         commit_index=log.commit_index,
         commit_term=log.commit_term,
         latest_change=latest_change,
+        latest_change_time=0 if state.replaced_term else log.latest_change_time,
         configuration_sequence=configuration_sequence,
     )

@@ -19,7 +19,12 @@ from fedspectra.system.files import sync_directory, try_lock_file, write_atomica
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"
 LOCK_TIMEOUT = 5.0
-_EXTENSION_FIELDS = ("earlier_discard_limits", "full_quorum_position", "replica_name")
+_EXTENSION_FIELDS = (
+    "earlier_discard_limits",
+    "full_quorum_position",
+    "fourth_voter_sequence",
+    "replica_name",
+)
 _EMPTY_FIELDS = {"replaced_change": None, "discard_limit": None}
 """The values of the fields that format 1 lacks."""
 
@@ -38,6 +43,7 @@ class MemberStorage:
         self.database_path = self._member_directory / "snap" / "db"
         self._state_path = directory / "current" / "state"
         self._extension_path = directory / "current" / "state-extension"
+        self._digest_path = directory / "current" / "digest"
         self._log_reader = LogReader(self.wal_directory)
 
     @property
@@ -66,6 +72,15 @@ class MemberStorage:
         state = self.read_state()
         if (updated := msgspec.structs.replace(state, **changes)) != state:
             self.write_state(updated)
+
+    def write_confirmed_digest(self, revision: int, digest: str) -> None:
+        """Record the `digest` of the keys at `revision`, which a majority has confirmed."""
+        _write_fields(self._digest_path, {"revision": revision, "digest": digest})
+
+    def read_confirmed_digest(self) -> tuple[int, str] | None:
+        """Return the recorded revision and digest, or None if they are absent or damaged."""
+        fields = _read_fields(self._digest_path)
+        return msgspec.convert(list(fields.values()), tuple[int, str]) if fields else None
 
     def sync_data_directories(self) -> None:
         """Make the directories that etcd has created durable. etcd syncs only their files."""

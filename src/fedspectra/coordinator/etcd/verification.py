@@ -29,9 +29,10 @@ from fedspectra.coordinator.etcd.membership import (
 )
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.restore_rule import select_epoch
+from fedspectra.coordinator.etcd.start_rule import is_adding_fourth_replica
 from fedspectra.coordinator.etcd.status import MemberState, MemberStatus
 from fedspectra.coordinator.etcd.storage import MemberStorage
-from fedspectra.coordinator.etcd.wal import NO_LOG
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
 
 logger = logging.getLogger(__name__)
 
@@ -87,9 +88,13 @@ class MemberVerifier:
                 logger.debug("etcd member is not verified: %s", error)
             if time.monotonic() > deadline:
                 # A founder's leader may be itself, in a cluster that the others have outgrown.
-                is_following = (
-                    await self._has_leader() and not self._storage.read_state().is_founder
+                has_leader, is_founder = (
+                    await self._has_leader(),
+                    self._storage.read_state().is_founder,
                 )
+                if is_founder and not has_leader:
+                    raise EtcdUnavailableError("the voters of the restore have no leader")
+                is_following = has_leader and not is_founder
                 if await self._find_peer_with_leader() and not is_following:
                     raise EtcdUnavailableError("etcd does not follow the other replicas' leader")
                 await self._check_writes_are_applied()
@@ -108,14 +113,27 @@ class MemberVerifier:
                 await self._check_writes_are_applied()
 
     async def record_full_quorum(self) -> None:
-        """After a restore, record the position at which raft's quorum has become a majority."""
-        while (state := self._storage.read_state()).epoch and state.full_quorum_position == NO_LOG:
+        """Record when raft's quorum has become a majority of the replicas, after a restore and
+        during the addition of a fourth replica. Run until cancelled."""
+        state = self._storage.read_state()
+        lacks_position = bool(state.epoch) and state.full_quorum_position == NO_LOG
+        recorded_sequence = state.fourth_voter_sequence
+        while True:
             await asyncio.sleep(2 * _RETRY_DELAY)
-            with contextlib.suppress(EtcdError):
-                majority = self._config.majority
-                if has_full_quorum(await list_applied_members(self._gateway), majority):
-                    position = await commit_full_quorum_position(self._gateway, majority)
-                    self._storage.update_state(full_quorum_position=position)
+            current, majority = self._config.configuration.current, self._config.majority
+            if lacks_position and (position := await self._commit_full_quorum(majority)):
+                self._storage.update_state(full_quorum_position=position)
+                lacks_position = False
+            is_pending = is_adding_fourth_replica(current) and recorded_sequence < current.sequence
+            if is_pending and await self._commit_full_quorum(majority):
+                self._storage.update_state(fourth_voter_sequence=current.sequence)
+                recorded_sequence = current.sequence
+
+    async def _commit_full_quorum(self, majority: int) -> LogPosition | None:
+        with contextlib.suppress(EtcdError):
+            if has_full_quorum(await list_applied_members(self._gateway), majority):
+                return await commit_full_quorum_position(self._gateway, majority)
+        return None
 
     async def _check_writes_are_applied(self) -> None:
         """Raise StalledMemberError if the member applies new entries, one of which is a write, and
@@ -221,6 +239,8 @@ class MemberVerifier:
             "digest", str, lambda digests: is_confirmed(digests) or is_outvoted(digests), revision
         )
         if is_confirmed(digests):
+            with contextlib.suppress(OSError):  # An earlier record stays valid.
+                await asyncio.to_thread(self._storage.write_confirmed_digest, revision, digest)
             return True
         # If the revision is no longer retained, a compaction explains the difference.
         if (

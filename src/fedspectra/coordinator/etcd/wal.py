@@ -22,6 +22,10 @@ from fedspectra.coordinator.etcd.wal_segment import (
 
 _CHANGE_MARKERS = (b'"header_digest"', b"/fedspectra/audit/")
 """Every entry that writes the head or an audit record contains one of these."""
+_TIME_PREFIXES = (b'"committed_at":', b'"recorded_at":')
+"""These precede the Unix time in a head and in an audit record."""
+_MEMBERSHIP_ENTRY = 1
+_ADD_VOTER, _REMOVE_MEMBER = 0, 1
 _MAX_TERM = 2**32
 _TAIL_BYTES = 4096
 
@@ -48,6 +52,8 @@ class LogSummary(NamedTuple):
     """No later entry holds a model version or an operator's change."""
     commit_term: int = 0
     """The term of the entry at `commit_index`, or 0 if the last segment lacks that entry."""
+    latest_change_time: int = 0
+    """The Unix time of the latest version or operator's change in the last segment, or 0."""
 
 
 class DamagedLogError(Exception):
@@ -96,6 +102,32 @@ def commit_all_entries(wal_directory: Path, position: LogPosition) -> None:
         file.truncate()
 
 
+def list_voter_counts(wal_directory: Path) -> list[int]:
+    """Return the number of voters after each change of the members, committed or not.
+
+    The result is empty unless one segment has every entry from the cluster's first on.
+    """
+    if len(paths := _list_segments(wal_directory)) != 1:
+        return []
+    segment = Segment(paths[0])
+    entries: list[Record] = []
+    for _, record in segment.iter_records(range(segment.frame_count)):
+        if record.record_type == ENTRY_RECORD:
+            log_index = _get_entry_position(record).log_index
+            if log_index > len(entries) + 1:
+                return []
+            entries[log_index - 1 :] = [record]
+    voter_ids: set[int] = set()
+    counts = []
+    for change in (e.decode_payload() for e in entries if e.fields.get(1) == _MEMBERSHIP_ENTRY):
+        if change.get(2, 0) == _ADD_VOTER:
+            voter_ids.add(change[3])
+        elif change[2] == _REMOVE_MEMBER:
+            voter_ids.discard(change[3])
+        counts.append(len(voter_ids))
+    return counts
+
+
 def _list_segments(wal_directory: Path) -> list[Path]:
     # `Path.glob` would report a directory that it may not read as empty.
     try:
@@ -131,7 +163,9 @@ def _summarize_log(segment: Segment, earlier_paths: Sequence[Path]) -> LogSummar
         raise DamagedLogError(f"{segment.path} ends with an entry of term {position.term}")
     latest_change = _find_latest_change(segment, position)
     commit_term = _find_entry_term(segment, commit_index)
-    return LogSummary(metadata.fields.get(1, 0), position, commit_index, latest_change, commit_term)
+    change_time = max(map(segment.read_last_number, _TIME_PREFIXES))
+    member_id = metadata.fields.get(1, 0)
+    return LogSummary(member_id, position, commit_index, latest_change, commit_term, change_time)
 
 
 def _find_entry_term(segment: Segment, log_index: int) -> int:

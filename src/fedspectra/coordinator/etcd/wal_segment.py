@@ -6,6 +6,7 @@ A segment is a sequence of frames: an 8-byte little-endian header, a protobuf `R
 
 import bisect
 import mmap
+import re
 import struct
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -16,6 +17,7 @@ ZERO_SECTOR = bytes(512)
 
 _READ_BYTES = 2**20
 _FRAME_HEADER = struct.Struct("<Q")
+_NUMBER = re.compile(rb"[0-9]{1,18}")
 _SIZE_MASK = 2**56 - 1
 _CRC32C_POLYNOMIAL = 0x82F63B78
 
@@ -27,6 +29,12 @@ class Record(NamedTuple):
     crc: int
     fields: dict[int, int]
     """The integer fields of the record's data, by protobuf field number."""
+    payload: memoryview
+    """The last length-delimited field of the record's data."""
+
+    def decode_payload(self) -> dict[int, int]:
+        """Return the integer fields of the protobuf message in `payload`."""
+        return _decode_message(self.payload)[0]
 
 
 class Segment:
@@ -59,6 +67,12 @@ class Segment:
     def find_last_frame(self, text: bytes) -> int:
         """Return the index of the last frame that contains `text`, or -1."""
         return bisect.bisect(self.offsets, self._buffer.rfind(text, 0, self.offsets[-1])) - 1
+
+    def read_last_number(self, prefix: bytes) -> int:
+        """Return the decimal integer after the last occurrence of `prefix`, unverified, or 0."""
+        offset = self._buffer.rfind(prefix, 0, self.offsets[-1])
+        match = _NUMBER.match(self._buffer, offset + len(prefix)) if offset >= 0 else None
+        return int(match[0]) if match else 0
 
     def list_frames(self, record_type: int, start: int) -> list[int]:
         """Return the indices from `start` on whose frames claim `record_type`, unverified."""
@@ -106,7 +120,7 @@ def _decode_record(content: memoryview, offsets: Sequence[int], index: int) -> R
         fields, data = decode_frame(offsets[index])
         if (crc := _update_crc32c(previous_fields.get(2, 0), data)) != fields.get(2, 0):
             return None
-        return Record(fields.get(1, 0), crc, _decode_message(data)[0])
+        return Record(fields.get(1, 0), crc, *_decode_message(data))
     except (IndexError, ValueError):
         return None
 

@@ -1,0 +1,89 @@
+"""Disks that are lost while a restore's second voter, or a fourth replica, has just joined."""
+
+import time
+
+import pytest
+
+from fedspectra.coordinator.etcd.decisions import Resume, decide_start
+from fedspectra.coordinator.etcd.failures import FailureRecord
+from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_lost_second_voter
+from fedspectra.coordinator.etcd.standalone import run_standalone_member
+from fedspectra.coordinator.etcd.status import MemberData, MemberState, describe_member
+from fedspectra.coordinator.etcd.storage import open_member_storage
+from fedspectra.coordinator.etcd.verification import MemberVerifier
+from fedspectra.coordinator.etcd.wal import LogPosition, LogSummary, list_voter_counts
+from fedspectra.protocol.configuration import Configuration, ReplicaChange
+from tests.coordinator.etcd.member_cluster import MemberCluster
+from tests.faults.model.state import create_address
+from tests.polling import wait_until
+
+
+async def test_restore_continues_after_its_second_voter_lost_its_disk(tmp_path, monkeypatch):
+    cluster = MemberCluster(tmp_path, 3)
+    config = cluster.configs[0]
+    async with open_member_storage(config.data_directory) as storage:
+        storage.write_state(
+            create_restored_state(
+                storage.read_data(), time.time_ns(), is_complete=False, discard_later_data=False
+            )
+        )
+        async with run_standalone_member(config, storage) as gateway:
+            await gateway.transact(success=[Put("key", b"restored")])
+
+    async def never_confirm(_):
+        return False
+
+    try:
+        with monkeypatch.context() as patches:
+            patches.setattr(MemberVerifier, "_confirm_epoch", never_confirm)
+            cluster.start_members(0, 1)
+            await wait_until(lambda: cluster.members[1].has_leader)
+            await cluster.stop_members(0, 1)
+        assert list_voter_counts(storage.wal_directory)[-1] == 2
+        cluster.wipe_disk(1)
+        cluster.start_members(0, 1, 2)
+        await cluster.wait_until_ready()
+        assert await cluster.read_key(1, "key") == b"restored"
+    finally:
+        await cluster.stop_members(*cluster.members)
+
+
+@pytest.mark.parametrize(
+    ("voter_counts", "expected"),
+    [([], False), ([1, 1], False), ([1, 1, 2, 2], True), ([1, 1, 2, 2, 3, 2], False)],
+)
+def test_founder_drops_a_voter_only_if_it_took_part_in_every_commit(voter_counts, expected):
+    assert has_lost_second_voter(voter_counts) == expected
+
+
+@pytest.mark.parametrize(
+    ("recorded_sequence", "answering_names", "expected"),
+    [
+        (2, "0123", True),
+        (2, "012", True),
+        (2, "123", False),
+        (1, "0123", False),
+        (0, "0123", False),
+    ],
+)
+def test_third_member_starts_once_it_has_recorded_the_fourth_voter(
+    recorded_sequence, answering_names, expected
+):
+    def create_status(log_index, *, is_active=False):
+        state = MemberState(fourth_voter_sequence=recorded_sequence)
+        data = MemberData(state, LogSummary(1, LogPosition(2, log_index)) if log_index else None)
+        return describe_member(
+            data, FailureRecord(), is_active=is_active, has_leader=False, configuration_sequence=2
+        )
+
+    running = [create_status(log_index, is_active=True) for log_index in (20, 10)]
+    statuses = dict(zip("0123", [*running, create_status(10), create_status(0)], strict=True))
+    configuration = Configuration(
+        sequence=2,
+        replicas=tuple(map(create_address, range(4))),
+        change=ReplicaChange("add-replica", "3", is_joining=True),
+    )
+    answers = {name: statuses[name] for name in answering_names}
+    decision = decide_start("2", answers, configuration, awaits_silent_replicas=False)
+    assert (decision == Resume()) == expected
