@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 
 from tests.faults.model.faults import FAULT_KINDS, KINDS_WITHOUT_RESTORES
-from tests.faults.model.reverted_fixes import REVERTED_FIXES, search_without_fix
+from tests.faults.model.reverted_fixes import REVERTED_FIXES, SEQUENCES, search_without_fix
 from tests.faults.model.search import Bounds, SearchResult, search_states
 
 CHANGES = [(3, "add"), (3, "move"), (3, "move lost"), (4, "remove"), (4, "remove lost"), (4, "add")]
@@ -52,7 +52,7 @@ def list_bounds(is_quick: bool) -> list[Bounds]:
     # On 5 replicas, a restore is combined only with the faults that change what a disk proves.
     pairs = list(product(["restore", "discarding restore"], ["rollback", "empty disk"]))
     pairs += [pair[::-1] for pair in pairs]
-    return bounds if is_quick else [Bounds(5, 1, pair) for pair in pairs] + bounds
+    return bounds if is_quick else [*SEQUENCES, *(Bounds(5, 1, pair) for pair in pairs), *bounds]
 
 
 def run_search(bounds: Bounds) -> tuple[SearchResult, float]:

@@ -52,6 +52,8 @@ async def test_survivor_keeps_its_data_beside_a_cluster_that_empty_replicas_crea
         await wait_until(lambda: cluster.replicas[2].config.configuration.saved_sequence)
         await cluster.stop_replicas(0, 1, 2)
         survivor_directory = cluster.get_data_directory(2).rename(tmp_path / "survivor")
+        # As release 0.2 left it, without the id of its history.
+        (survivor_directory / "etcd" / "current" / "state-extension").unlink()
         shutil.rmtree(tmp_path / "data")
         for path in tmp_path.glob("replicas/*/started"):  # As with offline copies of the kits.
             path.unlink()

@@ -5,7 +5,13 @@ from itertools import product
 import pytest
 
 from tests.faults.model.faults import KINDS_WITHOUT_RESTORES
-from tests.faults.model.reverted_fixes import REVERTED_FIXES, search_without_fix
+from tests.faults.model.reverted_fixes import (
+    CONCURRENT_REJOINS,
+    RESTORE_BESIDE_DAMAGE,
+    REVERTED_FIXES,
+    ROLLBACK_DURING_UPGRADE,
+    search_without_fix,
+)
 from tests.faults.model.search import Bounds, search_states
 
 SEARCHES = {
@@ -22,6 +28,13 @@ SEARCHES = {
     "5 replicas": [Bounds(5, 1, ("rollback", kind)) for kind in KINDS_WITHOUT_RESTORES],
     "5 replicas, restores": [Bounds(5, 1, ("discarding restore",))],
     "4 replicas": [Bounds(4, 1, ("empty disk", "rollback"))],
+    "concurrent rejoins": [CONCURRENT_REJOINS],
+    "upgrade from release 0.1": [ROLLBACK_DURING_UPGRADE],
+    "damaged disk and restore": [RESTORE_BESIDE_DAMAGE],
+    "disk loss during a join": [
+        Bounds(3, 0, ("restore beside empty disks", "empty disk")),
+        Bounds(3, 0, ("add", "empty disk")),
+    ],
     "changes of the replicas": [
         Bounds(3, 1, ("add", "rollback")),
         Bounds(3, 1, ("move",)),

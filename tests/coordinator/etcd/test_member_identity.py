@@ -122,3 +122,22 @@ async def test_consortia_at_the_same_addresses_have_different_member_ids(tmp_pat
         async with MemberCluster(tmp_path / name, 3) as cluster:
             member_ids |= await get_member_ids(cluster)
     assert len(member_ids) == 6
+
+
+async def test_remounted_disks_do_not_join_a_second_history(cluster, tmp_path):
+    await cluster.stop_members(0, 1, 2)
+    for config in cluster.configs:
+        config.data_directory.rename(tmp_path / config.name)
+        (config.kit_directory / "started").unlink()  # As with a read-only kit.
+    cluster.start_members(0, 1, 2)
+    for _ in range(100):  # The second history gets the longer log.
+        await cluster.write_key(0, "key", b"second history")
+    await cluster.wait_until_ready()
+    for index, config in enumerate(cluster.configs):
+        await cluster.stop_members(index)
+        shutil.rmtree(config.data_directory)
+        (tmp_path / config.name).rename(config.data_directory)
+        cluster.start_members(index)
+        if index < 2:
+            await wait_for_reason(cluster, "is of another history", index)
+    assert await cluster.read_key(2, "key") == b"value"

@@ -89,6 +89,13 @@ CONCURRENT_REJOINS = Bounds(5, 0, ("two empty disks", "delayed removal", *_SNAPS
 ROLLBACK_INTO_RESTORE = Bounds(4, 0, ("restore beside empty disks", *_SNAPSHOT_FAULTS))
 ROLLBACK_DURING_UPGRADE = Bounds(3, 1, ("partial upgrade", "crash", "rollback"))
 RESTORE_BESIDE_DAMAGE = Bounds(3, 1, ("damaged disk", "restore"))
+SEQUENCES = [
+    ROLLBACK_INTO_RESTORE,
+    CONCURRENT_REJOINS,
+    ROLLBACK_DURING_UPGRADE,
+    RESTORE_BESIDE_DAMAGE,
+]
+"""The bounds within which release 0.2 lost versions."""
 
 REVERTED_FIXES = {
     "concurrent rejoins lower the quorum": (

@@ -81,8 +81,28 @@ def decide_start(
 
     `statuses` has the replicas that answered, `name` included. With `awaits_silent_replicas`, the
     member is not the first to vote unless all answered, and allows for a member of release 0.1
-    that is still deciding on a status from before this process started.
+    that is still deciding on a status from before this process started. A replica of another
+    history counts as silent.
     """
+    own_id = statuses[name].history_id
+    other_names = [n for n, s in statuses.items() if own_id and s.history_id not in (None, own_id)]
+    statuses = {other: status for other, status in statuses.items() if other not in other_names}
+    decision = _decide_within_history(name, statuses, configuration, awaits_silent_replicas)
+    if other_names and isinstance(decision, Wait):
+        return Wait(
+            f"the etcd data of {', '.join(sorted(other_names))} is of another history than this "
+            "replica's, as after a start on empty disks. Start each replica on its real data "
+            "directory; if that is lost, the consortium needs `fedspectra restore`"
+        )
+    return decision
+
+
+def _decide_within_history(
+    name: str,
+    statuses: Mapping[str, MemberStatus],
+    configuration: Configuration,
+    awaits_silent_replicas: bool,
+) -> Wait | Bootstrap | Resume | Unblock | Follow:
     replica_names = configuration.names
     if reason := _find_configuration_obstacle(name, statuses, configuration):
         return Wait(reason)

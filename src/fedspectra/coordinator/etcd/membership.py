@@ -1,6 +1,7 @@
 """Membership changes and state digests, executed on the local member."""
 
 import hashlib
+import secrets
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
 import msgspec
@@ -16,13 +17,14 @@ from fedspectra.coordinator.etcd.member_rule import (
     has_full_quorum,
     plan_removal,
 )
-from fedspectra.coordinator.etcd.operations import Compare, Put
+from fedspectra.coordinator.etcd.operations import Compare, Get, Put
 from fedspectra.coordinator.etcd.wal import LogPosition
 from fedspectra.coordinator.storage.metadata import read_configuration
 from fedspectra.protocol.kit import ReplicaAddress
 
 MISSING_REVISION = "missing"
 """The digest of a revision that the member has compacted or has not reached."""
+_HISTORY_KEY = "history-id"
 _REMOVAL_KEY = "member-removal"
 """Holds the member id of the latest planned removal, or nothing."""
 
@@ -119,6 +121,14 @@ async def check_cluster_origin(gateway: EtcdGateway, config: ReplicaConfig, epoc
                 f"this etcd cluster was created on empty disks after configuration {sequence}, "
                 "so the consortium needs `fedspectra restore`"
             )
+
+
+async def ensure_history_id(gateway: EtcdGateway) -> str:
+    """Return the cluster's random id, which the first caller chooses."""
+    write = Put(_HISTORY_KEY, secrets.token_hex(16).encode())
+    is_absent = Compare(_HISTORY_KEY, "version", "==", 0)
+    result = await gateway.transact([is_absent], [write, Get(_HISTORY_KEY)], [Get(_HISTORY_KEY)])
+    return result.ranges[0][0].value.decode()
 
 
 async def commit_position(gateway: EtcdGateway) -> LogPosition:

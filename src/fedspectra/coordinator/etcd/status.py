@@ -52,6 +52,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     NO_LOG until the member has applied such an entry."""
     fourth_voter_sequence: int = 0
     """The configuration, which adds a fourth replica, under which the member applied its vote."""
+    history_id: str | None = None
+    """Tells apart the clusters of epoch 0 that the same kits have created. None until verified."""
     replica_name: str | None = None
     """The replica that owns the data. None if no start has recorded it yet."""
 
@@ -79,6 +81,7 @@ class MemberStatus(
     discard_limit: EpochPosition | None = None
     earlier_discard_limits: tuple[EpochPosition, ...] = ()
     fourth_voter_sequence: int = 0
+    history_id: str | None = None
     full_quorum_position: LogPosition | None = None
     """These are the fields of `MemberState`. Releases before 0.3 send None for the last."""
     has_served: bool = False
@@ -143,6 +146,7 @@ def describe_member(
         earlier_discard_limits=state.earlier_discard_limits,
         full_quorum_position=state.full_quorum_position,
         fourth_voter_sequence=state.fourth_voter_sequence,
+        history_id=state.history_id,
         has_served=has_served,
         is_voting=has_leader or (is_active and position != NO_LOG),
         has_leader=has_leader,

@@ -24,6 +24,7 @@ from fedspectra.coordinator.etcd.membership import (
     check_cluster_origin,
     commit_full_quorum_position,
     compute_state_digest,
+    ensure_history_id,
     list_applied_members,
     list_members,
 )
@@ -81,6 +82,9 @@ class MemberVerifier:
                 member_id = await self._finish_join()
                 self._check_identity(member_id, await list_applied_members(self._gateway))
                 if await self._is_state_confirmed() and await self._confirm_epoch():
+                    if not self._storage.read_state().epoch:
+                        history_id = await ensure_history_id(self._gateway)
+                        self._storage.update_state(history_id=history_id)
                     return
             except (EpochConflictError, ForeignMemberError):
                 raise
