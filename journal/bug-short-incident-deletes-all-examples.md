@@ -10,7 +10,8 @@ line, also after a backup was restored.
 **Cause:** An incident without `started_at` counted from minus infinity, for deletion and for the examples
 that training skips.
 
-**Fix:** Only an incident with a known onset deletes. A closed one without an onset is skipped from its
+**Fix:** Only a known onset deletes by time (see also
+bug-full-export-incident-keeps-examples.md). A closed one without an onset is skipped from its
 detection to its end; wrong features touch only the examples whose cutoff is in that period. Every deletion is
 logged with its count and reason.
 

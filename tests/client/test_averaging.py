@@ -11,6 +11,8 @@ from fedspectra.protocol.update import ModelVersion
 class Chain:
     """Versions whose one parameter is their number."""
 
+    download_seconds = 0.0
+
     def __init__(self, rollback_version=None, lost_version=None):
         self.rollback_version, self.lost_version = rollback_version, lost_version
         self.requested_versions = []

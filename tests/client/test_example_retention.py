@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedspectra.client import scored_graphs
 from fedspectra.client.examples import exclude_incidents, open_example_store
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.updates import create_update
 from fedspectra.learning.bank_labels import read_bank_labels
 from fedspectra.learning.examples.stratum import StoredStratum
 from fedspectra.tables import BankSource
@@ -182,5 +183,41 @@ def test_store_of_format_version_1_opens_whole(bank):
         if "labels" in arrays:
             names = ["key", "time", "label", "is_late", "is_static", "is_listed"]
             arrays["labels"] = arrays["labels"][names]
+        else:
+            names = ["key", "start", "cutoff", "activity", "captured_at"]
+            arrays["examples"] = arrays["examples"][names]
         np.savez(path, **arrays)
     assert compute_delta(bank.ingest()) == compute_delta(expected)
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_incident_without_times_replaces_the_examples_of_its_snapshots(bank, is_accepted):
+    incident = replace(OPEN_INCIDENT, started_at=None, first_snapshot=2)
+    closed = replace(incident, closed_version=2, is_accepted=is_accepted)
+    bank.write_labels(range(10), labelled_at=get_time(20))
+    healthy = list_examples(bank.ingest().derived.examples)
+    bank.add_days(1)
+    bank.ingest()
+    bank.write_labels(range(20), labelled_at=[get_time(20)] * 10 + [get_time(29)] * 10)
+    captured = list_examples(bank.ingest(incident).derived.examples)
+    faulty_times = np.setdiff1d(captured["captured_at"], healthy["captured_at"])
+    bank.add_days(1)
+
+    remaining = list_examples(bank.ingest(closed).derived.examples)
+
+    assert np.isin(healthy, remaining).all()
+    assert np.isin(faulty_times, remaining["captured_at"]).tolist() == [is_accepted]
+    assert bank.count_cases(range(20)) == 20
+
+
+def test_first_labels_of_one_date_get_examples(bank):
+    bank.write_labels(range(20), labelled_at=get_time(18))
+    assert count_trained_fraud(bank.ingest()) > 15
+
+
+def test_bank_whose_fraud_precedes_its_window_does_not_train_on_one_class(bank):
+    bank.write_labels(range(20), labelled_at=get_time(-10))
+    delta = create_update(bank.ingest(), create_version(), "bank").delta
+    names = [name for name in delta if name.startswith(("network.", "calibration"))]
+    assert names
+    assert not any(delta[name].any() for name in names)

@@ -6,10 +6,12 @@ import shutil
 from typer.testing import CliRunner
 
 from fedspectra.cli.main import app
+from fedspectra.client import averaging
+from fedspectra.client.downloads import VersionClient
 from fedspectra.client.outbox import Outbox
 from fedspectra.client.participant import Participant
 from fedspectra.operator.client import OperatorClient
-from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.transport.configuration import ConfigurationStore
 from tests.client.test_participant import Bank, count_updates
 from tests.coordinator.cluster import TIMEOUT, run_cluster
@@ -65,3 +67,26 @@ async def test_configuration_outlives_the_state_directory(tmp_path):
             await participant.fetch_version()
     shutil.rmtree(tmp_path / "state")
     assert ConfigurationStore(kit_directory, tmp_path / "state").current == published
+
+
+async def test_slow_link_gives_the_same_averaged_parameters(tmp_path, monkeypatch):
+    request = VersionClient.request
+
+    async def request_slowly(self, *arguments, timeout=None, **options):
+        if timeout is not None and timeout < 0.5:
+            raise UnavailableError("timed out")
+        await asyncio.sleep(0.5)
+        return await request(self, *arguments, timeout=TIMEOUT, **options)
+
+    async def fetch_average():
+        kit_directory = cluster.get_kit_directory("a")
+        async with Participant(kit_directory, tmp_path / "state", averages_versions=True) as bank:
+            return (await bank.fetch_version()).averaged_parameters["bias"].tolist()
+
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        for version in range(10):
+            await cluster.run_round(version, "a")
+        expected = await fetch_average()
+        monkeypatch.setattr(averaging, "_FETCH_TIMEOUT", 0.1)
+        monkeypatch.setattr(VersionClient, "request", request_slowly)
+        assert await fetch_average() == expected

@@ -16,6 +16,9 @@ logger = logging.getLogger(__name__)
 
 _MAX_VERSION_COUNT = 8
 _FETCH_TIMEOUT = 5.0
+_SLOW_LINK_FACTOR = 4
+"""The timeout grows by this multiple of the latest download, so a slow link misses no version."""
+_MAX_LINK_SECONDS = 300.0
 
 
 def list_averaged_versions(version: int) -> range:
@@ -45,9 +48,11 @@ class VersionAverager:
         """Return the version of `latest` with its `averaged_parameters`."""
         known, recent = self._downloads | {latest.model_version.version: latest}, {}
         for version in list_averaged_versions(latest.model_version.version):
+            link_seconds = _SLOW_LINK_FACTOR * self._versions.download_seconds
+            timeout = _FETCH_TIMEOUT + min(link_seconds, _MAX_LINK_SECONDS)
             try:
                 recent[version] = known.get(version) or await self._versions.download_version(
-                    version, _FETCH_TIMEOUT
+                    version, timeout
                 )
             except (RejectedError, UnavailableError) as error:
                 logger.warning("Scores average only the versions after %d: %s", version, error)

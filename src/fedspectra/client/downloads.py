@@ -61,6 +61,8 @@ class VersionClient:
         self.known: KnownVersion | None = None
         self.headers: dict[str, str] = {}
         """Added to every request."""
+        self.download_seconds = 0.0
+        """Of the latest version that was not awaited in a long poll."""
         self._transport = transport
         self._policies: dict[Digest, Policy] = {}
         self._members: tuple[Digest | None, Members] = None, {}
@@ -93,9 +95,10 @@ class VersionClient:
         """Return `version`, or the latest version if it is None."""
         known = self.known
         path = f"/v1/versions/{'latest' if version is None else version}/bundle"
-        download = await self._verify_download(
-            await self.request("GET", path, timeout=timeout), timeout
-        )
+        started_at = time.monotonic()
+        response = await self.request("GET", path, timeout=timeout)
+        self.download_seconds = time.monotonic() - started_at
+        download = await self._verify_download(response, timeout)
         if version is None:
             self._advance_known_version(known, download.known)
         elif download.known.header.version != version:

@@ -5,6 +5,8 @@ import math
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
+
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings, ExampleStore, advance_examples
 from fedspectra.learning.examples.eviction import Interval
@@ -33,8 +35,8 @@ def record_examples(
 ) -> Examples:
     """Advance `store` from the snapshot `previous`, if it is available, to `snapshot`.
 
-    Only a closed incident with a known onset deletes examples. An operator may still accept an
-    open one, and the examples cannot be rebuilt.
+    Only a closed incident deletes examples, because an operator may still accept an open one. They
+    cannot be rebuilt, so without an onset it deletes only those of its flagged snapshots.
     """
     model = model_version.policy.model
     closed = [
@@ -54,13 +56,20 @@ def record_examples(
             )
         if stored and stored.origin and stored.origin.previous_snapshot_id == snapshot.snapshot_id:
             return stored  # A killed process has recorded the next snapshot already.
-        return advance_examples(stored or Examples(), snapshot, previous, model, closed, settings)
+        stored = _record_faulty_snapshots(stored or Examples(), model_version)
+        examples = _remove_faulty_snapshots(stored, model_version)
+        if count := stored.count_examples() - examples.count_examples():
+            logger.info("Deleting %d training examples of a closed incident's snapshots", count)
+        return advance_examples(examples, snapshot, previous, model, closed, settings)
 
     return store.update_examples(advance_store).align_with_snapshot(snapshot)
 
 
 def exclude_incidents(examples: Examples | None, model_version: ModelVersion) -> Examples | None:
     """Return `examples` with the bank's incidents as of `model_version`, which training skips."""
+    if examples is None:
+        return None
+    examples = _remove_faulty_snapshots(examples, model_version)
     periods: list[Interval] = []
     cutoffs: list[Interval] = []
     for incident in _list_incidents(model_version):
@@ -73,8 +82,43 @@ def exclude_incidents(examples: Examples | None, model_version: ModelVersion) ->
             # Without an onset, the fault is known only from its detection. Wrong features are
             # only in the examples that were captured meanwhile.
             period = ((incident.detected_at or end) - _TIME_RESOLUTION, end + _TIME_RESOLUTION)
-            (cutoffs if incident.kind == "features" else periods).append(period)
-    return examples and replace(examples, incidents=tuple(periods), faulty_cutoffs=tuple(cutoffs))
+            if incident.kind != "features":
+                periods.append(period)
+            elif incident.opened_version not in _get_faulty_periods(examples):
+                cutoffs.append(period)
+    return replace(examples, incidents=tuple(periods), faulty_cutoffs=tuple(cutoffs))
+
+
+def _get_faulty_periods(examples: Examples) -> dict[int, Interval]:
+    return examples.origin.faulty_periods if examples.origin else {}
+
+
+def _record_faulty_snapshots(examples: Examples, model_version: ModelVersion) -> Examples:
+    """Return `examples` with the snapshots that an open incident without an onset has flagged."""
+    if examples.origin is None or (entry := model_version.entry) is None:
+        return examples
+    periods = {}
+    for incident in _list_incidents(model_version):
+        times = [*_get_faulty_periods(examples).get(incident.opened_version, ())]
+        if incident.is_open and incident.started_at is None:
+            times += (
+                recorded_at
+                for number, recorded_at in examples.origin.snapshot_times.items()
+                if incident.first_snapshot <= number <= entry.snapshot
+            )
+        if times:
+            periods[incident.opened_version] = min(times), max(times)
+    origin = msgspec.structs.replace(examples.origin, faulty_periods=periods)
+    return replace(examples, origin=origin)
+
+
+def _remove_faulty_snapshots(examples: Examples, model_version: ModelVersion) -> Examples:
+    """Return `examples` without those that show the flagged snapshots of a closed incident."""
+    for incident in _list_incidents(model_version):
+        period = _get_faulty_periods(examples).get(incident.opened_version)
+        if period and not incident.is_open:
+            examples = examples.remove_sources(period)
+    return examples
 
 
 def _list_incidents(model_version: ModelVersion) -> list[Incident]:

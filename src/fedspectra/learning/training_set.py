@@ -53,12 +53,16 @@ class TrainingSet:
         """The accounts of each class, with the fraud that awaits its label."""
         self.minority_count = float(counts.sum() - counts.max()) + stored_count
         """The labelled accounts outside the largest class."""
+        # Without an example of its late fraud, the bank would teach that there is none.
+        self._is_usable = bool(self.minority_count or not self._labels.pending_counts.any())
         self._stored_share = stored_count / max(self.minority_count, 1e-9)
 
     def draw_steps(
         self, training: TrainingSpec, generator: np.random.Generator, phantom_rate: float = 0.0
     ) -> Iterator[list[Batch]]:
-        """Yield the non-empty batches of each local step. A bank without labels has no step."""
+        """Yield the non-empty batches of each local step. Without usable labels there is none."""
+        if not self._is_usable:
+            return
         builder = self.builder.with_seed(int(generator.integers(2**31)))
         stored_size = round(self._stored_share * training.batch_size)
         strata, step_count = [], training.local_steps
@@ -84,9 +88,8 @@ class TrainingSet:
         if self._stored and self._stored_share > 0.5:
             return self._stored.draw_validation_batch(size, _VALIDATION_MINORITY_SIZE)
         generator = np.random.default_rng(0)
-        sample = draw_balanced_sample(
-            self._class_rows[1], size, generator, _VALIDATION_MINORITY_SIZE
-        )
+        class_rows = [rows if self._is_usable else rows[:0] for rows in self._class_rows[1]]
+        sample = draw_balanced_sample(class_rows, size, generator, _VALIDATION_MINORITY_SIZE)
         return next(self._build_batches(self.builder, [sample]))
 
     @cached_property

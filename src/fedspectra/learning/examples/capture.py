@@ -42,6 +42,7 @@ class ExampleSource:
     labels: BankLabels
     log: LabelLog
     model: ModelSpec
+    recorded_at: float = 0.0
 
     def capture_segment(
         self, cutoff: float, case_keys: UInt64Array, cohort_size: int = 0
@@ -68,6 +69,7 @@ class ExampleSource:
         rows = _limit_rows(builder, cases, controls[~np.isin(controls, cases)], hop_count)
         nodes, examples = graph.account_nodes[rows], np.empty(len(rows), EXAMPLE_DTYPE)
         examples["key"], examples["captured_at"] = graph.node_keys[nodes], time.time()
+        examples["source_time"] = self.recorded_at
         examples["start"], examples["cutoff"] = self.window.start, cutoff
         examples["activity"] = _encode_activity(graph, nodes, Window(self.window.start, cutoff))
         subgraph = sample_subgraph(builder, rows, hop_count).convert_inputs(quantize_inputs)

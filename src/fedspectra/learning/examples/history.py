@@ -8,7 +8,7 @@ a snapshot has its account and a transfer of it.
 
 import logging
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Annotated, Any
 
@@ -48,6 +48,10 @@ _COHORTS_PER_DELAY = 6
 _MIN_WINDOW_SHARE = 0.24
 """An example shows at least this share of a window. A share of 1/4 would fix the weekday."""
 _MAX_INITIAL_COHORT_COUNT = 6
+_MAX_SNAPSHOT_COUNT = 1024
+
+_SourceFactory = Callable[[Graph, LabelLog], ExampleSource]
+"""Takes a snapshot and its own label log."""
 
 
 class ExampleSettings(Message, frozen=True, kw_only=True):
@@ -66,6 +70,19 @@ class Origin(Message, frozen=True):
     previous_snapshot_id: str | None
     recorded_at: float
     """Unix time at which the step began. Its examples have at least this `captured_at`."""
+    snapshot_times: dict[int, float] = {}
+    """The `recorded_at` of the latest snapshots, by number."""
+    faulty_periods: dict[int, Interval] = {}
+    """The `recorded_at` of the first and last flagged snapshot of each incident without an onset,
+    by its `opened_version`."""
+
+    def advance_to_snapshot(self, graph: Graph, previous: Graph | None) -> "Origin":
+        """Return the origin of the examples of `graph`, whose step begins now."""
+        now, first = time.time(), graph.snapshot - _MAX_SNAPSHOT_COUNT
+        times = {key: at for key, at in self.snapshot_times.items() if first < key < graph.snapshot}
+        previous_id = previous.snapshot_id if previous else None
+        times[graph.snapshot] = now
+        return Origin(graph.snapshot_id, previous_id, now, times, self.faulty_periods)
 
 
 @dataclass(frozen=True)
@@ -137,6 +154,21 @@ class Examples:
             entries["is_pending"][entries["key"].searchsorted(keys)] = False
         return replace(self, log=replace(self.log, entries=entries))
 
+    def remove_sources(self, period: Interval) -> "Examples":
+        """Return the examples without those whose `source_time` is in `period`.
+
+        Their labels are pending again, so that a correct snapshot replaces them.
+        """
+        entries, segments = self.log.entries.copy(), []
+        for each in self.segments:
+            times = each.examples["source_time"]
+            is_removed = (times >= period[0]) & (times <= period[1])
+            if is_removed.any():
+                entries["is_pending"] |= np.isin(entries["key"], each.examples["key"][is_removed])
+            if not is_removed.all():
+                segments.append(each.remove_examples(is_removed))
+        return replace(self, log=replace(self.log, entries=entries), segments=tuple(segments))
+
     def count_examples(self) -> int:
         """Return the number of stored examples."""
         return sum(len(segment.examples) for segment in self.segments)
@@ -155,20 +187,27 @@ def advance_examples(
     `previous` is the snapshot of `examples`, or None if it is not available. `incidents` are the
     periods in which the bank's transfers were faulty; the examples that they touch are deleted.
     """
-    settings, origin = settings or ExampleSettings(), examples.origin
-    if origin is None or origin.snapshot_id != graph.snapshot_id:
-        origin = Origin(graph.snapshot_id, previous.snapshot_id if previous else None, time.time())
+    settings, origin = settings or ExampleSettings(), examples.origin or Origin("", None, 0.0)
+    if origin.snapshot_id != graph.snapshot_id:
+        origin = origin.advance_to_snapshot(graph, previous)
     if examples.segments and examples.model != model:
         logger.warning("Discarding the stored training examples, which are of another model.")
         examples = Examples(examples.log).mark_uncaptured_labels()
     log = update_label_log(
         examples.log, graph, previous, model.class_count, settings.label_delay_days
     )
+
+    def create_source(snapshot: Graph, own_log: LabelLog) -> ExampleSource:
+        assert own_log.window is not None
+        labels = read_bank_labels(snapshot, model.class_count, own_log)
+        recorded_at = origin.snapshot_times.get(snapshot.snapshot, 0.0)
+        return ExampleSource(snapshot, own_log.window, labels, log, model, recorded_at)
+
     segments, cohort_time = list(examples.segments), examples.cohort_time
     if log.window is not None and graph.account_count:
-        segments += _capture_pending_labels(examples, log, graph, previous, model)
+        segments += _capture_pending_labels(examples, log, graph, previous, create_source)
         if cutoffs := _schedule_cohorts(log, cohort_time):
-            source, cohort_time = _create_source(graph, log, log, model), cutoffs[-1]
+            source, cohort_time = create_source(graph, log), cutoffs[-1]
             late = log.entries[log.entries["is_late"]]
             is_large = graph.account_count > _LARGE_ACCOUNT_COUNT
             size = _MIN_COHORT_SIZE if is_large else COHORT_SIZE
@@ -204,14 +243,6 @@ def _report_deletions(
     return [each for each in after if len(each.examples)]
 
 
-def _create_source(
-    graph: Graph, own_log: LabelLog, log: LabelLog, model: ModelSpec
-) -> ExampleSource:
-    assert own_log.window is not None
-    labels = read_bank_labels(graph, model.class_count, own_log)
-    return ExampleSource(graph, own_log.window, labels, log, model)
-
-
 def _get_cohort_interval(log: LabelLog) -> float:
     assert log.window is not None
     return min(_MIN_WINDOW_SHARE * log.window.length, log.label_delay / _COHORTS_PER_DELAY)
@@ -233,7 +264,11 @@ def _schedule_cohorts(log: LabelLog, cohort_time: float | None) -> list[float]:
 
 
 def _capture_pending_labels(
-    examples: Examples, log: LabelLog, graph: Graph, previous: Graph | None, model: ModelSpec
+    examples: Examples,
+    log: LabelLog,
+    graph: Graph,
+    previous: Graph | None,
+    create_source: _SourceFactory,
 ) -> Iterator[Segment]:
     """Yield examples of the pending labels of `log` whose accounts have transfers.
 
@@ -242,7 +277,7 @@ def _capture_pending_labels(
     assert log.window is not None
     entries = log.entries
     if (is_due := entries["is_pending"] & entries["is_static"]).any():
-        segment = _create_source(graph, log, log, model).capture_segment(
+        segment = create_source(graph, log).capture_segment(
             log.window.end,
             entries["key"][is_due],
             0 if examples.segments else _MIN_COHORT_SIZE,
@@ -258,11 +293,15 @@ def _capture_pending_labels(
         entries["is_pending"][due] = False
         if examples.log.window is None:  # The first cohorts have the labels after their cutoffs.
             due = due[entries["time"][due] <= min(_schedule_cohorts(log, None), default=np.inf)]
-        yield from _capture_before_labels(entries[due], snapshot, own_log, log, model)
+        yield from _capture_before_labels(entries[due], snapshot, own_log, log, create_source)
 
 
 def _capture_before_labels(
-    entries: NDArray[Any], graph: Graph, own_log: LabelLog, log: LabelLog, model: ModelSpec
+    entries: NDArray[Any],
+    graph: Graph,
+    own_log: LabelLog,
+    log: LabelLog,
+    create_source: _SourceFactory,
 ) -> Iterator[Segment]:
     """Yield examples from `graph`, whose log is `own_log`, that end before the `entries`' times."""
     assert own_log.window is not None
@@ -272,7 +311,7 @@ def _capture_before_labels(
     groups[cutoffs < window.start + interval] = np.nan
     if not (groups >= 0).any():
         return
-    source = _create_source(graph, own_log, log, model)
+    source = create_source(graph, own_log)
     for group in np.unique(groups[groups >= 0])[:_MAX_INITIAL_COHORT_COUNT]:
         is_member = groups == group
         yield source.capture_segment(cutoffs[is_member].min(), entries["key"][is_member])

@@ -18,11 +18,13 @@ EXAMPLE_DTYPE = np.dtype(
         ("cutoff", "<f8"),
         ("activity", "<u8"),
         ("captured_at", "<f8"),
+        ("source_time", "<f8"),
     ]
 )
 """An example shows the account `key` from `start` to `cutoff` in the data's time. `activity` has
 a bit for each 64th of that period with a transfer of the account. `captured_at` is Unix time on the
-bank's clock. The example's label is in the label log, so it follows arrivals and corrections.
+bank's clock, and `source_time` is when the snapshot that it shows was recorded, or 0 if that is
+unknown. The example's label is in the label log, so it follows arrivals and corrections.
 """
 EVIDENCE_DTYPE = np.dtype([("example", "<i8"), ("key", "<u8")])
 _INPUT_STEP = np.float32(1 / 16)
@@ -46,7 +48,9 @@ class Segment:
         hop_count = sum(key.startswith("edge_inputs") for key in arrays)
         hops = [Hop(*(arrays[f"{key}_{hop}"] for key in Hop._fields)) for hop in range(hop_count)]
         subgraph = Subgraph(arrays["node_keys"], arrays["node_inputs"], tuple(hops))
-        return cls(arrays["examples"], arrays["evidence"], subgraph, name)
+        return cls(
+            convert_records(arrays["examples"], EXAMPLE_DTYPE), arrays["evidence"], subgraph, name
+        )
 
     def export_arrays(self) -> dict[str, NDArray[Any]]:
         """Return all arrays of the segment by name."""
@@ -79,6 +83,14 @@ class Segment:
         """Return whether each example's inputs show the fraud label of an account in `keys`."""
         indices = self.evidence["example"][np.isin(self.evidence["key"], keys)]
         return np.bincount(indices, minlength=len(self.examples)) > 0
+
+
+def convert_records(stored: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Return `stored` as `dtype`, with 0 in the fields that its format version lacks."""
+    records = np.zeros(len(stored), dtype)
+    for name in stored.dtype.names or ():
+        records[name] = stored[name]
+    return records
 
 
 def concatenate_segments(segments: Sequence[Segment]) -> Segment:

@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.learning.examples.history import Examples, Origin
-from fedspectra.learning.examples.segment import Segment
+from fedspectra.learning.examples.segment import Segment, convert_records
 from fedspectra.learning.label_log import ENTRY_DTYPE, LabelLog
 from fedspectra.learning.window import Window
 from fedspectra.protocol.base import Message
@@ -33,7 +33,7 @@ from fedspectra.system.files import create_directory, replace_atomically, sync_d
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 2
-"""Version 1 lacks `origin`, and the label log's `retracted_at` and `is_pending`."""
+"""Version 1 lacks `origin`, `source_time`, `retracted_at` and `is_pending`."""
 _INDEX_NAME = "index"
 
 
@@ -116,7 +116,9 @@ class ExampleStore:
                 segments.append(Segment.from_arrays(arrays, name))
         self._segments = {segment.name: segment for segment in segments}
         is_outdated = int(index["format_version"]) == 1
-        entries = _upgrade_entries(index["labels"]) if is_outdated else index["labels"]
+        entries = convert_records(index["labels"], ENTRY_DTYPE)
+        if is_outdated:
+            entries["retracted_at"] = entries["time"]
         log = LabelLog(entries, header.window, header.label_delay)
         # Without a cohort time, the next snapshot refills the store from its whole window.
         is_complete = len(segments) == len(header.segment_names)
@@ -159,12 +161,3 @@ class ExampleStore:
             yield
         finally:
             os.close(descriptor)
-
-
-def _upgrade_entries(stored: NDArray[Any]) -> NDArray[Any]:
-    """Return the label log of format version 1 as `ENTRY_DTYPE`."""
-    entries = np.zeros(len(stored), ENTRY_DTYPE)
-    for name in stored.dtype.names or ():
-        entries[name] = stored[name]
-    entries["retracted_at"] = entries["time"]
-    return entries
