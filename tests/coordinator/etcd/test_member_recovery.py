@@ -116,3 +116,13 @@ async def test_flipped_revision_does_not_spread_in_a_snapshot(tmp_path, monkeypa
         cluster.start_members(0, 1, 2)
         await cluster.wait_until_ready()
         assert [await read_item(cluster, index) for index in range(3)] == [expected] * 3
+
+
+async def test_joining_member_outlasts_the_catch_up_timeout(tmp_path, monkeypatch):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.stop_members(2)
+        cluster.wipe_disk(2)
+        install_failure_switch(cluster, 2, "sleep 8")  # As long as a query of a paused peer.
+        monkeypatch.setattr(verification, "CATCH_UP_TIMEOUT", 1.0)
+        cluster.start_members(2)
+        await cluster.wait_until_ready()
