@@ -22,12 +22,13 @@ from fedspectra.protocol.tensors import Tensors, encode_tensors
 from fedspectra.transport.configuration import ConfigurationStore
 from tests.faults.checker import check_history
 from tests.faults.checker.record import Record, Violation
-from tests.faults.history import Genesis, HistoryWriter, Outage, SigningKey
+from tests.faults.history import Genesis, HistoryWriter, Outage, SigningKey, StoredFiles
 from tests.faults.load import LoadProcess, Workload
 from tests.faults.network import Address, Network, find_socket_owner
 from tests.faults.observer import Observer, wait_until
 from tests.faults.processes import REPOSITORY_DIRECTORY, ControlledProcess
 from tests.faults.replica import Replica
+from tests.faults.stored_files import list_stored_digests
 from tests.faults.workload import create_parameters
 
 BASE_PORT, BASE_PEER_PORT = 8443, 2380
@@ -209,6 +210,10 @@ class Cluster:
     async def check_promises(self) -> list[Violation]:
         """Stop the load, read every version from every running replica, and check the history."""
         await self.stop_load()
+        if self.machines:  # The disks of remote replicas cannot be read.
+            start, directories = time.monotonic(), [each.data_directory for each in self.replicas]
+            digests = await asyncio.to_thread(lambda: [*map(list_stored_digests, directories)])
+            self.history.write_event(StoredFiles(start, digests))
         killed = [replica.name for replica in self.replicas if not replica.is_running]
         await self.observer.read_all_versions(
             [a.name for a in self.addresses if a.name not in killed]

@@ -132,6 +132,13 @@ class FinalRead(Event):
     replicas: list[str]
 
 
+class StoredFiles(Event):
+    """The blobs on each replica's disk at `time`: after the load, before any final read."""
+
+    time: float
+    digests: list[set[str]]
+
+
 AnyEvent = (
     Content
     | Genesis
@@ -146,6 +153,7 @@ AnyEvent = (
     | Fault
     | Outage
     | FinalRead
+    | StoredFiles
 )
 
 

@@ -98,6 +98,9 @@ class Observer(DirectClient):
             format_replica(self.pools[name].host, self.pools[name].port) for name in replicas
         ]
         self.history.write_event(FinalRead(time.monotonic(), addresses))
+        # The first read makes the status current, and the last covers the round that it names.
+        await self.read_latest_version(replicas[0])
+        await self.request(replicas[0], "/v1/status")
         latest_version = max([await self.read_latest_version(name) for name in replicas])
 
         async def read_versions(replica: str, first_version: int) -> None:

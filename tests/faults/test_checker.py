@@ -205,6 +205,27 @@ def invent_revocation(editor):
         manifest["revoked_clients"] = ["a"]
 
 
+def accept_baseline_unasked(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["accepted_baselines"] = ["a"]
+
+
+def keep_version_on_no_disk(editor):
+    (stored,) = editor.record.events[history.StoredFiles]
+    digests = [each - {editor.record.digests[2, "model"]} for each in stored.digests]
+    editor.events.append(replace(stored, digests=digests))
+
+
+def drop_update_of_the_open_round(editor):
+    status, update = editor.find_exchanges("/status")[-1], editor.find_exchanges("/updates")[0]
+    number = editor.record.versions[-1] + 1
+    editor.add_reply(status, round={"number": number, "reported_clients": []})
+    body = editor.record.read_content(update.request).replace(b'"token"', b' "token"')
+    digest = editor.writer.write_content(body)
+    fields = {"update_id": "last", "update_digest": digest, "round": number}
+    editor.add_reply(replace(update, request=digest), **fields)
+
+
 def seal_with_too_few_contributors(editor):
     with editor.edit_manifest() as manifest:
         manifest["absent_account_counts"] = [manifest["contributors"].pop()["account_count"]]
@@ -245,6 +266,9 @@ def seal_with_too_few_contributors(editor):
         (count_interval_twice, "exactly_once", "again"),
         (count_evidence_of_later_graph, "quorum", "from after its graph version"),
         (count_update_from_before_a_rollback, "exactly_once", "after the rollback in version 1"),
+        (accept_baseline_unasked, "auditable_and_private", "without a request"),
+        (keep_version_on_no_disk, "durable_versions", "only 0 disks hold the model of version 2"),
+        (drop_update_of_the_open_round, "exactly_once", "'update_id': 'last'"),
         (invent_absent_bank, "quorum", "wrong absent_account_counts"),
         (invent_revocation, "quorum", "lists a as revoked"),
         (seal_with_too_few_contributors, "quorum", "1 contributors, expected 2"),

@@ -7,7 +7,13 @@ draws no conclusion from a request that has no definite reply.
 from concurrent.futures import Executor
 from pathlib import Path
 
-from tests.faults.checker.audit import check_evidence, check_norms, check_policies, check_weights
+from tests.faults.checker.audit import (
+    check_acceptances,
+    check_evidence,
+    check_norms,
+    check_policies,
+    check_weights,
+)
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.record import Record, Violation
 from tests.faults.checker.signatures import check_signatures
@@ -19,14 +25,27 @@ from tests.faults.checker.versions import (
     check_order,
     check_outages,
     check_restores,
+    check_stored_files,
 )
 
 PROMISES = {
-    "durable_versions": (check_durability, check_order, check_outages, check_restores),
+    "durable_versions": (
+        check_durability,
+        check_order,
+        check_outages,
+        check_restores,
+        check_stored_files,
+    ),
     "identical_bytes": (check_identical_bytes, check_signatures),
     "exactly_once": (check_uniqueness, check_receipts, check_models, check_evidence),
     "quorum": (check_quorum,),
-    "auditable_and_private": (check_weights, check_norms, check_policies, check_traffic),
+    "auditable_and_private": (
+        check_weights,
+        check_acceptances,
+        check_norms,
+        check_policies,
+        check_traffic,
+    ),
 }
 
 

@@ -24,6 +24,13 @@ def check_weights(record: Record) -> Iterator[str]:
             yield from compare_fields(entry, expected)
 
 
+def check_acceptances(record: Record) -> Iterator[str]:
+    """No workload accepts a baseline, so a manifest that lists one has cleared a bank unasked."""
+    for manifest in record.iter_manifests():
+        if banks := manifest.get("accepted_baselines"):
+            yield f"version {manifest['version']} accepts the baseline of {banks} without a request"
+
+
 def check_norms(record: Record) -> Iterator[str]:
     """Each published `update_norm` is that of the tensors that the client sent."""
     for manifest in record.iter_manifests():

@@ -51,6 +51,11 @@ def check_receipts(record: Record) -> Iterator[str]:
     }
     open_round = record.get_round(record.versions[-1]) + 1
     receipts: dict[str, dict] = {}
+    final_rounds = [
+        record.read_json(each.reply)["round"]
+        for each in record.exchanges
+        if (each.path, each.status) == ("/v1/status", 200) and each.start >= record.final_read.time
+    ]
     for exchange in record.exchanges:
         if exchange.model and (entry := _read_kept_entry(record, exchange)):
             _, weight = counted.get(entry["update_digest"], (None, None))
@@ -70,7 +75,11 @@ def check_receipts(record: Record) -> Iterator[str]:
             yield f"{exchange.client} sent {exchange.request} and received {reply}"
         if (first := receipts.setdefault(reply["update_id"], reply)) != reply:
             yield f"update {reply['update_id']} has two receipts: {first} and {reply}"
-        is_in_open_round = reply["round"] == open_round and counted_round is None
+        is_in_open_round = (reply["round"], counted_round) == (open_round, None) and all(
+            exchange.client in each["reported_clients"]
+            for each in final_rounds
+            if each["number"] == open_round and exchange.end < record.final_read.time
+        )
         if counted_round != reply["round"] and not is_in_open_round:
             yield f"the receipt {reply} was issued, but the update counts in round {counted_round}"
 

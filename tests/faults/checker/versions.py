@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tests.faults.checker.record import Record
-from tests.faults.history import Outage, Training
+from tests.faults.history import Outage, StoredFiles, Training
 
 
 def check_durability(record: Record) -> Iterator[str]:
@@ -40,6 +40,15 @@ def check_durability(record: Record) -> Iterator[str]:
         for name, value in expected.items():
             if manifest[name] != value:
                 yield f"version {version}: {name} is {manifest[name]}, expected {value}"
+
+
+def check_stored_files(record: Record) -> Iterator[str]:
+    """A majority of the disks holds each version, which a replica could also serve from a peer."""
+    for stored in record.events[StoredFiles]:
+        for version, part in itertools.product(record.versions, ("manifest", "model")):
+            count = sum(record.digests[version, part] in digests for digests in stored.digests)
+            if record.first_seen_at[version] < stored.time and 2 * count <= len(stored.digests):
+                yield f"only {count} disks hold the {part} of version {version}"
 
 
 def check_restores(record: Record) -> Iterator[str]:
