@@ -1,6 +1,7 @@
 """The parts of one replica, wired together, and the reads that its API offers."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -45,6 +46,8 @@ logger = logging.getLogger(__name__)
 
 _RETRY_DELAY = 0.1
 _WARNING_INTERVAL = 5.0
+_ENTRY_LOAD_TIMEOUT = 5.0
+"""Without an incident index, the search for absent banks' entries continues after the start."""
 _DISK_FAILURE_PERIOD = 5.0
 """A replica leaves the aggregation to others for this long after a failed write."""
 
@@ -123,13 +126,19 @@ class Replica:
                 await _retry_until_done("catching up", self._recovery.catch_up)
                 await _retry_until_done("registering its key", self.certificates.register_replica)
                 await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)
+                tasks.create_task(self.incidents.run())
+                tasks.create_task(self._load_entries())
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_ENTRY_LOAD_TIMEOUT):
+                        await self.chain.entries_extended.wait_until(
+                            lambda: not self.chain.unread_version_count
+                        )
                 self.is_caught_up = True
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._changes.run())
                 tasks.create_task(self._pack_versions())
-                tasks.create_task(self.incidents.run())
                 tasks.create_task(self.certificates.run())
                 tasks.create_task(self.audit_log.follow_commits(self.chain.advanced))
                 raise VerificationError(await self._halt_reasons.get())
@@ -176,7 +185,7 @@ class Replica:
             for address in self.config.replicas
             for heartbeat in [health.heartbeats.get(address.name)]
         )
-        # After a restart, the chain has no entry of a bank that has been absent for long.
+        # Until `_load_entries` reaches it, the chain has no entry of a long-absent bank.
         flagged_banks = set(self.incidents.open_incidents.values())
         clients = tuple(
             ClientStatus(
@@ -261,6 +270,16 @@ class Replica:
     async def _pack_versions(self) -> None:
         await self.metadata.changed.wait_until(lambda: self.state.is_upgraded)
         await Packer(self.store, self.chain).run()
+
+    async def _load_entries(self) -> None:
+        """Add to the chain the entries of the versions that it has skipped, until cancelled."""
+        chain, index = self.chain, self.incidents
+        while True:
+            await chain.advanced.wait_until(lambda: chain.unread_version_count)
+            await _retry_until_done(
+                "loading the entries of absent banks",
+                lambda: chain.extend_entries(index.version, index.last_versions),
+            )
 
     async def _follow_head(self) -> None:
         while True:

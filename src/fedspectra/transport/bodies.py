@@ -1,5 +1,6 @@
 """Passing a message body to and from aiohttp without a copy of all of it per connection."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
 
 from aiohttp import StreamReader
@@ -20,12 +21,16 @@ def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
     return b"".join(parts) if sum(map(len, parts)) <= _CHUNK_BYTES else _iterate_chunks(parts)
 
 
-async def read_chunks(stream: StreamReader) -> list[bytes]:
-    """Return a body in the pieces in which it arrived. aiohttp's `read` would copy it twice."""
+async def read_chunks(stream: StreamReader, inactivity_timeout: float | None = None) -> list[bytes]:
+    """Return a body in the pieces in which it arrived. aiohttp's `read` would copy it twice.
+
+    Raise `TimeoutError` if no piece arrives for `inactivity_timeout` seconds.
+    """
     stream.set_read_chunk_size(_READ_BYTES)
     chunks = []
     while not stream.at_eof():  # `iter_chunks` never ends on an empty body.
-        chunks.append((await stream.readchunk())[0])
+        async with asyncio.timeout(inactivity_timeout):
+            chunks.append((await stream.readchunk())[0])
     return chunks
 
 

@@ -34,18 +34,22 @@ def parse_webhook_url(text: str, setting: str) -> URL:
 
 async def deliver_notification(url: URL, notification: Notification) -> None:
     """Post `notification` as JSON until `url` answers with a status from 200 to 299."""
-    proxy = find_proxy(url.host or "") if url.scheme == "https" else None
     body, delay = msgspec.to_builtins(notification), _MIN_RETRY_DELAY
     async with aiohttp.ClientSession(timeout=_REQUEST_TIMEOUT) as session:
         while True:
             try:
+                proxy = find_proxy(url.host or "") if url.scheme == "https" else None
                 async with session.post(
                     url, json=body, proxy=proxy, allow_redirects=False
                 ) as reply:
                     if 200 <= reply.status < 300:
                         return
                     cause = f"status {reply.status}"
-            except (aiohttp.ClientError, TimeoutError) as error:
+            except ConfigurationError as error:
+                cause = str(error)
+            except (aiohttp.ClientError, OSError, ValueError) as error:
+                # The message may have a secret. A ValueError is from a host or user name that
+                # cannot be encoded.
                 cause = type(error).__name__
             logger.warning(
                 "the webhook at %s did not take %s (%s); retrying in %g s",

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from typing import TypeVar
 
 import zstandard
 
@@ -16,15 +17,22 @@ from fedspectra.coordinator.incidents.log import INDEX_PATH
 from fedspectra.coordinator.load.links import PROBE_PATH
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN, read_file
 from fedspectra.coordinator.storage.peers import LOST_HEADER
+from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
 
 ROUTES = RouteTable()
 
+Result = TypeVar("Result")
+
 _BLOB_PATH = f"/peer/blobs/(?P<name>{DIGEST_PATTERN})"
 _SEGMENT_PATH = f"/peer/segments/(?P<name>{SEGMENT_PATTERN})"
 COMPRESSION_SUFFIX = r"(?P<suffix>\.zst)?"
 _MAX_FILE_BYTES = 2 * MAX_MODEL_BYTES
+_DISK_TIMEOUT = 15.0
+_DISK_BOUND_TIMEOUT = 150.0
+"""Applies while every majority includes a slow disk, so that no other peer would be faster."""
+_MIN_DISK_BYTES_PER_SECOND = 1 << 20
 
 
 @ROUTES.add_route("GET", PROBE_PATH, "replica")
@@ -44,10 +52,18 @@ async def put_segment(context: ApiContext, request: Request) -> Response:
     return await receive_file(context, request, context.replica.store.disk.write_segment)
 
 
+@ROUTES.add_route("DELETE", _SEGMENT_PATH, "replica")
+async def delete_segment(context: ApiContext, request: Request) -> Response:
+    """Delete a segment that its sender could not store on a majority, and so never records."""
+    disk = context.replica.store.disk
+    await access_disk(context, disk.delete_segment, request.path_parameters["name"])
+    return Response(status=204)
+
+
 @ROUTES.add_route("GET", _BLOB_PATH, "replica")
 async def get_blob(context: ApiContext, request: Request) -> Response:
     disk = context.replica.store.disk
-    content = await asyncio.to_thread(disk.read_blob, request.path_parameters["name"])
+    content = await access_disk(context, disk.read_blob, request.path_parameters["name"])
     return create_file_response(context, request, content)
 
 
@@ -56,26 +72,27 @@ async def get_blob(context: ApiContext, request: Request) -> Response:
 )
 async def get_headers(context: ApiContext, request: Request) -> Response:
     disk, count = context.replica.store.disk, int(request.path_parameters["count"])
-    headers = await asyncio.to_thread(disk.read_headers, request.path_parameters["name"], count)
+    headers = await access_disk(context, disk.read_headers, request.path_parameters["name"], count)
     return create_file_response(context, request, b"\n".join(headers) or None)
 
 
 @ROUTES.add_route("GET", f"/peer/packs/(?P<name>{DIGEST_PATTERN})", "replica")
 async def get_pack(context: ApiContext, request: Request) -> Response:
     path = context.replica.store.disk.packs.path / request.path_parameters["name"]
-    return create_file_response(context, request, await asyncio.to_thread(read_file, path))
+    content = await access_disk(context, read_file, path, byte_count=_MAX_FILE_BYTES)
+    return create_file_response(context, request, content)
 
 
 @ROUTES.add_route("GET", INDEX_PATH, "replica")
 async def get_incident_index(context: ApiContext, request: Request) -> Response:
     path = context.replica.incidents.path
-    return create_file_response(context, request, await asyncio.to_thread(read_file, path))
+    return create_file_response(context, request, await access_disk(context, read_file, path))
 
 
 @ROUTES.add_route("GET", _SEGMENT_PATH, "replica")
 async def get_segment(context: ApiContext, request: Request) -> Response:
     disk = context.replica.store.disk
-    content = await asyncio.to_thread(disk.read_segment, request.path_parameters["name"])
+    content = await access_disk(context, disk.read_segment, request.path_parameters["name"])
     return create_file_response(context, request, content)
 
 
@@ -97,8 +114,26 @@ async def receive_file(
         parts = await request.read_parts(max_bytes)
         if suffix:
             parts = [await asyncio.to_thread(zstandard.decompress, b"".join(parts))]
-        await asyncio.to_thread(write_file, request.path_parameters["name"], parts)
+        name, byte_count = request.path_parameters["name"], sum(map(len, parts))
+        await access_disk(context, write_file, name, parts, byte_count=byte_count)
     return Response(status=204)
+
+
+async def access_disk(
+    context: ApiContext, operation: Callable[..., Result], *arguments: object, byte_count: int = 0
+) -> Result:
+    """Return `operation(*arguments)` from a thread, or raise `StorageError` if the disk hangs.
+
+    The peer receives interim replies meanwhile, so its own timeout would never end the request.
+    """
+    timeout = _DISK_BOUND_TIMEOUT if context.replica.load.is_disk_bound() else _DISK_TIMEOUT
+    timeout += byte_count / _MIN_DISK_BYTES_PER_SECOND
+    try:
+        async with asyncio.timeout(timeout):
+            return await asyncio.to_thread(operation, *arguments)
+    except TimeoutError:
+        name = context.replica.config.name
+        raise StorageError(f"the disk of {name} did not answer within {timeout:.0f} s") from None
 
 
 def create_file_response(context: ApiContext, request: Request, content: bytes | None) -> Response:

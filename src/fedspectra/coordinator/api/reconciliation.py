@@ -1,11 +1,14 @@
 """The endpoints of reconciliation. A bank reads the member list and its own disagreements only."""
 
-import asyncio
-
 import msgspec
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
-from fedspectra.coordinator.api.peers import COMPRESSION_SUFFIX, create_file_response, receive_file
+from fedspectra.coordinator.api.peers import (
+    COMPRESSION_SUFFIX,
+    access_disk,
+    create_file_response,
+    receive_file,
+)
 from fedspectra.coordinator.http.messages import JSON_TYPE, Request, Response, create_json_response
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.coordinator.storage.totals import read_totals_file
@@ -61,7 +64,7 @@ async def put_local_file(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("GET", f"/peer/totals/{_NAME}", "replica")
 async def get_local_file(context: ApiContext, request: Request) -> Response:
     directory, name = context.replica.store.disk.totals_directory, request.path_parameters["name"]
-    content = await asyncio.to_thread(read_totals_file, directory, name)
+    content = await access_disk(context, read_totals_file, directory, name)
     return create_file_response(context, request, content)
 
 

@@ -16,7 +16,7 @@ from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.base import Digest, compute_digest
-from fedspectra.protocol.errors import ProtocolError, UnavailableError
+from fedspectra.protocol.errors import ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
 from fedspectra.protocol.policy import encode_bank_policy
 from fedspectra.protocol.released_replies import convert_to_released_entry
@@ -70,22 +70,26 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     if (version := await _resolve_version(replica, request)) is None:
         return Response(status=204)
     chain, load = replica.chain, replica.load
+    is_numbered = request.path_parameters["version"].isdecimal()
+    if request.identity.role == "bank" and (not is_numbered or version == chain.versions[-1]):
+        await chain.wait_for_entry(client_id)  # The download has no slot during this wait.
     needs_admission = load.needs_admission()
     if needs_admission and request.release and request.identity.role == "bank":
         await load.downloads.start_transfer(client_id, len(chain.latest.model))
     else:  # No confirmation will end the transfer.
         duration = load.estimate_round_trip() if needs_admission else 0.0
         await load.downloads.start_transfer(client_id, len(chain.latest.model), duration)
-    if not request.path_parameters["version"].isdecimal():
+    if not is_numbered:
         version = chain.versions[-1]
-    is_latest = version == chain.versions[-1]
+    is_latest, entry = version == chain.versions[-1], chain.entries.get(client_id)
+    if is_latest and not entry and chain.unread_version_count and request.identity.role == "bank":
+        raise UnavailableError(f"{replica.config.name} is loading the entry of {client_id}")
     header_content, model = (
         await chain.read_header_content(version),
         await chain.read_model(version),
     )
-    entry = (
-        chain.entries.get(client_id) if is_latest else await chain.read_entry(version, client_id)
-    )
+    if not is_latest:
+        entry = await chain.read_entry(version, client_id)
     if entry is None and request.path_parameters["version"] == "next" and "round" in request.query:
         counting_version = chain.find_version_of_round(get_number(request, "round"))
         entry = await chain.read_entry(counting_version, client_id)
@@ -117,8 +121,12 @@ async def confirm_download(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", f"/v1/blobs/(?P<digest>{DIGEST_PATTERN})", *ALL_ROLES)
 async def get_blob(context: ApiContext, request: Request) -> Response:
+    digest = request.path_parameters["digest"]
+    with contextlib.suppress(StorageError, UnavailableError):  # A blob may still be readable.
+        if content := await context.replica.chain.find_bank_policy(digest):
+            return Response([content])
     try:
-        return Response([await context.replica.read_blob(request.path_parameters["digest"])])
+        return Response([await context.replica.read_blob(digest)])
     except BlobNotFoundError as error:
         raise RejectedError("not_found", str(error)) from None
 

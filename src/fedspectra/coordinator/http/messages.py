@@ -20,6 +20,8 @@ JSON_TYPE = "application/json"
 _USER_AGENT_PATTERN = re.compile(r"fedspectra/([0-9][0-9A-Za-z.+!-]{0,63})")
 _UPLOAD_GRACE_PERIOD = 10.0
 _MIN_UPLOAD_BYTES_PER_SECOND = 32 << 10
+_UPLOAD_INACTIVITY_TIMEOUT = 10.0
+"""A connection that was dropped without a reset holds its share of the memory for this long."""
 
 _ERROR_STATUSES: dict[RejectionCode, int] = {
     "invalid": 400,
@@ -80,10 +82,12 @@ class Request:
         timeout = _UPLOAD_GRACE_PERIOD + self.content_length / _MIN_UPLOAD_BYTES_PER_SECOND
         try:
             async with asyncio.timeout(timeout):
-                parts = await read_chunks(self._content)
+                parts = await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
         except (TimeoutError, ConnectionError):
-            message = f"{self.content_length} bytes did not arrive within {timeout:.0f} s"
-            raise UnavailableError(message) from None
+            raise UnavailableError(
+                f"{self.content_length} bytes did not arrive within {timeout:.0f} s, or paused "
+                f"for {_UPLOAD_INACTIVITY_TIMEOUT:g} s"
+            ) from None
         self.unread_bytes = 0
         self.check_access(self)
         return parts

@@ -37,6 +37,8 @@ class IncidentIndex(msgspec.Struct, kw_only=True):
     version: int = -1
     header_digest: Digest | None = None
     reports: dict[str, IncidentReport] = {}
+    last_versions: dict[ClientId, int]
+    """The last version to which each bank has contributed."""
 
     def encode(self) -> bytes:
         """Return the digest of the index as MessagePack, followed by that encoding."""
@@ -51,6 +53,14 @@ class _ManifestOutline(msgspec.Struct):
     contributors: list[msgspec.Raw]
 
 
+class _ContributorId(msgspec.Struct):
+    client_id: ClientId
+
+
+class _ContributorIds(msgspec.Struct):
+    contributors: list[_ContributorId]
+
+
 class IncidentLog:
     """Follows `chain`. The file at `path` is only a cache, which a restart continues from."""
 
@@ -59,12 +69,17 @@ class IncidentLog:
         self.open_incidents: dict[str, ClientId] = {}
         """The bank of each incident that has not ended, by incident id."""
         self.path, self._chain, self._store = path, chain, store
-        self._index = IncidentIndex()
+        self._index = IncidentIndex(last_versions={})
 
     @property
     def version(self) -> int:
         """The latest version that the log covers."""
         return self._index.version
+
+    @property
+    def last_versions(self) -> Mapping[ClientId, int]:
+        """The last version, up to `version`, to which each bank has contributed."""
+        return self._index.last_versions
 
     def list_reports(self, audit_log: Iterable[AuditRecord] = ()) -> list[IncidentReport]:
         """Return every incident, oldest first, with its acknowledgement in `audit_log`."""
@@ -100,6 +115,8 @@ class IncidentLog:
             content = await self._store.read_blob(header.manifest_digest)
             changes = await asyncio.to_thread(find_changed_reports, index.reports, content)
             index.reports |= changes
+            contributors = msgspec.json.decode(content, type=_ContributorIds).contributors
+            index.last_versions |= {each.client_id: version for each in contributors}
             self._track_open_incidents(changes.values())
         except BlobNotFoundError as error:
             logger.warning("the incident log skips version %d: %s", version, error)
@@ -118,7 +135,7 @@ class IncidentLog:
 
     async def _load_index(self) -> IncidentIndex:
         """Return the cached index. A peer's saves reading every manifest of a long history."""
-        index = IncidentIndex()
+        index = IncidentIndex(last_versions={})
         with contextlib.suppress(OSError):
             index = self._decode_index(await asyncio.to_thread(self.path.read_bytes))
         if self._is_far_behind(index):
@@ -136,7 +153,7 @@ class IncidentLog:
                 index = msgspec.msgpack.decode(content[64:], type=IncidentIndex)
                 if self._chain.find_header_digest(index.version) == index.header_digest:
                     return index
-        return IncidentIndex()
+        return IncidentIndex(last_versions={})
 
     def _is_far_behind(self, index: IncidentIndex) -> bool:
         versions = self._chain.versions

@@ -68,6 +68,8 @@ class PeerLink:
     ) -> None:
         self.report: LoadReport | None = None
         """None if the peer does not answer, is catching up, or runs release 0.1.0."""
+        self.requested_at = 0.0
+        """When the probe that returned `report` was sent."""
         self._pool = pool
         self._get_loop_lag = get_loop_lag
         self._is_idle = is_idle
@@ -128,6 +130,7 @@ class PeerLink:
         reply = await self._pool.send_request("GET", PROBE_PATH, inactivity_timeout=_PROBE_TIMEOUT)
         self._sent_at, self._replied_at = None, (now := time.monotonic())
         self.report = decode_reply(reply.body, LoadReport) if reply.status == 200 else None
+        self.requested_at = sent_at
         self._min_round_trip = min(self._min_round_trip, now - sent_at)
         if report := self.report:
             lag = _LOOP_ITERATION_COUNT * (self._get_loop_lag() + report.loop_lag)

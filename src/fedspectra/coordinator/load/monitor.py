@@ -29,8 +29,8 @@ class LoadMonitor:
     """Probes the peers through `pools`, which it owns. `get_disk_delay` returns seconds."""
 
     def __init__(self, pools: PeerPools, get_disk_delay: Callable[[], float]) -> None:
-        self.uploads = TransferWindow()
-        self.downloads = TransferWindow()
+        self.uploads = TransferWindow(is_bank_traffic=True)
+        self.downloads = TransferWindow(is_bank_traffic=True)
         self.copies = TransferWindow()
         """The segments that this replica sends to its peers."""
         self.saturation = LinkSaturation()
@@ -179,7 +179,9 @@ class LoadMonitor:
             # Without the longest wait, a single pause of the process does not count.
             "CPU": sum(self._cpu_waits) - max(self._cpu_waits),
         }
-        self.slowness.observe_delays(time.monotonic(), delays, [each.report for each in links])
+        now, reports = time.monotonic(), [each.report for each in links]
+        report_age = max((now - each.requested_at for each in links if each.report), default=0.0)
+        self.slowness.observe_delays(now, delays, reports, report_age)
         if (cause := self.slowness.cause) and not previous_cause:
             logger.warning("the other replicas take over: this one is slow (%s)", cause)
         elif previous_cause and not cause:

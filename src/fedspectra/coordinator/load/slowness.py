@@ -51,10 +51,15 @@ class SlownessTracker:
         return {name: max(samples) for name, samples in self._samples.items()}
 
     def observe_delays(
-        self, now: float, delays: Mapping[str, float], reports: Sequence[LoadReport | None]
+        self,
+        now: float,
+        delays: Mapping[str, float],
+        reports: Sequence[LoadReport | None],
+        report_age: float = 0.0,
     ) -> None:
         """Update `cause`, once per `SAMPLE_INTERVAL`. `reports` has an item for every peer.
 
+        `report_age` is the seconds since the oldest of them was requested.
         Only a minority is ever slow, so a consortium whose replicas are all slow keeps using them.
         """
         for name, samples in self._samples.items():
@@ -66,7 +71,7 @@ class SlownessTracker:
         slow_count = sum(report is not None for report in reports) - len(available)
         if not available or slow_count >= len(reports) // 2:
             self.cause = None
-        elif cause := self._find_cause(available):
+        elif cause := self._find_cause(available, report_age):
             if not self.cause and now > self._slow_until:
                 is_relapse = self._served_round_count < _RELAPSE_ROUND_COUNT
                 self._relapse_count = self._relapse_count + 1 if is_relapse else 0
@@ -78,17 +83,24 @@ class SlownessTracker:
             # In the middle of a round, this replica would have to fetch its segments.
             self.cause = None
 
-    def _get_recent_delay(self, name: str) -> float:
-        return statistics.median(list(self._samples[name])[-_RECENT_SAMPLE_COUNT:])
+    def _get_recent_delay(self, name: str, age: float = 0.0) -> float:
+        """Return the median of the second that ended `age` seconds ago, or of the oldest one."""
+        end = max(_PEAK_SAMPLE_COUNT - math.ceil(age / SAMPLE_INTERVAL), _RECENT_SAMPLE_COUNT)
+        return statistics.median(list(self._samples[name])[end - _RECENT_SAMPLE_COUNT : end])
 
-    def _find_cause(self, reports: Sequence[LoadReport]) -> str | None:
-        """Return a delay that was too long for half of the last second."""
+    def _find_cause(self, reports: Sequence[LoadReport], report_age: float) -> str | None:
+        """Return a delay that was too long for half of the last second.
+
+        It must also have been so before `reports` were requested. A delay that begins at all
+        replicas at once is missing from earlier reports.
+        """
         # Peers whose own links are full would not serve this replica's banks any sooner.
         peer_time = statistics.median_high(each.saturated_time for each in reports)
         excess_time = max(peer_time - _HEALTHY_SATURATED_TIME, 0.0)
         for name, tolerance in _TOLERANCES.items():
             peer_delay = statistics.median_high(each.peak_delays.get(name, 0.0) for each in reports)
-            if self._get_recent_delay(name) > 2 * peer_delay + tolerance + 2 * excess_time:
+            delay = min(self._get_recent_delay(name), self._get_recent_delay(name, report_age))
+            if delay > 2 * peer_delay + tolerance + 2 * excess_time:
                 return name
         return None
 

@@ -17,6 +17,9 @@ MAX_LIMIT = 4 << 20
 MIN_TRANSFER_COUNT = 2
 """So many transfers may be in progress, whatever the limit."""
 
+_MAX_IN_FLIGHT_BYTES = 256 << 10
+"""The share of `MAX_LIMIT` of one larger transfer to or from a bank. On a clear link the bank's own
+link paces it, so most of its bytes are not in flight."""
 _MIN_LIMIT = 64 << 10
 _FIXED_LIMIT = 256 << 20
 _TRANSFER_TIMEOUT = 10.0
@@ -41,7 +44,8 @@ class LinkState(IntEnum):
 class TransferWindow:
     """A queue of transfers in one direction, with up to `limit` bytes in progress."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_bank_traffic: bool = False) -> None:
+        self._is_bank_traffic = is_bank_traffic
         self.limit = float(INITIAL_LIMIT)
         self.is_adaptive = True
         """If false, a large fixed limit only bounds the work in one iteration of the event loop."""
@@ -84,7 +88,9 @@ class TransferWindow:
 
     def _set_limit(self, limit: float) -> None:
         transfer_bytes = self.waiters[0][1] if self.waiters else 0
-        self.limit = min(max(limit, MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT), MAX_LIMIT)
+        scale = max(transfer_bytes / _MAX_IN_FLIGHT_BYTES, 1) if self._is_bank_traffic else 1
+        minimum = max(MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT)
+        self.limit = min(max(limit, minimum), scale * MAX_LIMIT)
         self._admit_waiters()
 
     def _admit_waiters(self) -> None:

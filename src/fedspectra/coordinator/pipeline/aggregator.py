@@ -12,11 +12,7 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from fedspectra.coordinator.pipeline import aggregation
-from fedspectra.coordinator.pipeline.publication import (
-    Publication,
-    VersionContent,
-    create_publication,
-)
+from fedspectra.coordinator.pipeline.publication import VersionContent
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
@@ -63,7 +59,7 @@ class Aggregator:
 
     async def aggregate_round(
         self, state: RoundState, seal: Seal, parent: LatestVersion
-    ) -> tuple[Publication, TotalsFiles | None]:
+    ) -> tuple[VersionContent, TotalsFiles | None]:
         """Return the version after `parent` and its private files, from the sealed `state`."""
         digest = parent.header.optimizer_state_digest
         optimizer_state = await self._store.read_blob(digest) if digest else None
@@ -89,8 +85,7 @@ class Aggregator:
             seal=seal,
             contributors=encoding.result().contributors,
         )
-        publication = await asyncio.to_thread(create_publication, content, state.head)
-        return publication, encoding.result().totals
+        return content, encoding.result().totals
 
     async def _add_updates(
         self, state: RoundState, parent: LatestVersion, revoked_clients: tuple[ClientId, ...]

@@ -8,12 +8,18 @@ compare-and-swap on the head lets one win.
 import asyncio
 import logging
 import time
+from dataclasses import dataclass
 
 import msgspec
 
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.pipeline.aggregator import Aggregator
 from fedspectra.coordinator.pipeline.clock import RoundClock
+from fedspectra.coordinator.pipeline.publication import (
+    Publication,
+    VersionContent,
+    create_publication,
+)
 from fedspectra.coordinator.rounds import sealing
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.sealing import SealDecision
@@ -26,6 +32,7 @@ from fedspectra.coordinator.rounds.state import (
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.totals import TotalsFiles
 from fedspectra.protocol.errors import StorageError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -41,6 +48,17 @@ _POLL_INTERVAL = 0.1
 _RETRY_DELAY = 0.2
 
 
+@dataclass
+class _RoundResult:
+    """The aggregation of the round that was sealed at `head_revision`, until its commit."""
+
+    head_revision: int
+    content: VersionContent
+    totals: TotalsFiles | None
+    unstored_publication: Publication | None = None
+    """The latest publication, while a majority lacks its files."""
+
+
 class RoundDriver:
     """Moves the current round from open to sealed to committed."""
 
@@ -53,13 +71,20 @@ class RoundDriver:
         health: HealthMonitor,
     ) -> None:
         self.clock = RoundClock(chain)
-        self.is_aggregating = False
+        self._active_round: int | None = None
+        self._has_failed = False
+        self._result: _RoundResult | None = None
         self._name = name
         self._metadata = metadata
         self._store = store
         self._chain = chain
         self._health = health
         self._aggregator = Aggregator(store, lambda: metadata.view.state.round)
+
+    @property
+    def is_aggregating(self) -> bool:
+        """Whether the other replicas should wait for this one to commit the current round."""
+        return not self._has_failed and self._active_round == self._metadata.view.state.round
 
     def decide_step(self, state: RoundState) -> SealDecision:
         """Return what the round waits for, and when the first replica takes its next step."""
@@ -83,12 +108,15 @@ class RoundDriver:
                     # If another replica has committed the round, its segments may have expired.
                     await self._metadata.write_barrier()
                     if self._metadata.view.state.version == version:
+                        self._has_failed = True
                         logger.warning("the aggregation will be repeated: %s", error)
                         await asyncio.sleep(_RETRY_DELAY)
 
     async def _take_step(self) -> None:
         basis = self._metadata.view
         state = basis.state
+        if self._result and self._result.head_revision != basis.head_revision:
+            self._result = None
         if self._chain.versions[-1] != state.version:
             await self._chain.advanced.wait()
             return
@@ -102,7 +130,7 @@ class RoundDriver:
         if (remaining := due - self.clock.get_elapsed()) > 0:
             await self._metadata.changed.wait(min(remaining, _POLL_INTERVAL))
             return
-        self.is_aggregating = True
+        self._active_round = state.round
         try:
             if state.head.seal is None:
                 await self._metadata.seal_round(basis, create_sealed_head(state))
@@ -110,7 +138,7 @@ class RoundDriver:
             if basis.state.round == state.round and (seal := basis.state.head.seal):
                 await self._commit_round(basis, seal)
         finally:
-            self.is_aggregating = False
+            self._active_round = None
 
     def _is_aggregating(self, peer: str) -> bool:
         report = self._health.load.links[peer].report
@@ -127,11 +155,19 @@ class RoundDriver:
             return
         self.clock.observe_state(state)
         round_started_at = started_at - self.clock.get_elapsed()
-        publication, totals = await self._aggregator.aggregate_round(state, seal, parent)
-        if self._metadata.view.state.version != state.version:
+        if not (result := self._result) or result.head_revision != basis.head_revision:
+            content, totals = await self._aggregator.aggregate_round(state, seal, parent)
+            result = self._result = _RoundResult(basis.head_revision, content, totals)
+        if result.unstored_publication:
+            # Each new `committed_at` makes new files, so a stalled round repeats the old ones.
+            await self._store_files(result.unstored_publication, result.totals)
+        publication = await asyncio.to_thread(create_publication, result.content, state.head)
+        # Only a replica that starts from here on can lose files that it has acknowledged.
+        if (basis := self._metadata.view).head_revision != result.head_revision:
             return
-        writes = [self._store.store_totals_files(totals.contents)] if totals else []
-        await asyncio.gather(self._store.store_blobs(publication.blobs), *writes)
+        result.unstored_publication, totals = publication, result.totals
+        await self._store_files(publication, totals)
+        result.unstored_publication, self._has_failed = None, False
         next_start = round_started_at + parent.policy.rounds.round_interval
         head = create_committed_head(
             state,
@@ -149,6 +185,12 @@ class RoundDriver:
                 head.header.flagged_count,
                 1000 * (time.monotonic() - started_at),
             )
+        elif self._metadata.view.head_revision == basis.head_revision:
+            logger.info("storing round %d again, because a replica has started", state.round)
+
+    async def _store_files(self, publication: Publication, totals: TotalsFiles | None) -> None:
+        writes = [self._store.store_totals_files(totals.contents)] if totals else []
+        await asyncio.gather(self._store.store_blobs(publication.blobs), *writes)
 
     async def _preload_updates(self) -> None:
         while True:

@@ -2,10 +2,12 @@
 
 import asyncio
 import bisect
+import contextlib
 import itertools
 import math
 from array import array
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -17,12 +19,12 @@ from fedspectra.coordinator.rounds.admission import CountedUpdate
 from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
 from fedspectra.coordinator.storage.pack_format import DIGEST_BYTES, Link
-from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.detection.explanation import find_monitoring_limit
-from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import FeedStatus
-from fedspectra.protocol.policy import Policy, RoundPolicy
+from fedspectra.protocol.policy import Policy, RoundPolicy, encode_bank_policy
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import TensorLayout
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
@@ -98,10 +100,14 @@ class VersionChain:
         self.versions = array("q")
         self.entries: dict[ClientId, Entry] = {}
         """Covers at least the versions in which an update that is not yet stale can count."""
+        self.unread_version_count = 0
+        """`entries` covers all but this many of the oldest versions."""
+        self.entries_extended = Signal()
         self.advanced = Signal()
         self._rounds = array("q")
         self._header_digests = bytearray()
         self._amended_policies: dict[int, RoundPolicy] = {}
+        self._policy_digests: dict[int, Digest] = {}
         self._store = store
 
     async def advance(self, head: Head) -> None:
@@ -132,6 +138,7 @@ class VersionChain:
         # Nothing below awaits, so other tasks see the chain advance in one step.
         if len(links) > limit + 1:
             self.entries.clear()  # A version that was not read may have superseded any of them.
+            self.unread_version_count = len(self.versions) + len(links) - limit - 1
         self.entries |= entries | latest_entries
         for link in links:
             self.versions.append(link.version)
@@ -148,6 +155,35 @@ class VersionChain:
             is_rollback,
         )
         self.advanced.notify()
+        self.entries_extended.notify()
+
+    async def extend_entries(
+        self, indexed_version: int, last_versions: Mapping[ClientId, int]
+    ) -> None:
+        """Lower a positive `unread_version_count`, by adding the entries of absent clients.
+
+        `last_versions` has each client's last contribution up to `indexed_version`. If that index
+        does not cover the unread versions, only the newest of them is read.
+        """
+        unread_count = self.unread_version_count
+        versions, remaining_count = {self.versions[unread_count - 1]}, unread_count - 1
+        if self.versions[unread_count - 1] <= indexed_version:
+            versions = {last_versions[key] for key in last_versions.keys() - self.entries.keys()}
+            remaining_count = 0
+        entries: dict[ClientId, Entry] = {}
+        for version in sorted(versions):
+            with contextlib.suppress(BlobNotFoundError):  # Recovery reports the loss.
+                entries |= (await self._read_outline(await self.read_header(version)))[1]
+        # Otherwise `advance` has skipped versions meanwhile, which may supersede `entries`.
+        if self.unread_version_count == unread_count:
+            self.entries, self.unread_version_count = entries | self.entries, remaining_count
+            self.entries_extended.notify()
+
+    async def wait_for_entry(self, client_id: ClientId) -> None:
+        """Return once `entries` has the client's latest entry, or it is known to have none."""
+        await self.entries_extended.wait_until(
+            lambda: client_id in self.entries or not self.unread_version_count
+        )
 
     async def wait_for_version(self, version: int) -> None:
         """Return once the chain has reached `version`."""
@@ -191,6 +227,21 @@ class VersionChain:
         if header.policy_digest == self.latest.header.policy_digest:
             return self.latest.policy
         return (await self._read_outline(header))[0]
+
+    async def find_bank_policy(self, digest: Digest) -> bytes | None:
+        """Return the content that a header's `policy_digest` names. No blob has it."""
+        # An amendment keeps its parent's round. The end of each period covers a restore in it.
+        ends = np.flatnonzero(np.diff(self._rounds) != 1).tolist()
+        indices = {0, len(self.versions) - 1, *ends, *(end + 1 for end in ends)}
+        for version in [self.versions[index] for index in sorted(indices, reverse=True)]:
+            if not (policy_digest := self._policy_digests.get(version)):
+                policy_digest = (await self.read_header(version)).policy_digest
+                if version != self.versions[-1]:
+                    self._policy_digests[version] = policy_digest
+            if policy_digest == digest:
+                content = encode_bank_policy(await self.read_policy(version))
+                return content if compute_digest(content) == digest else None
+        return None
 
     async def read_entry(self, version: int, client_id: ClientId) -> Entry | None:
         return (await self._read_outline(await self.read_header(version)))[1].get(client_id)

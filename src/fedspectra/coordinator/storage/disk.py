@@ -31,6 +31,7 @@ DIGEST_PATTERN = "[0-9a-f]{64}"
 SEGMENT_PATTERN = "[0-9]{1,19}-[0-9a-f]{32}"
 
 _STAGED_SUFFIX = ".fedspectra-staged"
+_MAX_HEADER_READ_TIME = 5.0
 _MAX_WRITE_PARTS = os.sysconf("SC_IOV_MAX")
 
 
@@ -157,12 +158,18 @@ class DiskStore:
         return self.packs.read_blob(digest)
 
     def read_headers(self, digest: Digest, max_count: int) -> list[bytes]:
-        """Return a version header and its ancestors, newest first, as far as they are intact."""
+        """Return a version header and its ancestors, newest first, as far as they are intact.
+
+        A slow disk returns fewer than `max_count`, so that a peer's request does not time out.
+        """
+        deadline = time.monotonic() + _MAX_HEADER_READ_TIME
         headers: list[bytes] = []
         next_digest: Digest | None = digest
         while next_digest and len(headers) < max_count and (content := self.read_blob(next_digest)):
             headers.append(content)
             next_digest = decode_message(content, VersionHeader).parent_header_digest
+            if time.monotonic() > deadline:
+                break
         return headers
 
     def read_segment(self, name: str) -> bytes | None:
@@ -181,6 +188,11 @@ class DiskStore:
                     (self._blob_directory / digest).unlink(missing_ok=True)
         except OSError as error:
             raise StorageError(f"{self._blob_directory}: cannot delete: {error}") from error
+
+    def delete_segment(self, name: str) -> None:
+        """Delete a segment that no record names. After a failure, it expires with its round."""
+        with contextlib.suppress(OSError):
+            (self.segment_directory / name).unlink()
 
     def delete_segments(self, last_round: int) -> None:
         """Delete the segments of the rounds up to `last_round`."""

@@ -109,6 +109,11 @@ class PeerFiles:
             raise UnavailableError(f"{path}: no answer from {', '.join(sorted(unanswered_peers))}")
         raise BlobNotFoundError(f"{path.removeprefix('/peer/')}: no replica has an intact copy")
 
+    def delete_file(self, path: str) -> None:
+        """Ask every peer, in the background, to delete the file at `path` if it has one."""
+        for peer in self._pools:
+            self._start_task(self._send_request(peer, "DELETE", path))
+
     @contextlib.contextmanager
     def expect_file(self, path: str, sender: str) -> Iterator[None]:
         """Note that the peer `sender` is sending the file at `path` during the block."""
@@ -143,20 +148,23 @@ class PeerFiles:
         """Return `required_count` results of `ask_peer` other than None, or all that there are.
 
         Ask the first `initial_count` of `peers`, and one more whenever one fails, is silent, or is
-        late for a transfer of `byte_count` bytes. Surplus requests run to their end.
+        late for a transfer of `byte_count` bytes. Surplus requests run to their end. A peer that
+        has failed is asked again while another peer's first request lasts.
         """
         load, spare_peers = self._health.load, list(peers)
         duration = _HEDGE_DELAY + byte_count / _HEDGE_BYTES_PER_SECOND
         pending: set[asyncio.Task[Result | None]] = set()
         unhedged: dict[asyncio.Task[Result | None], tuple[str, float]] = {}
+        first_requests: dict[str, asyncio.Task[Result | None]] = {}
+        requests: dict[str, tuple[asyncio.Task[Result | None], float]] = {}
         results: list[Result] = []
         while len(results) < required_count and (spare_peers or pending):
             while spare_peers and len(unhedged) + len(results) < initial_count:
-                task = asyncio.create_task(ask_peer(peer := spare_peers.pop(0)))
+                task = self._start_task(ask_peer(peer := spare_peers.pop(0)))
                 unhedged[task] = peer, time.monotonic() + duration
+                requests[peer] = task, time.monotonic()
+                first_requests.setdefault(peer, task)
                 pending.add(task)
-                self._tasks.add(task)
-                task.add_done_callback(self._tasks.discard)
             done, pending = await asyncio.wait(
                 pending, timeout=_HEDGE_DELAY / 2, return_when=asyncio.FIRST_COMPLETED
             )
@@ -168,7 +176,19 @@ class PeerFiles:
                 is_late = time.monotonic() > due + grace_period
                 if task in done or is_silent or is_late or self._health.get_slow_cause(peer):
                     del unhedged[task]
+            for peer, (task, sent_at) in list(requests.items()):
+                has_failed = task not in pending and task.result() is None
+                may_retry = sent_at < self._demoted_until[peer] < time.monotonic()
+                if has_failed and may_retry and not pending.isdisjoint(first_requests.values()):
+                    del requests[peer]
+                    spare_peers.append(peer)
         return results
+
+    def _start_task(self, coroutine: Coroutine[object, object, Result]) -> asyncio.Task[Result]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _send_request(
         self, peer: str, method: str, path: str, body: Sequence[Buffer] = ()

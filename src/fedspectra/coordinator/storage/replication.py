@@ -39,11 +39,18 @@ class ReplicatedStore:
 
         The first peer is the aggregator, which needs every segment. Background recover adds the
         other copies only if the round lasts, which saves a third of the traffic in quick rounds.
+        After a failure no record may name the segment, because its copies are deleted.
         """
-        await asyncio.gather(
+        path = f"/peer/segments/{name}"
+        outcomes = await asyncio.gather(
             asyncio.to_thread(self.disk.write_segment, name, parts),
-            self.peers.send_files({f"/peer/segments/{name}": parts}, is_version=False),
+            self.peers.send_files({path: parts}, is_version=False),
+            return_exceptions=True,
         )
+        if error := next(filter(None, outcomes), None):
+            self.peers.delete_file(path)
+            await asyncio.to_thread(self.disk.delete_segment, name)
+            raise error
 
     async def store_blobs(self, blobs: Mapping[Digest, bytes]) -> None:
         """Send `blobs` to the replicas, and return once a majority, with this one, has them."""

@@ -22,6 +22,10 @@ from fedspectra.protocol.wire import RELEASE
 Reply = TypeVar("Reply")
 
 _REQUEST_TIMEOUT = 120.0
+_ACTIVITY_INTERVAL = 0.5
+_MAX_IDLE_SAMPLE_COUNT = 8
+"""Counted in samples, not seconds, so that a pause of the whole replica ends no request."""
+_EXIT_TIMEOUT = 2.0
 _READ_BUFFER_BYTES = 8 << 20
 _MALLOC_SETTINGS = {
     "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
@@ -45,6 +49,7 @@ class WeightingProcess:
             RELEASE,
         ]
         self._process: Process | None = None
+        self._max_idle_count = _MAX_IDLE_SAMPLE_COUNT
 
     async def __aenter__(self) -> Self:
         # A standby starts it too, so that a takeover does not wait for the imports.
@@ -74,19 +79,30 @@ class WeightingProcess:
         self, enrollments: Mapping[ClientId, Enrollment]
     ) -> messages.EncodedWeights:
         """Return the rest of the result of `weigh_updates`, which ends the round."""
-        return await self._send_request(
-            messages.EncodeWeights(dict(enrollments)), messages.EncodedWeights
-        )
+        request = messages.EncodeWeights(dict(enrollments))
+        weights = await self._send_request(request, messages.EncodedWeights)
+        self._max_idle_count = _MAX_IDLE_SAMPLE_COUNT
+        return weights
 
     async def _send_request(self, request: messages.Request, reply_type: type[Reply]) -> Reply:
         try:
             process = self._process = self._process or await self._start_process()
             assert process.stdin and process.stdout
-            async with asyncio.timeout(_REQUEST_TIMEOUT):
-                if not process.stdin.is_closing():
-                    process.stdin.writelines(messages.encode_frame(request))
-                prefix = await process.stdout.readexactly(messages.LENGTH_PREFIX.size)
-                content = await process.stdout.readexactly(*messages.LENGTH_PREFIX.unpack(prefix))
+            async with asyncio.timeout(_REQUEST_TIMEOUT) as deadline:
+                watchdog = asyncio.create_task(self._expire_when_idle(process.pid, deadline))
+                try:
+                    if not process.stdin.is_closing():
+                        process.stdin.writelines(messages.encode_frame(request))
+                    prefix = await process.stdout.readexactly(messages.LENGTH_PREFIX.size)
+                    [length] = messages.LENGTH_PREFIX.unpack(prefix)
+                    content = await process.stdout.readexactly(length)
+                finally:
+                    watchdog.cancel()
+        except TimeoutError:
+            await self._stop_process()
+            raise UnavailableError(
+                f"the weighting process did not answer {type(request).__name__}, and was replaced"
+            ) from None
         except (EOFError, OSError) as error:
             cause = await self._stop_process() or repr(error)
             raise UnavailableError(f"the weighting process failed: {cause}") from error
@@ -94,6 +110,19 @@ class WeightingProcess:
             await self._stop_process()  # The next request would get this one's reply.
             raise
         return msgspec.msgpack.decode(content, type=reply_type)
+
+    async def _expire_when_idle(self, pid: int, deadline: asyncio.Timeout) -> None:
+        """Expire `deadline` once the process stops running, as when it is paused or blocked."""
+        previous_counters, idle_count = b"", 0
+        with contextlib.suppress(OSError):
+            while idle_count < self._max_idle_count:
+                await asyncio.sleep(_ACTIVITY_INTERVAL)
+                counters = Path(f"/proc/{pid}/stat").read_bytes()  # CPU time and page faults.
+                idle_count = idle_count + 1 if counters == previous_counters else 0
+                previous_counters = counters
+            self._max_idle_count *= 2  # A very slow disk must still complete the round.
+            if not deadline.expired():
+                deadline.reschedule(0)
 
     async def _start_process(self) -> Process:
         return await asyncio.create_subprocess_exec(
@@ -112,5 +141,8 @@ class WeightingProcess:
         self._process = None
         with contextlib.suppress(ProcessLookupError):
             process.kill()
-        _, output = await process.communicate()
+        output = b""
+        with contextlib.suppress(TimeoutError):  # A process that waits for a hung disk cannot exit.
+            async with asyncio.timeout(_EXIT_TIMEOUT):
+                _, output = await process.communicate()
         return output.decode(errors="replace").strip().rpartition("\n")[2]

@@ -1,0 +1,116 @@
+"""A failing minority cannot starve a commit, and a stalled round uses bounded disk."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from fedspectra.coordinator.pipeline import driver
+from fedspectra.coordinator.weighting import process
+from fedspectra.protocol.errors import StorageError
+from tests.coordinator.cluster import encode_update, run_cluster
+from tests.polling import wait_until
+
+
+def fail_write(*_):
+    raise StorageError("no space left on device")
+
+
+def list_files(cluster, index, directory_name):
+    return {path.name for path in (cluster.get_data_directory(index) / directory_name).iterdir()}
+
+
+async def test_start_of_a_replica_during_each_aggregation_does_not_prevent_the_commit(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        replica, attempts = cluster.replicas[0], []
+        aggregate_round = replica.driver._aggregator.aggregate_round
+
+        async def aggregate_beside_start(*arguments):
+            attempts.append(arguments)
+            await replica.metadata.start_incarnation()
+            return await aggregate_round(*arguments)
+
+        replica.driver._aggregator.aggregate_round = aggregate_beside_start
+        await cluster.submit("a", 0)
+        await wait_until(lambda: replica.state.version == 1 or len(attempts) > 1)
+        assert len(attempts) == 1
+
+
+async def test_start_during_the_replication_repeats_it_but_not_the_aggregation(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        replica, steps = cluster.replicas[0], []
+        aggregate_round = replica.driver._aggregator.aggregate_round
+        store_blobs = replica.store.store_blobs
+
+        async def aggregate_and_count(*arguments):
+            steps.append("aggregate")
+            return await aggregate_round(*arguments)
+
+        async def store_before_start(blobs):
+            await store_blobs(blobs)
+            steps.append("store")
+            if steps.count("store") < 3:
+                await replica.metadata.start_incarnation()
+
+        replica.driver._aggregator.aggregate_round = aggregate_and_count
+        replica.store.store_blobs = store_before_start
+        await cluster.run_round(0, "a")
+        assert steps == ["aggregate", "store", "store", "store"]
+
+
+@pytest.mark.parametrize("receiver_index", [0, 1])
+async def test_refused_uploads_leave_no_segments_on_the_healthy_disk(tmp_path, receiver_index):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        for index in (1, 2):
+            cluster.replicas[index].store.disk.write_segment = fail_write
+        for _ in range(5):
+            arguments = receiver_index, "a", "POST", "/v1/updates", encode_update("a", 0)
+            assert (await cluster.request_replica(*arguments)).status == 503
+        await wait_until(lambda: not list_files(cluster, 0, "segments"))
+
+
+async def test_stalled_commit_repeats_the_same_files(tmp_path, monkeypatch):
+    monkeypatch.setattr(driver, "_RETRY_DELAY", 0.01)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        failures, initial_names = [], list_files(cluster, 0, "blobs")
+
+        def count_and_fail(*arguments):
+            failures.append(arguments)
+            fail_write()
+
+        with monkeypatch.context() as patch:
+            for index in (1, 2):
+                patch.setattr(cluster.replicas[index].store.disk, "write_blob", count_and_fail)
+            await cluster.submit("a", 0)
+            await wait_until(lambda: len(failures) > 200)
+            # The model, the detector state, and a manifest and a header from each replica.
+            assert len(list_files(cluster, 0, "blobs") - initial_names) <= 2 + 2 * 3
+            assert cluster.replicas[0].state.version == 0
+        assert len((await cluster.wait_for_manifest(1)).contributors) == 1
+
+
+async def test_paused_weighting_process_is_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(process, "_REQUEST_TIMEOUT", 3600)
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.run_round(0, "a")
+        replica = cluster.replicas[0]
+        os.kill(replica.driver._aggregator.process._process.pid, signal.SIGSTOP)
+        await cluster.submit("a", 1)
+        await wait_until(lambda: replica.state.version == 2)
+
+
+async def test_replica_that_hangs_in_one_round_delays_no_later_round(tmp_path, monkeypatch):
+    monkeypatch.setattr(driver, "_BUSY_TAKEOVER_DELAY", 0.0)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        replica, calls = cluster.replicas[0], []
+
+        async def wait_forever(*arguments):
+            calls.append(arguments)
+            await asyncio.Event().wait()
+
+        replica.driver._aggregator.aggregate_round = wait_forever
+        while not calls:
+            await cluster.run_round(replica.state.version, "a")
+            await replica.synchronize()
+        assert not replica.create_load_report().is_aggregating
