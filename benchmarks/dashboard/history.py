@@ -104,7 +104,11 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
             write_pack(kit_directory, chain, blobs)
             chain, blobs = {}, {}
     write_blobs(kit_directory, blobs)
-    index = IncidentIndex(version=version_count, header_digest=parent_digest)
+    index = IncidentIndex(
+        version=version_count,
+        header_digest=parent_digest,
+        last_versions=dict.fromkeys(signatures, version_count),
+    )
     (kit_directory / "data" / "incidents").write_bytes(index.encode())
     set_restored_header(kit_directory, parent_digest)
     return len(publication.blobs[publication.header.manifest_digest])
