@@ -48,6 +48,7 @@ _RETRY_DELAY = 0.1
 _WARNING_INTERVAL = 5.0
 _ENTRY_LOAD_TIMEOUT = 5.0
 """Without an incident index, the search for absent banks' entries continues after the start."""
+_ENTRY_CHECK_INTERVAL = 0.5
 _DISK_FAILURE_PERIOD = 5.0
 """A replica leaves the aggregation to others for this long after a failed write."""
 
@@ -130,9 +131,7 @@ class Replica:
                 tasks.create_task(self._load_entries())
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_ENTRY_LOAD_TIMEOUT):
-                        await self.chain.entries_extended.wait_until(
-                            lambda: not self.chain.unread_version_count
-                        )
+                        await self.chain.entries_extended.wait_until(self._has_all_entries)
                 self.is_caught_up = True
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
@@ -271,11 +270,17 @@ class Replica:
         await self.metadata.changed.wait_until(lambda: self.state.is_upgraded)
         await Packer(self.store, self.chain).run()
 
+    def _has_all_entries(self) -> bool:
+        """Return whether the chain has the latest entry of each bank that has contributed."""
+        chain, client_ids = self.chain, self.state.enrollments.keys()
+        return not chain.unread_version_count or client_ids <= chain.entries.keys()
+
     async def _load_entries(self) -> None:
-        """Add to the chain the entries of the versions that it has skipped, until cancelled."""
+        """Search the versions that the chain has skipped for missing entries, until cancelled."""
         chain, index = self.chain, self.incidents
         while True:
-            await chain.advanced.wait_until(lambda: chain.unread_version_count)
+            while self._has_all_entries():
+                await self.metadata.changed.wait(_ENTRY_CHECK_INTERVAL)
             await _retry_until_done(
                 "loading the entries of absent banks",
                 lambda: chain.extend_entries(index.version, index.last_versions),
