@@ -51,7 +51,7 @@ async def test_search_for_a_missing_blob_ends_beside_a_hung_disk(tmp_path, monke
             monkeypatch.setattr(peers, name, 1.0, raising=False)
         cluster.replicas[2].store.disk.read_blob = hang
         try:
-            with pytest.raises(UnavailableError, match="no answer from .*replica-3"):
+            with pytest.raises(UnavailableError, match=r"no answer from .*replica-3"):
                 await asyncio.wait_for(cluster.replicas[0].read_blob("0" * 64), TIMEOUT)
         finally:
             hang.release()

@@ -141,8 +141,8 @@ class RoundDriver:
             self._active_round = None
 
     def _is_aggregating(self, peer: str) -> bool:
-        report = self._health.load.links[peer].report
-        return report is not None and report.is_aggregating
+        link = self._health.load.links.get(peer)  # An added replica has none at first.
+        return bool(link and link.report and link.report.is_aggregating)
 
     async def _commit_round(self, basis: StateView, seal: Seal) -> None:
         state, parent, started_at = basis.state, self._chain.latest, time.monotonic()
