@@ -13,6 +13,7 @@ found by a model testing durability, and a model testing the operator's tools.
   the floor would still be unknown.
 - **Script.** The first script computes the old formula itself. Its replacement omits the option, as the guide
   now does, and checks the same.
+  Its synthetic bank used the version as a 32-bit snapshot number, and now sends 1.
 - **Cost.** Version numbers have 13 digits after a default restore. The default needs a clock that was not set
   back.
 - **Tests.** `tests/coordinator/restore/test_survivor.py`, the tests of the floor;
