@@ -85,14 +85,34 @@ async def test_starting_a_stopped_joiner_lets_another_replica_join(tmp_path):
         for index in (3, 4):
             shutil.rmtree(cluster.get_data_directory(index))
         await launch_replicas(cluster, 3)
-        async with asyncio.timeout(TIMEOUT):
-            while not await has_learner(cluster):
-                await asyncio.sleep(0.005)
+        await wait_for_learner(cluster)
         await cluster.stop_replicas(3)
         await launch_replicas(cluster, 4)
-        await wait_until(lambda: cluster.replicas[4].member.waiting_reason)
+        joiner = cluster.replicas[4]
+        await wait_until(lambda: joiner.member.waiting_reason or joiner.is_ready)
         await launch_replicas(cluster, 3)
         await assert_recovered(cluster, header_digest)
+
+
+async def test_survivor_is_restored_after_a_voter_is_lost_while_the_third_joins(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        header_digest = await commit_everywhere(cluster)
+        await cluster.stop_replicas(2)
+        await cluster.get_status()
+        shutil.rmtree(cluster.get_data_directory(2))
+        await launch_replicas(cluster, 2)
+        await wait_for_learner(cluster)
+        await cluster.stop_replicas(2, 1)
+        await stop_cluster(cluster, 1)
+        await restore_cluster(cluster, None)
+        await assert_recovered(cluster, header_digest)
+
+
+async def wait_for_learner(cluster):
+    """Return once a replica is joining, or has joined between two reads of the members."""
+    async with asyncio.timeout(TIMEOUT):
+        while not (await has_learner(cluster) or all(map(cluster._is_ready, cluster.replicas))):
+            await asyncio.sleep(0.005)
 
 
 async def has_learner(cluster):
