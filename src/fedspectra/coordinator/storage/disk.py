@@ -107,7 +107,7 @@ class DiskStore:
         # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
         sync_directory(data_directory / "packs")
         self.packs = PackDirectory(data_directory / "packs")
-        for name in ("blobs", "packs", "segments", "totals", "staging"):
+        for name in ("blobs", "packs", "segments", "totals", "heads", "staging"):
             if (data_directory / name).stat().st_mode & 0o077:
                 (data_directory / name).chmod(0o700)
 
