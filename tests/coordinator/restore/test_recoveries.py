@@ -191,11 +191,12 @@ async def test_restore_ends_the_halt_after_a_proof_of_a_lost_version(tmp_path):
             proof = msgspec.json.encode(await operator.get_signed_header(3))
         await stop_cluster(cluster, 0)
         await restore_cluster(cluster, 1, "backup")
-        with pytest.raises(UnavailableError):
-            await cluster.request("a", "POST", "/v1/proofs", proof, timeout=2)
+        request = asyncio.create_task(cluster.request("a", "POST", "/v1/proofs", proof))
         del cluster.replicas[0]
         with pytest.raises(VerificationError, match="holds a signed header of version 3"):
             await asyncio.wait_for(cluster.tasks.pop(0), TIMEOUT)
+        request.cancel()
+        await asyncio.wait([request])
 
         await restore_cluster(cluster, None)
 

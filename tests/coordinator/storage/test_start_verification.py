@@ -105,8 +105,11 @@ async def test_transient_failure_to_fetch_totals_does_not_discard_the_pair_state
 
         read_totals_file = cluster.replicas[0].store.read_totals_file
         monkeypatch.setattr(cluster.replicas[0].store, "read_totals_file", fetch_after_one_failure)
-        path.unlink()
-        await cluster.replicas[0].driver._aggregator.process._stop_process()
+        aggregator = cluster.replicas[0].driver._aggregator
+        async with aggregator._lock:  # No request to the weighting process is in progress.
+            path.unlink()
+            await aggregator.process._stop_process()
+            aggregator._started_round = None
         await run_steps(cluster, network, manifests, 1)
         assert failures
         assert len(cluster.replicas[0].state.head.totals_records) == 4
