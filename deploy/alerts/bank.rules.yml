@@ -33,6 +33,12 @@ groups:
         annotations:
           summary: "The client's {{ $labels.step }} step is overdue."
 
+      - alert: FedspectraStepFailed
+        expr: increase(fedspectra_client_step_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The client's {{ $labels.step }} step has failed; see the log."
+
       - alert: FedspectraCertificateExpiring
         expr: fedspectra_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -27,7 +27,7 @@ def run_coordinator(
         typer.Option(
             metavar="IP:PORT",
             help="The local address of the HTTPS server.",
-            show_default="every interface, and the port that the other replicas use",
+            show_default="every interface unless the host is loopback, and the peers' port",
         ),
     ] = None,
     etcd_listen: Annotated[

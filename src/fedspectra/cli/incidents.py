@@ -46,7 +46,7 @@ def acknowledge_incident(
     note: Annotated[str, typer.Option(help="Replaces the incident's note.")] = "",
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
-    """Record that an incident is being handled. It stays open until the rows are right again."""
+    """Record that an incident is being handled. That does not end it."""
     call_operator(
         kit_directory, timeout, lambda client: client.acknowledge_incident(incident_id, note)
     )
