@@ -8,6 +8,7 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.genesis import create_empty_seal
 from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
 from fedspectra.coordinator.replica import Replica
+from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import AuditRecord
 from fedspectra.protocol.policy import Policy, list_policy_changes, validate_policy
@@ -46,12 +47,13 @@ async def publish_amendment(
         await chain.wait_for_version(parent.header.version)
         latest = chain.latest
         # Another replica may apply a retry at any time. If it does so later, `basis` is outdated.
-        if (records := await audit.find_operation(gateway, operation_id)) is not None:
-            return int(records[0].subject.split()[1]) if records else latest.header.version
+        if (version := await _find_result(replica, operation_id, model, policy)) is not None:
+            return version
         if policy == latest.policy or (latest.is_rollback and model == latest.model):
             # Otherwise a delayed copy of this request could undo a later change.
-            await audit.record_operation(gateway, operation_id)
-            return latest.header.version
+            await audit.record_unchanged_version(gateway, operation_id, latest.header.version)
+            version = await _find_result(replica, operation_id, model, policy)
+            return latest.header.version if version is None else version
         # The momentum belongs to the model that a rollback replaces.
         optimizer_digest = None if model else parent.header.optimizer_state_digest
         content = VersionContent(
@@ -81,3 +83,29 @@ async def publish_amendment(
         await chain.wait_for_version(replica.state.version)
         if chain.find_header_digest(content.version) == publication.header_digest:
             return content.version
+
+
+async def _find_result(
+    replica: Replica, operation_id: str, model: bytes | None, policy: Policy | None
+) -> int | None:
+    """Return the version with which `operation_id` was answered, or None if it is not applied.
+
+    A restore keeps only the id, and the answer is then the latest version with `model` or `policy`.
+    """
+    gateway, chain = replica.member.gateway, replica.chain
+    if (records := await audit.find_operation(gateway, operation_id)) is None:
+        return None
+    if records:
+        return int(records[0].subject.split()[1])
+    if (version := await audit.find_unchanged_version(gateway, operation_id)) is not None:
+        return version
+    model_digest = compute_digest(model) if model else None
+    for version in reversed(chain.versions[:]):
+        if (await chain.read_header(version)).model_digest == model_digest or (
+            policy and await chain.read_policy(version) == policy
+        ):
+            return version
+    raise InputError(
+        f"operation {operation_id} was applied, but no version has its result. Use a new "
+        "operation_id."
+    )

@@ -14,6 +14,7 @@ from fedspectra.coordinator.etcd.operations import Compare, KeyValue, Put
 from fedspectra.protocol.operator import OPERATION_ID_PATTERN, AuditRecord
 
 _AUDIT_PREFIX = "/fedspectra/audit/"
+_RESULT_PREFIX = "/fedspectra/results/"
 _REFRESH_INTERVAL = 1.0
 
 
@@ -65,6 +66,19 @@ async def record_operation(gateway: EtcdGateway, operation_id: str, *records: Au
     """Mark `operation_id` as applied and add its `records`, unless the log already has it."""
     entry = create_audit_entry(operation_id, records)
     await gateway.transact([Compare(entry.key, "version", "==", 0)], [entry])
+
+
+async def record_unchanged_version(gateway: EtcdGateway, operation_id: str, version: int) -> None:
+    """Like `record_operation`, for an operation that `version` has made unnecessary."""
+    entry = create_audit_entry(operation_id, ())
+    result = Put(_RESULT_PREFIX + operation_id, str(version).encode())
+    await gateway.transact([Compare(entry.key, "version", "==", 0)], [entry, result])
+
+
+async def find_unchanged_version(gateway: EtcdGateway, operation_id: str) -> int | None:
+    """Return the version that `record_unchanged_version` has stored since the latest restore."""
+    items = (await gateway.read_range(_RESULT_PREFIX + operation_id)).items
+    return int(items[0].value) if items else None
 
 
 async def find_operation(gateway: EtcdGateway, operation_id: str) -> tuple[AuditRecord, ...] | None:
