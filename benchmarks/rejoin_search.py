@@ -28,6 +28,7 @@ def list_change_bounds(is_quick: bool) -> list[Bounds]:
     return [
         Bounds(3, 1, ("add", "remove", "rollback")),
         Bounds(3, 1, ("add", "empty disk", "crash")),
+        *(Bounds(4, 1, ("move", kind)) for kind in ("remove", "remove lost")),
         *(Bounds(5, 1, ("remove", kind)) for kind in ("crash", "rollback")),
         *(Bounds(4, 1, ("move", kind)) for kind in ("crash", "rollback")),
         *bounds,

@@ -37,6 +37,7 @@ SEARCHES = {
     ],
     "changes of the replicas": [
         Bounds(3, 1, ("add", "rollback")),
+        Bounds(3, 1, ("add", "remove")),
         Bounds(3, 1, ("move",)),
         Bounds(4, 1, ("remove", "crash")),
     ],

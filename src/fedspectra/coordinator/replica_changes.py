@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from fedspectra.coordinator.etcd import membership
-from fedspectra.coordinator.etcd.member_rule import has_copied_files
+from fedspectra.coordinator.etcd.member_rule import can_remove_members, has_copied_files
 from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.configuration import ChangeProgress, Configuration, ReplicaProgress
 from fedspectra.protocol.errors import UnavailableError
@@ -33,13 +33,31 @@ async def advance_change(replica: Replica, configuration: Configuration) -> Chan
         return ChangeProgress(waiting_reason="the configuration has changed")
     obsolete_urls = {each.peer_url for each in members} - configuration.remaining_peer_urls
     saved_count = sum(each.saved_sequence >= sequence for each in reports.values())
-    # A replica whose disk is rolled back must hear of this change from the replicas that it knows.
-    if obsolete_urls and saved_count < replica.config.majority:
+    obsolete = [each for each in members if each.peer_url in obsolete_urls]
+    if not can_remove_members(obsolete, saved_count, replica.config.majority):
         return ChangeProgress(waiting_reason="too few replicas have saved the configuration")
     await membership.remove_members(gateway, members, obsolete_urls, configuration.copy_count)
     position = await membership.commit_position(gateway)
     epoch = (await replica.member.read_status()).epoch
     return ChangeProgress(membership_position=(epoch, *position))
+
+
+async def list_ready_replicas(replica: Replica) -> list[str]:
+    """Return the names of the replicas that take part in the rounds, and confirm that now.
+
+    A heartbeat alone outlasts its sender's exit and the revocation of its key.
+    """
+    await replica.metadata.write_barrier()
+    reports, health = await _collect_progress(replica), replica.health
+    store = replica.config.configuration
+    return [
+        address.name
+        for address in store.current.replicas
+        if (report := reports.get(address.name))
+        and (report.address, report.waiting_reason) == (address, None)
+        and report.key_digest not in store.get_refused_server_digests()
+        and (health.is_healthy(address.name) or health.get_slow_cause(address.name))
+    ]
 
 
 async def _collect_progress(replica: Replica) -> dict[str, ReplicaProgress]:

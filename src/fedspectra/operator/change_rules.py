@@ -10,8 +10,11 @@ from fedspectra.protocol.wire import FIRST_RELEASE
 
 MIN_REPLICA_COUNT = 3
 MAX_REPLICA_COUNT = 5
-_ABANDONING_ACTIONS = {"add-replica": "remove-replica", "move-replica": "move-replica"}
-"""A replica that cannot finish joining can be removed again, or moved to another address."""
+_ABANDONING_ACTIONS = {
+    "add-replica": ["remove-replica"],
+    "move-replica": ["move-replica", "remove-replica"],
+}
+"""A replica that cannot finish its change can be removed, or moved to another address."""
 
 
 class NotReadyError(InputError):
@@ -29,11 +32,7 @@ def plan_change(
     change = configuration.change
     if change and (change.action, configuration.leaving_name) == (action, name):
         return change
-    abandons_join = change is not None and (
-        _ABANDONING_ACTIONS.get(change.action),
-        configuration.joining_name,
-    ) == (action, name)
-    if change and not abandons_join:
+    if change and (change.name != name or action not in _ABANDONING_ACTIONS.get(change.action, [])):
         raise InputError(f"{change.action} of {change.name!r} is not complete. Repeat it first.")
     if len(names) < MIN_REPLICA_COUNT:
         # With an empty disk, a replica whose kit lists only itself would found a second cluster.
@@ -51,12 +50,27 @@ def plan_change(
         )
     other_names = [other for other in names if other != name]
     down_names = [other for other in other_names if other not in ready_names]
-    lacks_majority = len(other_names) - len(down_names) <= (len(names) - abandons_join) // 2
+    abandons_addition = change is not None and change.action == "add-replica"
+    lacks_majority = len(other_names) - len(down_names) <= (len(names) - abandons_addition) // 2
     if lacks_majority or (down_names and name in ready_names):
         advice = f"Start, move or remove {', '.join(down_names)}"
         raise NotReadyError(f"too few replicas would be ready without {name!r}. {advice} first.")
     is_lost = not is_addition and name not in ready_names
     return ReplicaChange(action, name, is_joining=is_addition, is_lost=is_lost)
+
+
+def check_key_replacement(names: Sequence[str], name: str, ready_names: Collection[str]) -> None:
+    """Raise NotReadyError unless a majority of the replicas `names` is ready without `name`.
+
+    The only replica of a consortium needs no other to restart.
+    """
+    down_names = [other for other in names if other != name and other not in ready_names]
+    if down_names and len(names) - 1 - len(down_names) <= len(names) // 2:
+        raise NotReadyError(
+            f"{name!r} stops when its key is revoked, and commits would stop with it, because "
+            f"these replicas are not ready: {', '.join(down_names)}. Nothing was changed. "
+            "Start them, or pass --force."
+        )
 
 
 def check_released_banks(

@@ -1,12 +1,16 @@
-"""The two waits in a change of the replicas: for the new process, and for the end of a phase."""
+"""The waits in a change: for enough ready replicas, the new process, and the end of a phase."""
 
 import asyncio
 import logging
+import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from fedspectra.operator.certificates import read_request, write_public_file
+from fedspectra.operator.change_rules import NotReadyError
 from fedspectra.operator.client import OperatorClient
 from fedspectra.operator.replica_kits import write_replica_kit
 from fedspectra.pki.keys import compute_key_digest
@@ -24,9 +28,28 @@ from fedspectra.transport.proxy import find_proxy
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 0.25
+_READINESS_TIMEOUT = 5.0
+"""Covers an election, and the restarts of etcd after a previous change."""
+
+Result = TypeVar("Result")
 
 
-async def prepare_replica(
+async def apply_readiness_rule(
+    operator: OperatorClient, rule: Callable[[list[str]], Result]
+) -> Result:
+    """Return `rule(ready_names)`. Raise its NotReadyError only if that persists."""
+    deadline = time.monotonic() + _READINESS_TIMEOUT
+    while True:
+        is_last_attempt = time.monotonic() > deadline
+        try:
+            return rule(await operator.list_ready_replicas())
+        except NotReadyError:
+            if is_last_attempt:
+                raise
+        await asyncio.sleep(POLL_INTERVAL)
+
+
+async def write_change_kit(
     operator: OperatorClient,
     current: Configuration,
     keys: KeySet,
@@ -34,11 +57,11 @@ async def prepare_replica(
     request_path: Path,
     output_directory: Path,
 ) -> KeySet:
-    """Write the public files of a kit for `address`, and wait until a process runs with that kit.
+    """Write the public files of a kit for `address`.
 
     Return `keys` with the requested key added. Nothing changes in the consortium.
     """
-    key_digest, logged_reason = compute_key_digest(read_request(request_path)), None
+    key_digest = compute_key_digest(read_request(request_path))
     # This file tells the new process that it is not a replica yet, so it precedes the others.
     create_directory(output_directory)
     content = msgspec.json.encode(operator.sign_configuration(current))
@@ -50,11 +73,18 @@ async def prepare_replica(
         "Copy the files in %s into the kit with key digest %s, and start `fedspectra coordinator`.",
         *(output_directory, key_digest),
     )
+    return keys
+
+
+async def wait_for_process(
+    operator: OperatorClient, address: ReplicaAddress, request_path: Path
+) -> None:
+    """Return once a process runs with the kit for `address` and the key in `request_path`."""
+    key_digest, logged_reason = compute_key_digest(read_request(request_path)), None
     while reason := await _find_start_obstacle(operator, address, key_digest):
         if reason != logged_reason:
             logger.info("Waiting for %s: %s", address.name, logged_reason := reason)
         await asyncio.sleep(POLL_INTERVAL)
-    return keys
 
 
 async def wait_for_phase(operator: OperatorClient, current: Configuration) -> Configuration:

@@ -232,6 +232,10 @@ class OperatorClient:
             request.cancel()
         return configuration
 
+    async def list_ready_replicas(self) -> list[str]:
+        """Return the names of the replicas that answer a peer now, and take part in the rounds."""
+        return await self._request_json("GET", "/v1/ready-replicas", list[str])
+
     async def probe_peer_address(self, address: ReplicaAddress) -> str | None:
         """Return why a replica cannot reach the process at `address`, or None if it can."""
         return await self._request_json("POST", "/v1/replica-probes", str, address) or None

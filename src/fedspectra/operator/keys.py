@@ -6,6 +6,7 @@ cannot authorize its successor, and an interrupted replacement has happened whol
 
 import shutil
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,8 @@ from cryptography.hazmat.primitives.serialization import load_pem_public_key
 from msgspec.structs import replace
 
 from fedspectra.operator.certificates import read_request, write_public_file
+from fedspectra.operator.change_rules import check_key_replacement
+from fedspectra.operator.change_waits import apply_readiness_rule
 from fedspectra.operator.client import OperatorClient
 from fedspectra.operator.replica_kits import (
     find_replica_keys,
@@ -85,7 +88,7 @@ async def replace_replica_key(
             "request-certificate` with a new directory on that replica."
         )
     if not (is_published or force):
-        await _check_remaining_majority(operator, name)
+        await apply_readiness_rule(operator, partial(check_key_replacement, names, name))
         if not keep_signing_key:
             await _check_bank_releases(operator, "pass --keep-signing-key and replace it later, ")
     kit = Kit(role="replica", name=name, replicas=configuration.replicas)
@@ -142,17 +145,6 @@ async def _publish_keys(
 ) -> None:
     changed = replace(configuration, keys=keys)
     await operator.publish_configuration(changed, "replace-key", subject, detail)
-
-
-async def _check_remaining_majority(operator: OperatorClient, name: str) -> None:
-    others = [each for each in (await operator.get_status()).replicas if each.name != name]
-    unready_names = [each.name for each in others if not (each.is_healthy or each.slow_cause)]
-    if others and 2 * len(unready_names) >= len(others):
-        raise InputError(
-            f"{name!r} stops when its key is revoked, and commits would stop with it, because "
-            f"these replicas are not ready: {', '.join(unready_names)}. Nothing was changed. "
-            "Start them, or pass --force."
-        )
 
 
 async def _check_bank_releases(operator: OperatorClient, alternative: str) -> None:

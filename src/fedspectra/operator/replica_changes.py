@@ -6,15 +6,21 @@ functions wait until they are cancelled, and log each step and what they wait fo
 
 import asyncio
 import logging
-import time
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedspectra.operator.certificates import read_request
-from fedspectra.operator.change_rules import NotReadyError, check_released_banks, plan_change
-from fedspectra.operator.change_waits import POLL_INTERVAL, prepare_replica, wait_for_phase
+from fedspectra.operator.change_rules import check_released_banks, plan_change
+from fedspectra.operator.change_waits import (
+    POLL_INTERVAL,
+    apply_readiness_rule,
+    wait_for_phase,
+    wait_for_process,
+    write_change_kit,
+)
 from fedspectra.operator.client import OperatorClient
 from fedspectra.operator.replica_kits import find_replica_keys, revoke_replica_keys
 from fedspectra.pki.keys import encode_public_key
@@ -25,27 +31,24 @@ from fedspectra.protocol.kit import ReplicaAddress
 
 logger = logging.getLogger(__name__)
 
-_READINESS_TIMEOUT = 5.0
-"""Covers the heartbeats that an election or a previous change has delayed."""
-
 
 async def add_replica(
     operator: OperatorClient, address: ReplicaAddress, request_path: Path, output_directory: Path
 ) -> None:
     """Answer a new replica's certificate request, wait for its start, and make it a member."""
     current, name = await operator.get_configuration(), address.name
-    if address not in current.replicas or current.leaving_name == name:
-        replicas = (*current.replicas, address)
-        await _plan_change(operator, current, "add-replica", name, replicas)
-        keys = await prepare_replica(
-            operator, current, current.keys, address, request_path, output_directory
-        )
-        change = await _plan_change(operator, current, "add-replica", name, replicas)
-        joining = replace(current, replicas=replicas, change=change, keys=keys)
-        current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
-    elif current.joining_name != name:
-        await _check_same_key(operator, current, name, request_path)
+    if address in current.replicas and current.leaving_name != name:
+        await _repeat_change(operator, current, address, request_path, output_directory)
         return
+    replicas = (*current.replicas, address)
+    await _plan_change(operator, current, "add-replica", name, replicas)
+    keys = await write_change_kit(
+        operator, current, current.keys, address, request_path, output_directory
+    )
+    await wait_for_process(operator, address, request_path)
+    change = await _plan_change(operator, current, "add-replica", name, replicas)
+    joining = replace(current, replicas=replicas, change=change, keys=keys)
+    current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
     await _complete_change(operator, current)
 
 
@@ -54,24 +57,26 @@ async def move_replica(
 ) -> None:
     """Like `add_replica`, but the new process replaces the replica of the same name."""
     current, name = await operator.get_configuration(), address.name
-    if address not in current.replicas or current.leaving_name == name:
-        replicas = tuple(address if each.name == name else each for each in current.replicas)
-        await _plan_change(operator, current, "move-replica", name, replicas)
-        new_key = encode_public_key(read_request(request_path))
-        keys = await revoke_replica_keys(
-            operator, current.keys, name, set(current.names) - {name}, new_key
-        )
-        keys = await prepare_replica(
-            operator, current, keys, address, request_path, output_directory
-        )
-        current = await _begin_leaving(operator, current, "move-replica", name, replicas)
-        current = await wait_for_phase(operator, current)
-        change = ReplicaChange("move-replica", name, is_joining=True)
-        joining = replace(current, replicas=replicas, change=change, keys=keys)
-        current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
-    elif current.joining_name != name:
-        await _check_same_key(operator, current, name, request_path)
+    change = ReplicaChange("move-replica", name, is_joining=True)
+    # If the joining machine was lost with its kit, another one takes its address.
+    has_new_key = current.change == change and not await _has_requested_key(
+        operator, current, name, request_path
+    )
+    if address in current.replicas and current.leaving_name != name and not has_new_key:
+        await _repeat_change(operator, current, address, request_path, output_directory)
         return
+    replicas = tuple(address if each.name == name else each for each in current.replicas)
+    await _plan_change(operator, current, "move-replica", name, replicas)
+    new_key = encode_public_key(read_request(request_path))
+    keys = await revoke_replica_keys(
+        operator, current.keys, name, set(current.names) - {name}, new_key
+    )
+    keys = await write_change_kit(operator, current, keys, address, request_path, output_directory)
+    await wait_for_process(operator, address, request_path)
+    current = await _begin_leaving(operator, current, "move-replica", name, replicas)
+    current = await wait_for_phase(operator, current)
+    joining = replace(current, replicas=replicas, change=change, keys=keys)
+    current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
     await _complete_change(operator, current)
 
 
@@ -95,19 +100,10 @@ async def _plan_change(
     replicas: Sequence[ReplicaAddress],
 ) -> ReplicaChange:
     """Return the first phase of the change from `current` to `replicas`, or raise InputError."""
-    deadline = time.monotonic() + _READINESS_TIMEOUT
-    while True:
-        status = await operator.get_status()
-        ready_names = [each.name for each in status.replicas if each.is_healthy or each.slow_cause]
-        try:
-            change = plan_change(current, action, name, ready_names)
-            break
-        except NotReadyError:
-            if time.monotonic() > deadline:
-                raise
-        await asyncio.sleep(POLL_INTERVAL)
+    change = await apply_readiness_rule(operator, partial(plan_change, current, action, name))
     validate_addresses(replicas)
-    check_released_banks(operator.kit.replicas, current.replicas, replicas, status.clients)
+    banks = (await operator.get_status()).clients
+    check_released_banks(operator.kit.replicas, current.replicas, replicas, banks)
     return change
 
 
@@ -140,13 +136,38 @@ async def _publish_phase(
     return result
 
 
-async def _check_same_key(
+async def _has_requested_key(
     operator: OperatorClient, current: Configuration, name: str, request_path: Path
-) -> None:
-    """Raise InputError unless the replica `name` has the requested key, as after a repetition."""
+) -> bool:
     keys = await find_replica_keys(operator, current.keys, [name])
-    if keys[name] != encode_public_key(read_request(request_path)):
+    return keys[name] == encode_public_key(read_request(request_path))
+
+
+async def _repeat_change(
+    operator: OperatorClient,
+    current: Configuration,
+    address: ReplicaAddress,
+    request_path: Path,
+    output_directory: Path,
+) -> None:
+    """Write the kit for `address`, which `current` lists, and wait until that replica is ready.
+
+    An attempt with another address may have replaced the files of its kit.
+    """
+    name = address.name
+    if not await _has_requested_key(operator, current, name, request_path):
+        advice = "`replace-replica-key`"
+        if current.joining_name == name and current.change:
+            is_move = current.change.action == "move-replica"
+            advice = "`move-replica`" if is_move else "`remove-replica`, and add it again"
         raise InputError(
             f"replica {name!r} already has this address, with another key than {request_path}. "
-            "Use `replace-replica-key`."
+            f"Use {advice}."
         )
+    await write_change_kit(operator, current, current.keys, address, request_path, output_directory)
+    if current.joining_name == name:
+        await _complete_change(operator, current)
+    elif name not in await operator.list_ready_replicas():
+        logger.info("Waiting until %s is ready at %s.", name, address.url)
+        while name not in await operator.list_ready_replicas():
+            await asyncio.sleep(POLL_INTERVAL)

@@ -29,7 +29,8 @@ async def write_replica_kit(
     """
     public_key = read_request(request_path)
     key_digest, encoded_key = compute_key_digest(public_key), encode_public_key(public_key)
-    other_keys = {key for name, key in await _list_replica_keys(operator, keys) if name != kit.name}
+    named_keys = await _list_replica_keys(operator, keys)
+    other_keys = {key for name, key in named_keys if name != kit.name}
     if (
         not (isinstance(public_key, ec.EllipticCurvePublicKey) and public_key.key_size == 256)
         or key_digest in keys.revoked_key_digests
@@ -61,7 +62,8 @@ async def write_replica_kit(
         "replica",
         kit.name,
         (address.host, address.peer_endpoint[0]),
-        needs_pinned_key=True,
+        # While no key is pinned, the kit for a replica's current key must work as it is.
+        needs_pinned_key=bool(keys.replica_keys) or (kit.name, encoded_key) not in named_keys,
     )
     files = await operator.fetch_replica_files(encode_certificate(certificate))
     create_directory(output_directory)

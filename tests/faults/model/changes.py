@@ -109,7 +109,14 @@ def _advance_change(world: World, leader: int) -> Iterator[Step]:
         return
     leaving = set() if phase.is_joining else {index}
     if steps := list(_iter_removals(world, leader, leaving, configuration.copy_count)):
-        yield from steps if len(saved) >= world.majority else ()
+        roles = raft.list_roles(world, leader)
+        obsolete = [
+            ClusterMember(i, "", role.is_learner)
+            for i, role in roles.items()
+            if i in leaving or i not in members
+        ]
+        if member_rule.can_remove_members(obsolete, len(saved), world.majority):
+            yield from steps
     elif leaving.isdisjoint(raft.list_roles(world, leader)):
         entry = raft.create_entry(world, leader)
         following = Phase(position=(entry.epoch, *entry.position))

@@ -38,13 +38,18 @@ async def get_latest_configuration(context: ApiContext, request: Request) -> Res
 async def put_configuration(context: ApiContext, request: Request) -> Response:
     metadata, store = context.replica.metadata, context.replica.config.configuration
     change = decode_message(await request.read_body(), ConfigurationChange)
-    sequence = store.verify_signature(change.signed).sequence
+    configuration = store.verify_signature(change.signed)
+    sequence = configuration.sequence
+    # A sealed round may be waiting for a copy on the replica whose addition this abandons.
+    needs_fewer_copies = configuration.copy_count < store.current.copy_count
     gateway = context.replica.member.gateway
     # A change of the keys restarts etcd, so the reply must not wait for another request to it.
     while store.signed != change.signed and not await audit.find_operation(
         gateway, change.operation_id
     ):
-        await metadata.changed.wait_until(lambda: metadata.view.state.head.seal is None)
+        await metadata.changed.wait_until(
+            lambda: needs_fewer_copies or metadata.view.state.head.seal is None
+        )
         if store.signed == change.signed:
             break
         if sequence <= store.current.sequence:

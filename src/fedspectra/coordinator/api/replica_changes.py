@@ -5,7 +5,7 @@ import contextlib
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
-from fedspectra.coordinator.replica_changes import advance_change
+from fedspectra.coordinator.replica_changes import advance_change, list_ready_replicas
 from fedspectra.protocol.configuration import PROGRESS_PATH, ChangeProgress
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import ReplicaAddress
@@ -18,6 +18,11 @@ ROUTES = RouteTable()
 @ROUTES.add_route("GET", PROGRESS_PATH, "replica", "operator")
 async def get_progress(context: ApiContext, request: Request) -> Response:
     return create_json_response(context.replica.describe_progress())
+
+
+@ROUTES.add_route("GET", "/v1/ready-replicas", "operator")
+async def get_ready_replicas(context: ApiContext, request: Request) -> Response:
+    return create_json_response(await list_ready_replicas(context.replica))
 
 
 @ROUTES.add_route("POST", "/v1/replica-probes", "operator")

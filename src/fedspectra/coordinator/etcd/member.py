@@ -90,10 +90,11 @@ class EtcdMember:
             while True:
                 flags = await self._wait_for_admission()
                 try:
+                    is_resumed = False
                     while True:
                         with contextlib.suppress(_PeerKeysChangedError), unwrap_exception_group():
-                            await self._run_process(flags, verifier)
-                        flags = []
+                            await self._run_process(flags, verifier, is_resumed)
+                        flags, is_resumed = [], True
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
@@ -143,8 +144,10 @@ class EtcdMember:
             logger.info("etcd member is not ready: %s", reason)
         self.waiting_reason = reason
 
-    async def _run_process(self, flags: list[str], verifier: MemberVerifier) -> None:
-        """Run etcd until it fails."""
+    async def _run_process(
+        self, flags: list[str], verifier: MemberVerifier, is_resumed: bool
+    ) -> None:
+        """Run etcd until it fails. With `is_resumed`, a change of the keys ended the last run."""
         self._set_waiting_reason("catching up")
         self._stop_requested.clear()
         try:
@@ -158,9 +161,9 @@ class EtcdMember:
                 tasks.create_task(self._track_leader())
                 tasks.create_task(self._exit_on_request())
                 replica_keys = self._config.configuration.current.keys.replica_keys
-                tasks.create_task(self._exit_on_key_change(replica_keys))
+                tasks.create_task(self._exit_on_key_change(replica_keys, is_resumed))
                 tasks.create_task(verifier.record_full_quorum())
-                await verifier.wait_until_verified()
+                await verifier.wait_until_verified(is_resumed=is_resumed)
                 self._record_ownership()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
@@ -205,13 +208,13 @@ class EtcdMember:
         await self._stop_requested.wait()
         raise EtcdUnavailableError("etcd has no leader, and its vote blocks another member's start")
 
-    async def _exit_on_key_change(self, replica_keys: dict[str, bytes]) -> None:
+    async def _exit_on_key_change(self, replica_keys: dict[str, bytes], is_resumed: bool) -> None:
         """etcd reads the accepted keys only at its start, and never closes a peer's connection."""
         while self._config.configuration.current.keys.replica_keys == replica_keys:
             if self._config.address not in self._config.replicas:
                 raise EtcdUnavailableError("this process is no longer a replica")
             await asyncio.sleep(POLL_INTERVAL)
-        if self.is_ready:
+        if self.is_ready or is_resumed:
             raise _PeerKeysChangedError
         raise EtcdUnavailableError("the replicas' keys have changed")
 

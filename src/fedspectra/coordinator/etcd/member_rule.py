@@ -46,6 +46,23 @@ def has_copied_files(configuration: Configuration, synchronized_names: Set[str])
     return has_joined and len(remaining_names) >= configuration.copy_count
 
 
+def get_lasting_majority(configuration: Configuration) -> int:
+    """Return the majority of the replicas without one that is being added or removed."""
+    is_resizing = configuration.change is not None and configuration.change.action != "move-replica"
+    return (len(configuration.replicas) - is_resizing) // 2 + 1
+
+
+def can_remove_members(
+    obsolete: Collection[ClusterMember], saved_count: int, majority: int
+) -> bool:
+    """Return whether `obsolete` may leave once `saved_count` replicas have saved the configuration.
+
+    A replica whose disk is rolled back must hear of a change of the voters from the replicas that
+    it knows. A learner is part of no quorum.
+    """
+    return saved_count >= majority or all(member.is_learner for member in obsolete)
+
+
 def has_full_quorum(members: Sequence[ClusterMember], majority: int) -> bool:
     """Return whether raft's quorum among `members` is at least `majority`."""
     return sum(not member.is_learner for member in members) // 2 + 1 >= majority

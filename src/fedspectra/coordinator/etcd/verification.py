@@ -18,7 +18,11 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdGateway,
     EtcdUnavailableError,
 )
-from fedspectra.coordinator.etcd.member_rule import ClusterMember, has_full_quorum
+from fedspectra.coordinator.etcd.member_rule import (
+    ClusterMember,
+    get_lasting_majority,
+    has_full_quorum,
+)
 from fedspectra.coordinator.etcd.membership import (
     MISSING_REVISION,
     check_cluster_origin,
@@ -71,8 +75,12 @@ class MemberVerifier:
         self._peers = peers
         self._read_status = read_status
 
-    async def wait_until_verified(self) -> None:
-        """Return once the member votes, has applied a write barrier and has a majority's state."""
+    async def wait_until_verified(self, *, is_resumed: bool = False) -> None:
+        """Return once the member votes, has applied a write barrier and has a majority's state.
+
+        With `is_resumed`, the member was verified before a change of the keys restarted it. An
+        addition causes that, so the added replica, which may never join, does not count.
+        """
         timeout = CATCH_UP_TIMEOUT
         if self._storage.read_state().is_joining:
             timeout += _PEER_QUERY_TIMEOUT * len(self._config.peers)
@@ -81,7 +89,9 @@ class MemberVerifier:
             try:
                 member_id = await self._finish_join()
                 self._check_identity(member_id, await list_applied_members(self._gateway))
-                if await self._is_state_confirmed() and await self._confirm_epoch():
+                current = self._config.configuration.current
+                majority = get_lasting_majority(current) if is_resumed else self._config.majority
+                if await self._is_state_confirmed(majority) and await self._confirm_epoch(majority):
                     if not self._storage.read_state().epoch:
                         history_id = await ensure_history_id(self._gateway)
                         self._storage.update_state(history_id=history_id)
@@ -111,7 +121,7 @@ class MemberVerifier:
             await asyncio.sleep(CHECK_INTERVAL)
             await self._find_peer_with_leader()
             try:
-                await self._is_state_confirmed()
+                await self._is_state_confirmed(self._config.majority)
             except EtcdError as error:
                 logger.debug("skipping a comparison of the etcd state: %s", error)
                 await self._check_writes_are_applied()
@@ -198,14 +208,14 @@ class MemberVerifier:
             raise EtcdUnavailableError("the member is a learner")
         return int(status["header"]["member_id"])
 
-    async def _confirm_epoch(self) -> bool:
+    async def _confirm_epoch(self, majority: int) -> bool:
         """Record that the member's epoch is in effect, and return whether a majority has done so.
 
         No version may commit before that, because a tentative member reports none. Once raft's
         quorum is full, a majority must also have recorded that, so that any start hears of it.
         """
         self._storage.update_state(is_founder=False, replaced_term=None)
-        state, majority = self._storage.read_state(), self._config.majority
+        state = self._storage.read_state()
         members = await list_applied_members(self._gateway)
         needs_position = bool(state.epoch) and has_full_quorum(members, majority)
 
@@ -220,9 +230,9 @@ class MemberVerifier:
             await self._peers.call_peers("status", MemberStatus, is_confirmed)
         )
 
-    async def _is_state_confirmed(self) -> bool:
+    async def _is_state_confirmed(self, majority: int) -> bool:
         members = await list_members(self._gateway)
-        if sum(not member.is_learner for member in members) < self._config.majority:
+        if sum(not member.is_learner for member in members) < majority:
             return False
         revision = await self._gateway.write_barrier()
         try:
@@ -233,7 +243,7 @@ class MemberVerifier:
 
         def is_confirmed(digests: dict[str, str]) -> bool:
             match_count = 1 + list(digests.values()).count(digest)
-            return digest != MISSING_REVISION and match_count >= self._config.majority
+            return digest != MISSING_REVISION and match_count >= majority
 
         def is_outvoted(digests: dict[str, str]) -> bool:
             counts = Counter(other for other in digests.values() if other != digest)
