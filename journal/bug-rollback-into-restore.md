@@ -12,6 +12,9 @@ restart. Instead each member records a committed position from which on the quor
 is ready only once a majority has one. A log that ends before it votes only if all answer and no other such
 log votes. Under a leader it is replaced.
 
+Random walks through longer sequences then found that a rolled-back founder still started alone beside one
+joining replica, while the members were silent. It no longer does once any answer shows the epoch confirmed.
+
 **Cost.** With 4 or 5 replicas, two such logs beside two lost disks halt until a restore. New fields are in
 `etcd/current/state-extension`. A first attempt raised the format of `state`, which kept a replica from
 returning to release 0.2 during an upgrade.

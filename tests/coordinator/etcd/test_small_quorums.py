@@ -12,7 +12,7 @@ from fedspectra.coordinator.etcd.decisions import (
 )
 from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.member_rule import ClusterMember
-from fedspectra.coordinator.etcd.status import MemberData, MemberState, describe_member
+from fedspectra.coordinator.etcd.status import EpochTerm, MemberData, MemberState, describe_member
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
 from fedspectra.protocol.configuration import Configuration
 from tests.faults.model.first_release import convert_status
@@ -85,3 +85,14 @@ def test_uncommitted_tail_does_not_hide_a_commit_of_a_later_term(commit_term, ex
     former_leader = create_status(create_data(800, epoch=0), is_active=True)
     statuses = [former_leader, create_status(create_data(30, epoch=0)), damaged]
     assert is_started(statuses) == expected
+
+
+def test_rolled_back_founder_does_not_start_alone_beside_a_joiner_of_the_confirmed_epoch():
+    state = MemberState(epoch=1, is_founder=True, replaced_term=EpochTerm(0, 2))
+    joining = MemberData(MemberState(epoch=1, is_joining=True))
+    statuses = {
+        "0": create_status(create_data(3)._replace(state=state)),
+        "1": create_status(joining),
+    }
+    decision = decide_start("0", statuses, create_configuration(5), awaits_silent_replicas=False)
+    assert isinstance(decision, Wait)

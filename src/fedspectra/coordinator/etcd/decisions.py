@@ -134,7 +134,11 @@ def _decide_within_history(
         is_founder = statuses[name].is_founder
         is_only_member = is_founder and sum(status.has_log for status in members.values()) == 1
         counted = select_counted_members(name, members, configuration)
-        if is_only_member or can_start(name, *counted, unannounced_names=unannounced_names):
+        # Once any replica has seen the epoch confirmed, its silent members may hold versions.
+        is_confirmed = any(s.epoch == epoch and not s.replaced_term for s in statuses.values())
+        if (is_only_member and not is_confirmed) or can_start(
+            name, *counted, (), unannounced_names
+        ):
             return Resume(is_last_founder=is_only_member and not silent_names)
         # A founder's log may predate every join, in which case its vote replaces no other.
         if not is_founder and (sets := find_blocking_sets(name, *counted, unannounced_names)):
