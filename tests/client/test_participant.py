@@ -134,6 +134,8 @@ async def test_replica_that_lost_committed_versions_halts_instead_of_forking(tmp
             await wait_until(lambda: len(bank.versions) > 3)
         await cluster.stop_replicas(0)
         shutil.rmtree(cluster.get_data_directory(0))
+        # With the kit's record of its first start, an empty replica would not start at all.
+        (cluster.load_config(0).kit_directory / "started").unlink()
         await cluster.start_replicas(0)
         restarted = Bank(cluster, "a")
         async with restarted.run():
