@@ -71,7 +71,7 @@ def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
         add_evidence(bank, evidence, RoundContext(step))
         if monitor.is_fit_due(window_start, bank.incidents):
             start = (feed.transfers["timestamp"] < window_start).sum()
-            monitor, _ = StreamMonitor.fit(graph, stops[step], bank.incidents, start)
+            monitor, _ = StreamMonitor.fit(graph, stops[step], bank.incidents, start, monitor.state)
     without_rows = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame(), accounts=None)
     totals = count_feed_totals(feed, graph, member_ids) if member_ids else []
     return BankRun(without_rows, contributions, score_volume_monitor(feed), totals)

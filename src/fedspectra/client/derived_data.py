@@ -6,6 +6,7 @@ from pathlib import Path
 from fedspectra.client.examples import open_example_store, record_examples
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings
+from fedspectra.protocol.evidence import STREAM_SOURCE
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.store import StreamStore
@@ -56,8 +57,9 @@ class DerivedStores:
         self, snapshot: Graph, examples: Examples, model_version: ModelVersion
     ) -> DerivedData:
         """Add `snapshot` to the other stores, after `record_examples` and under the same rules."""
-        incidents = model_version.entry.incidents if model_version.entry else None
-        stream = self._stream.record_snapshot(snapshot, incidents)
+        entry = model_version.entry
+        incidents, cursors = (entry.incidents, entry.cursors) if entry else (None, {})
+        stream = self._stream.record_snapshot(snapshot, incidents, cursors.get(STREAM_SOURCE))
         self._timeline = build_timeline(snapshot, self._timeline)
         return DerivedData(stream=stream, examples=examples, timeline=self._timeline)
 

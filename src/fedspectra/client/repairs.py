@@ -11,6 +11,7 @@ import polars as pl
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.detection.statistics import STATISTICS
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.incident import Incident
@@ -157,7 +158,10 @@ def _plan_repair(
         return pl.concat([own_findings, list_disagreements(model_version.disagreements)])
 
     faults = tuple((each.opened_version, each.kind, each.is_open) for each in incidents)
-    is_dropping = latest.is_open and latest.kind == "drop"
+    is_dropping = latest.is_open and "drop" in {
+        latest.kind,
+        *(STATISTICS[name].kind for name in latest.evidence.keys() & STATISTICS.keys()),
+    }
     return _Plan(
         # Early versions are poor judges, so each doubling of the version number is a new fit too.
         (faults, extent, model_version.version.bit_length()),

@@ -38,7 +38,7 @@ def compute_signature(
     *,
     volume_origin: VolumeOrigin | None = None,
     includes_window: bool = True,
-    is_export: bool = False,
+    is_export: bool | None = None,
 ) -> Signature:
     """Return the signature of `graph`. Apart from a few passes over the nodes, its cost is bounded.
 
@@ -47,9 +47,9 @@ def compute_signature(
         volume_origin: What a full window's `relative_volume` is measured from. Without it, the
             signature has no volume.
         includes_window: False leaves only `degree_laplacian` and the statistics of the accounts.
-        is_export: Whether `graph` is a full window even if it has kept rows of an earlier snapshot.
+        is_export: Whether `graph` is a full window. The default is that it has no earlier rows.
     """
-    is_export = is_export or not graph.new_row_start
+    is_export = not graph.new_row_start if is_export is None else is_export
     scores: Signature = {}
     tasks: list[Callable[[], Signature]] = []
     if includes_window:

@@ -7,6 +7,7 @@ from fedspectra.protocol.evidence import APPEND_SOURCE, Evidence
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.signature.appended import add_appended_rows
 from fedspectra.signature.compute import VolumeOrigin, compute_signature
+from fedspectra.signature.stream.changes import has_only_grown
 
 APPENDED_SHARE = 0.02
 """A stream's window is described again once about this share of its rows is new."""
@@ -30,7 +31,12 @@ def create_snapshot_report(
         has_removed_rows: Whether `snapshot` adds no row, and lacks some of the snapshot before.
     """
     new_row_count = snapshot.transfer_count - snapshot.new_row_start
-    is_export = not new_row_count and earlier is not None and "relative_volume" in earlier.scores
+    if not snapshot.new_row_start:
+        is_export = previous is None or not has_only_grown(previous, snapshot)
+    else:
+        is_export = (
+            not new_row_count and earlier is not None and "relative_volume" in earlier.scores
+        )
     includes_window = (
         is_export
         or counted_window is None

@@ -31,7 +31,7 @@ def draw_transfers(rng, count, seconds):
 def test_copies_are_those_that_repair_finds():
     graph = build_graph(ACCOUNTS, draw_transfers(np.random.default_rng(1), 3000, 1700)[10:])
     plan = ReadPlan.create(graph, 0, graph.row_count)
-    _, rows = RowReader(plan, graph).read_rows(graph, 0, graph.row_count, None)
+    rows = RowReader(plan, graph).read_history(graph, 0, graph.row_count).rows
     assert rows.is_copy.any()
     assert rows.copy_delays.tolist() == find_copies(graph, 0, graph.row_count).delays.tolist()
 

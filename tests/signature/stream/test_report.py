@@ -35,7 +35,7 @@ def test_fault_during_a_day_without_coordinators_is_still_an_incident():
     assert sum(interval.weight for interval in evidence.intervals) == 288
     add_evidence(bank, {"stream": evidence}, RoundContext(1))
     (incident,) = bank.incidents
-    assert incident.started_at == pytest.approx(HISTORY_END + 300 * 100, abs=3600)
+    assert incident.started_at == pytest.approx(HISTORY_END + 300 * 100, abs=2700)
     assert not incident.is_open
     assert bank.cursors["stream"].token == report.intervals[-1].token
 

@@ -109,7 +109,8 @@ def test_rewritten_part_is_not_scored_again_and_leaves_no_gap(bank):
     bank.append_part(1)
     bank.feed = replace(bank.feed, transfers=bank.feed.transfers.reverse())
     bank.write_part(1)
-    assert bank.append_part(2).feed.max_pause is None
+    report = bank.append_part(2)
+    assert (list_scored_steps(report), report.feed.max_pause) == ([1, 2], 0)
     assert list_scored_steps(bank.append_part(3)) == [1, 2, 3]
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.slots import DAY_SECONDS
+from fedspectra.signature.stream.slots import DAY_SECONDS, MAX_SLOT_COUNT
 
 _BATCH_RADIUS = 9
 """A peak of up to twice this many slots is a batch, whose time varies too much to be expected."""
@@ -56,6 +56,16 @@ class Calendar(msgspec.Struct, frozen=True):
     def predict_row_counts(self, edges: Float64Array) -> Float64Array:
         """Return the routine rows of a whole slot at each interval between `edges`."""
         return self.row_counts[_locate_slots(edges)]
+
+    def predict_total_counts(
+        self, start: float, ends: Float64Array, min_row_count: float
+    ) -> Float64Array:
+        """Return the routine rows from `start` to each of `ends`, at `min_row_count` per slot or
+        more."""
+        count = np.clip((ends.max(initial=start) - start) / SLOT_SECONDS + 1, 1, MAX_SLOT_COUNT)
+        edges = start + SLOT_SECONDS * np.arange(int(count) + 1.0)
+        totals = np.cumsum(np.maximum(self.predict_row_counts(edges), min_row_count))
+        return np.asarray(np.interp(ends, edges, np.append(0, totals)))
 
     def predict_lowest_counts(self, edges: Float64Array) -> Float64Array:
         """Return the lowest `predict_row_counts` within 90 minutes of each interval of `edges`."""

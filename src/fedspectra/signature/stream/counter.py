@@ -30,6 +30,16 @@ class DecayingCounter:
         self._positions = np.full(size, -np.inf)
         self._counts = np.zeros(size, np.float32)
         self.decay_distance = float(decay_distance)
+        self._undo_logs: list[Float64Array] | None = None
+
+    def begin_transaction(self) -> None:
+        """Record the next changes, so that `roll_back` can undo them."""
+        self._undo_logs = []
+
+    def roll_back(self) -> None:
+        """Undo the changes since `begin_transaction`."""
+        while self._undo_logs:
+            _undo_changes(self._tags, self._positions, self._counts, self._undo_logs.pop())
 
     def add_keys(
         self, keys: NDArray[np.uint64], positions: Float64Array, is_counted: BoolArray | None = None
@@ -44,7 +54,23 @@ class DecayingCounter:
         """
         table = (self._tags, self._positions, self._counts)
         is_counted = np.ones(len(keys), np.bool_) if is_counted is None else is_counted
-        return _add_keys(*table, self.decay_distance, keys, positions, is_counted)
+        undo_log = np.empty((0 if self._undo_logs is None else len(keys), 4))
+        if self._undo_logs is not None:
+            self._undo_logs.append(undo_log)
+        return _add_keys(*table, self.decay_distance, keys, positions, is_counted, undo_log)
+
+
+@compile_kernel
+def _undo_changes(
+    tags: NDArray[np.uint32],
+    last_positions: Float64Array,
+    last_counts: NDArray[np.float32],
+    undo_log: Float64Array,
+) -> None:
+    """Restore the entries of `undo_log`, whose rows are an index, a tag, a position and a count."""
+    for row in undo_log[::-1]:
+        entry = int(row[0])
+        tags[entry], last_positions[entry], last_counts[entry] = row[1], row[2], row[3]
 
 
 @compile_kernel
@@ -56,6 +82,7 @@ def _add_keys(
     keys: NDArray[np.uint64],
     positions: Float64Array,
     is_counted: BoolArray,
+    undo_log: Float64Array,
 ) -> tuple[NDArray[Any], NDArray[Any]]:
     distances, counts = np.empty(len(keys), np.float32), np.empty(len(keys), np.float32)
     for index, key in enumerate(keys):
@@ -74,6 +101,9 @@ def _add_keys(
                 break
             if last_positions[candidate] < last_positions[entry]:
                 entry = candidate
+        if len(undo_log):
+            undo_log[index, 0], undo_log[index, 1] = entry, tags[entry]
+            undo_log[index, 2], undo_log[index, 3] = last_positions[entry], last_counts[entry]
         if is_counted[index]:
             tags[entry], last_positions[entry] = tag, positions[index]
             last_counts[entry] = count + 1

@@ -17,10 +17,12 @@ from msgspec.structs import replace
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.incident import Incident
-from fedspectra.signature.stream.monitor import MonitorState
+from fedspectra.signature.stream.arrivals import Arrivals
 from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.slots import Clock
+from fedspectra.signature.stream.state import MonitorState
 from fedspectra.signature.stream.summaries import Summaries
-from fedspectra.system.files import sync_directory, write_atomically
+from fedspectra.system.files import create_directory, write_atomically
 
 _RECORD_NAME = "stream.msgpack"
 _DIGEST_LENGTH = 64
@@ -29,8 +31,9 @@ _DIGEST_LENGTH = 64
 class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     """How far a bank's rows have been scored, with the results and the monitor's state."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     snapshot_id: str = ""
+    previous_snapshot_id: str = ""
     part_digests: tuple[str, ...] = ()
     """The last scored parts that have rows. Unlike row numbers, they survive a rebuild."""
     incidents: tuple[Incident, ...] = ()
@@ -55,7 +58,9 @@ class LogFiles:
         try:
             content = path.read_bytes()
             content = _check_digest(content[_DIGEST_LENGTH:], content[:_DIGEST_LENGTH].decode())
-            log = msgspec.msgpack.decode(content, type=StreamLog, dec_hook=_decode_array)
+            log = msgspec.msgpack.decode(
+                _migrate_record(content), type=StreamLog, dec_hook=_decode_array
+            )
             if log.state is not None:
                 content = (self._directory / f"history-{log.history_digest}.npy").read_bytes()
                 log.state.history = _decode_array(None, _check_digest(content, log.history_digest))
@@ -68,13 +73,12 @@ class LogFiles:
         assert log.state is not None
         is_new_history = log.state.history is not self._history
         if is_new_history:
-            self._directory.mkdir(mode=0o700, exist_ok=True)
-            sync_directory(self._directory.parent)
+            create_directory(self._directory, 0o700)
             self._history_digest = compute_digest(content := _encode_array(log.state.history))
             write_atomically(self._directory / f"history-{self._history_digest}.npy", content)
         state = replace(log.state, history=log.state.history[:0])
         record = replace(log, state=state, history_digest=self._history_digest)
-        content = msgspec.msgpack.encode(record, enc_hook=_encode_array)
+        content = msgspec.msgpack.encode(record, enc_hook=_encode_value)
         write_atomically(self._directory / _RECORD_NAME, compute_digest(content).encode() + content)
         if is_new_history:
             self._history = log.state.history
@@ -83,10 +87,29 @@ class LogFiles:
                     path.unlink()
 
 
+def _migrate_record(content: bytes) -> bytes:
+    """Return a record in the present format. Format 1 had one clock, and no unscored rows."""
+    record = msgspec.msgpack.decode(content)
+    if record["format_version"] != 1:
+        return content
+    state = record["state"]
+    time, latest_time, jump, _, slot_count, delivery_count, size = state["clock"]
+    # A bank with dates stored that NumPy scalar as an array.
+    size = float(_decode_array(None, size)) if isinstance(size, bytes) else size
+    state["clock"] = Clock(time, slot_count, time, 0, delivery_count, size)
+    arrivals = Arrivals(end=time, latest_time=latest_time, max_end=time, jump=jump, last_start=time)
+    state["arrivals"] = arrivals if state["profile"]["calendar"] else None
+    return msgspec.msgpack.encode(record | {"format_version": 2})
+
+
 def _check_digest(content: bytes, expected: str) -> bytes:
     if compute_digest(content) != expected:
         raise ValueError("a file does not match its digest")
     return content
+
+
+def _encode_value(value: Any) -> Any:
+    return value.item() if isinstance(value, np.generic) else _encode_array(value)
 
 
 def _encode_array(array: Any) -> bytes:

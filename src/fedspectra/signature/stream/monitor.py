@@ -2,75 +2,44 @@
 
 import math
 from collections.abc import Sequence
+from functools import partial
 from typing import Self
 
-import msgspec
 import numpy as np
 
-from fedspectra.arrays import Float64Array
 from fedspectra.detection.incidents import get_open_incident
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
-from fedspectra.signature.stream.abstention import (
-    discard_unaffected_slots,
-    find_freeze_time,
-    list_unreliable_statistics,
+from fedspectra.signature.stream.abstention import find_freeze_time
+from fedspectra.signature.stream.arrivals import Arrivals, Batch
+from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT
+from fedspectra.signature.stream.completeness import has_wrong_rows
+from fedspectra.signature.stream.reader import ReadPlan, RowReader, UnscoredRows
+from fedspectra.signature.stream.report import (
+    create_empty_interval,
+    create_intervals,
+    merge_intervals,
+    round_time,
 )
-from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, Baseline
-from fedspectra.signature.stream.page_limit import PageLimit
-from fedspectra.signature.stream.profile import Profile
-from fedspectra.signature.stream.reader import ReadPlan, RowReader, describe_columns
-from fedspectra.signature.stream.report import create_intervals, merge_intervals, round_time
-from fedspectra.signature.stream.schedule import ExportSchedule
-from fedspectra.signature.stream.slots import HOUR_SECONDS, MAX_SLOT_COUNT, Clock
-from fedspectra.signature.stream.summaries import (
-    STATISTIC_INDICES,
-    Summaries,
-    create_summaries,
-    find_healthy_slots,
-)
+from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
+from fedspectra.signature.stream.scoring import ScoredBatch, score_batch
+from fedspectra.signature.stream.slots import HOUR_SECONDS, LATE_SECONDS, MAX_SLOT_COUNT
+from fedspectra.signature.stream.state import WARM_UP_SLOT_COUNT, MonitorState
+from fedspectra.signature.stream.summaries import find_healthy_slots
+from fedspectra.signature.stream.time_gaps import TimeGaps
 
-PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
-"""Slots after which the profile is fitted again; sooner if that doubles the history."""
-_WARM_UP_SLOT_COUNT = 18
-_PARTIAL_SLOT_WEIGHT = 0.25
-
-
-class MonitorState(msgspec.Struct, kw_only=True):
-    """All that cannot be derived from the graph once the healthy rows have left the window."""
-
-    plan: ReadPlan
-    clock: Clock
-    profile: Profile
-    profile_slot_count: int
-    """Number of healthy slots that the profile was fitted to."""
-    profile_expiry: int
-    """The value of `clock.slot_count` from which it is due to be fitted again."""
-    fitted_periods: list[tuple[int | None, int | None]]
-    """The incidents that the profile was fitted without."""
-    history: Summaries
-    """The healthy slots up to the last fit of the baseline."""
-    recent: list[Summaries]
-    """The slots since then, by delivery."""
-    baseline: Baseline
-    excluded_periods: list[tuple[int | None, int | None]]
-    """The incidents that the baseline was fitted without."""
-    stratum_means: Float64Array
-    schedule: ExportSchedule = msgspec.field(default_factory=ExportSchedule)
-    page_limit: PageLimit = msgspec.field(default_factory=PageLimit)
-    account_count: int
-    """When the profile was fitted."""
-
-    def is_applicable(self, graph: Graph, incidents: Sequence[Incident]) -> bool:
-        """Return False if the columns have changed, or an operator has accepted a change."""
-        accepted = _list_periods([incident for incident in incidents if incident.is_accepted])
-        has_columns = self.plan.columns == describe_columns(graph)
-        return has_columns and all(period in self.fitted_periods for period in accepted)
+_MIN_SLOT_SECONDS = 200
+"""A shorter batch waits for the next delivery, unless it has twice the rows of a slot."""
+_MIN_RATE_SHARE = 0.05
+"""The share of its mean rate that a feed is expected to have even in its quietest hours."""
+_NO_ROWS = UnscoredRows(np.empty(0, np.uint32), np.empty(0))
 
 
 class StreamMonitor:
     """Turns each delivery of a bank's rows into intervals of standardized scores.
+
+    It holds some rows for later deliveries, by their row numbers: see `follow_expiry`.
 
     Example:
         monitor, intervals = StreamMonitor.fit(graph, graph.new_row_start, incidents)
@@ -78,54 +47,79 @@ class StreamMonitor:
     """
 
     def __init__(self, state: MonitorState, reader: RowReader) -> None:
-        self.state, self._reader = state, reader
+        self.state, self._reader, self._unscored = state, reader, _NO_ROWS
 
     @classmethod
     def fit(
-        cls, graph: Graph, stop: int, incidents: Sequence[Incident], start: int = 0
+        cls,
+        graph: Graph,
+        stop: int,
+        incidents: Sequence[Incident],
+        start: int = 0,
+        earlier: MonitorState | None = None,
     ) -> tuple[Self, list[Interval]]:
-        """Learn from the rows `start:stop`. Return the monitor and their last slots' scores."""
-        reader = RowReader(ReadPlan.create(graph, start, stop), graph)
-        delivery = reader.read_rows(graph, start, stop, None)
-        assert delivery is not None, "the caller checks that the rows have timestamps"
-        sample, rows = delivery
-        edges = rows.slots.edges
-        is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
-        profile = Profile.fit(sample, rows, is_healthy, reader.plan.is_date_only)
-        if any(each.is_accepted and each.kind == "duplicate" for each in incidents):
-            profile.ceilings = {}
-        if any(each.is_accepted and each.kind == "drop" for each in incidents):
-            profile.lacks_direction = False
-        summaries = create_summaries(rows, profile.measure_rows(sample, rows, ()))
-        lifetime = min(max(int(is_healthy.sum()), _WARM_UP_SLOT_COUNT), PROFILE_LIFETIME)
-        baseline = Baseline.fit(summaries[is_healthy], profile.ceilings)
-        state = MonitorState(
-            plan=reader.plan,
-            clock=rows.slots.clock,
-            profile=profile,
-            profile_slot_count=int(is_healthy.sum()),
-            profile_expiry=rows.slots.count + lifetime,
-            fitted_periods=_list_periods(incidents),
-            history=summaries[is_healthy],
-            recent=[],
-            baseline=baseline,
-            excluded_periods=_list_periods(incidents),
-            stratum_means=np.zeros_like(baseline.rates),
-            account_count=graph.account_count,
+        """Learn from the rows `start:stop`. Return the monitor and their last slots' scores.
+
+        It continues the feed of the `earlier` monitor that it replaces, if there is one.
+        """
+        plan = ReadPlan.create(graph, start, stop)
+        if earlier and earlier.plan.is_date_only != plan.is_date_only:
+            earlier = None
+        held_count = earlier.held_row_count if earlier else 0
+        reader, frozen_at = RowReader(plan, graph), find_freeze_time(incidents)
+        clock, scored_stop = earlier.clock if earlier else None, max(stop - held_count, start)
+        history = reader.read_history(graph, start, scored_stop, clock, frozen_at)
+        if history is None:
+            assert earlier, "the caller checks that the rows have timestamps"
+            return cls.fit(graph, stop, incidents, start)
+        state, summaries = MonitorState.fit(plan, history, graph.account_count, incidents)
+        deviations = state.baseline.standardize(
+            summaries[-WARM_UP_SLOT_COUNT:], state.stratum_means
         )
-        deviations = baseline.standardize(summaries[-_WARM_UP_SLOT_COUNT:], state.stratum_means)
-        edges = edges[-_WARM_UP_SLOT_COUNT - 1 :]
-        return cls(state, reader), create_intervals(edges, deviations, 1.0, snapshot=1)
+        edges = history.rows.slots.edges[-WARM_UP_SLOT_COUNT - 1 :]
+        incident = get_open_incident(incidents)
+        intervals = create_intervals(
+            edges, deviations, 1.0, 1, incident.evidence if incident else ()
+        )
+        if earlier:
+            state.continue_feed(earlier)
+        monitor = cls(state, reader)
+        monitor._restore_unscored(graph, stop, history.later_rows)
+        return monitor, intervals
 
     @classmethod
     def resume(
         cls, state: MonitorState, graph: Graph, stop: int, incidents: Sequence[Incident]
     ) -> Self:
-        """Return the monitor of a stored `state` that has scored the rows before `stop`."""
-        reader = RowReader(state.plan, graph)
-        start = max(stop - 2 * state.plan.lookback * state.plan.stride, 0)
-        reader.read_rows(graph, start, stop, None, find_freeze_time(incidents))
-        return cls(state, reader)
+        """Return the monitor of a stored `state` that has received the rows before `stop`."""
+        reader, scored_stop = RowReader(state.plan, graph), max(stop - state.held_row_count, 0)
+        history = reader.read_history(
+            graph, 0, scored_stop, state.clock, find_freeze_time(incidents)
+        )
+        monitor = cls(state, reader)
+        later_rows = history.later_rows if history else monitor._find_later_rows(graph, stop)
+        monitor._restore_unscored(graph, stop, later_rows)
+        # The stored panel lacks the keys of the accounts that had left the files.
+        panel, incident = state.profile.panel, get_open_incident(incidents)
+        if not (incident and "silent_accounts" in incident.evidence):
+            state.profile.silence.close_slices(
+                ~np.isin(np.arange(len(panel.groups)), panel.table_slices)
+            )
+        return monitor
+
+    def follow_expiry(self, expired_count: int) -> None:
+        """Continue with a snapshot that lacks the first `expired_count` rows of the last one."""
+        rows, times = self._unscored.select_rows(self._unscored.rows >= expired_count)
+        self._unscored = UnscoredRows(rows - np.uint32(expired_count), times)
+        self.state.held_row_count *= bool(len(rows))
+
+    def follow_rewrite(self, graph: Graph, new_sample: Sample) -> None:
+        """Continue with a `graph` whose rows have been read again, of which `new_sample` is new."""
+        if len(self._unscored.rows):
+            rows = self._find_later_rows(graph, graph.row_count)
+            self.state.held_row_count, self._unscored = 0, _NO_ROWS
+            is_new = np.isin(rows.rows, new_sample.transfers.row)
+            self._restore_unscored(graph, graph.row_count, rows.select_rows(~is_new))
 
     def is_fit_due(self, window_start: float, incidents: Sequence[Incident]) -> bool:
         """Return whether to replace this monitor with a `fit` to the window since `window_start`.
@@ -142,67 +136,171 @@ class StreamMonitor:
     def add_rows(
         self, graph: Graph, start: int, stop: int, incidents: Sequence[Incident]
     ) -> tuple[Interval, ...]:
-        """Return the scores of the next delivery, the rows `start:stop` of `graph`."""
-        state = self.state
-        frozen_at = find_freeze_time(incidents)
-        if not (delivery := self._reader.read_rows(graph, start, stop, state.clock, frozen_at)):
+        """Return the scores that follow from the next delivery, the rows `start:stop`."""
+        if start == stop:
             return ()
-        self._update_baseline(incidents)
-        sample, rows = delivery
+        sample = draw_sample(graph, start, stop, self.state.plan.stride)
+        return self.add_sample(graph, sample, stop - start, incidents)
+
+    def add_sample(
+        self, graph: Graph, sample: Sample, row_count: int | None, incidents: Sequence[Incident]
+    ) -> tuple[Interval, ...]:
+        """Return the scores that follow from a delivery of which `sample` was drawn.
+
+        `row_count` is the number of the delivered rows if they are the last of `graph` so far.
+        """
+        state, arrivals = self.state, self.state.arrivals
+        if not len(sample.transfers):
+            return ()
+        state.update_baseline(incidents)
         incident = get_open_incident(incidents)
-        alarms = incident.evidence if incident else {}
-        moments = state.profile.measure_rows(sample, rows, alarms)
-        summaries = create_summaries(rows, moments)
-        state.clock, edges = rows.slots.clock, rows.slots.edges
-        state.schedule.record_delivery(edges)
-        state.recent.append(summaries)
-        deviations = state.baseline.standardize(summaries, state.stratum_means)
-        growth, time = graph.account_count / max(state.account_count, 1), state.clock.time
-        lookback_start = time - SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot
-        unreliable = list_unreliable_statistics(growth, incidents, lookback_start, time)
-        summaries["moments"][:, unreliable] = 0
-        deviations.values[:, unreliable] *= 0
-        gap_deviations = deviations.values[:, STATISTIC_INDICES["time_gaps"]]
-        state.page_limit.weigh_gaps(gap_deviations, moments["time_gaps"].total, stop - start)
-        discard_unaffected_slots(deviations.values)
-        weight = _PARTIAL_SLOT_WEIGHT if self._is_partial_slot(edges, len(rows.times)) else 1.0
-        intervals = create_intervals(edges, deviations, weight, graph.snapshot, alarms)
-        return merge_intervals(intervals, SLOTS_PER_DAY)
+        state.profile.thinning.record_delivery(bool(incident and "thinning" in incident.evidence))
+        rows = self._reader.estimate_times(sample, arrivals.end if arrivals else state.clock.time)
+        self._unscored = self._unscored.append_rows(rows)
+        is_live = True
+        if arrivals is None:
+            intervals = self._score_dated_rows(graph, row_count, incidents)
+        else:
+            assert state.profile.calendar is not None
+            min_row_count = _MIN_RATE_SHARE * state.plan.rows_per_slot
+            is_live = arrivals.record_delivery(
+                np.sort(rows.times),
+                self._unscored.times,
+                row_count or len(rows.rows) * state.plan.stride,
+                state.schedule,
+                partial(state.profile.calendar.predict_total_counts, min_row_count=min_row_count),
+                float(state.history["start"][:1].sum()),
+            )
+            intervals = self._score_batches(graph, arrivals, incidents)
+        # The empty interval shows that the feed is alive while its slots wait.
+        empty = create_empty_interval(self.state.clock.time, graph.snapshot)
+        return merge_intervals(intervals or [empty] * is_live, SLOTS_PER_DAY)
+
+    def add_later_rows(self, graph: Graph, incidents: Sequence[Incident]) -> tuple[Interval, ...]:
+        """Take the rows of a `graph` that was just read for a delivery, if they are later than
+        every earlier delivery."""
+        if self.state.arrivals is None:
+            return ()
+        is_new = self._unscored.times > self.state.arrivals.end
+        sample = read_sample(graph, self._unscored.rows[is_new], self.state.plan.stride)
+        self._unscored = self._unscored.select_rows(~is_new)
+        return self.add_sample(graph, sample, None, incidents)
+
+    def release_dated_rows(self, graph: Graph, incidents: Sequence[Incident]) -> list[Interval]:
+        """Score the rows with dates that wait, which cannot be found again after a rewrite."""
+        return self._score_dated_rows(graph, None, incidents) if self.state.held_row_count else []
 
     def describe_feed(self, window_start: float) -> FeedStatus:
         """Return the feed's status after the last delivery."""
-        state, clock = self.state, self.state.clock
+        state, arrivals = self.state, self.state.arrivals
+        time = arrivals.end if arrivals else state.clock.time
         if state.profile.calendar is None:
             pause = 100 / state.plan.rows_per_slot
         else:
-            pause = state.profile.calendar.predict_pauses(np.full(2, clock.time))[0]
-        pause = max(pause, state.schedule.predict_pause(clock.time))
+            pause = state.profile.calendar.predict_pauses(np.full(2, time))[0]
+        pause = max(pause, state.schedule.predict_pause(time))
         return FeedStatus(
             window_start=HOUR_SECONDS * round(window_start / HOUR_SECONDS),
-            latest_time=None if state.plan.is_date_only else round_time(clock.latest_time),
-            clock_jump=round_time(clock.jump),
+            latest_time=round_time(arrivals.latest_time) if arrivals else None,
+            clock_jump=round_time(arrivals.jump) if arrivals else 0,
             max_pause=SLOT_SECONDS * 2 ** math.ceil(math.log2(pause)) if pause >= 1 else 0,
             has_baseline=len(state.history) >= MIN_HISTORY_SLOT_COUNT,
         )
 
-    def _update_baseline(self, incidents: Sequence[Incident]) -> None:
-        """Fit the baseline again once a day, and when an incident has opened or closed."""
-        state, periods = self.state, _list_periods(incidents)
-        if periods == state.excluded_periods and sum(map(len, state.recent)) < SLOTS_PER_DAY:
-            return
-        summaries = np.concatenate([state.history, *state.recent])
-        is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
-        state.history, state.recent = summaries[is_healthy][-MAX_SLOT_COUNT:], []
-        state.baseline = Baseline.fit(state.history, state.profile.ceilings)
-        state.excluded_periods = periods
+    def _find_later_rows(self, graph: Graph, stop: int) -> UnscoredRows:
+        """Return the sampled rows before `stop` that are later than the scored slots."""
+        sample = draw_sample(graph, 0, stop, self.state.plan.stride)
+        rows = self._reader.estimate_times(sample, self.state.clock.time)
+        return rows.select_rows(rows.times > self.state.clock.time)
 
-    def _is_partial_slot(self, edges: Float64Array, row_count: int) -> bool:
-        """Return whether a delivery has less than half of a slot's duration and of its rows."""
-        calendar = self.state.profile.calendar
-        if calendar is None or edges[-1] - edges[0] >= SLOT_SECONDS / 2:
-            return False
-        return bool(row_count < calendar.predict_row_counts(edges)[0] / 2)
+    def _restore_unscored(self, graph: Graph, stop: int, later_rows: UnscoredRows) -> None:
+        """Find the rows that wait, given the `later_rows` than the scored slots before `stop`."""
+        state, arrivals = self.state, self.state.arrivals
+        if arrivals:
+            self._unscored = later_rows.select_rows(~arrivals.is_scored_ahead(later_rows.times))
+        elif state.held_row_count and stop:
+            sample = draw_sample(
+                graph, max(stop - state.held_row_count, 0), stop, state.plan.stride
+            )
+            self._unscored = self._reader.estimate_times(sample, state.clock.time)
+
+    def _score_batches(
+        self, graph: Graph, arrivals: Arrivals, incidents: Sequence[Incident]
+    ) -> list[Interval]:
+        """Score the delivered slots, up to the first one that may still receive missing rows."""
+        intervals: list[Interval] = []
+        batches, is_final = arrivals.batches, False
+        while True:
+            batch = batches[0] if batches else Batch(self.state.clock.time)
+            if batch.start is not None and batch.start != self.state.clock.time:
+                self.state.profile.time_gaps = TimeGaps(np.empty(0))
+                self.state.clock = self.state.clock._replace(time=batch.start)
+            is_due = self._unscored.times <= batch.end
+            rows = self._unscored.select_rows(is_due)
+            scored = score_batch(self.state, self._reader, graph, rows, batch, incidents)
+            if scored and not is_final:
+                index = _find_first_open_slot(scored, arrivals)
+                if index is not None:
+                    self._reader.index.roll_back()
+                    if index == 0:
+                        if len(batches) < 2 or not _is_short(scored):
+                            return intervals
+                        batches[:2] = [batches[1]._replace(start=batch.start)]
+                    else:
+                        first = Batch(float(scored.edges[index]))
+                        batches[:1], is_final = [first, batch._replace(start=None)], True
+                    continue
+            if scored:
+                intervals += scored.create_intervals(graph.snapshot, incidents)
+                self.state, self._unscored = scored.state, self._unscored.select_rows(~is_due)
+            if not batches:
+                return intervals
+            del batches[0]
+            is_final = False
+
+    def _score_dated_rows(
+        self, graph: Graph, row_count: int | None, incidents: Sequence[Incident]
+    ) -> list[Interval]:
+        """Score the unscored rows, unless they are one slot that may still receive missing rows.
+
+        `row_count` is that of `add_sample`. Without times, lateness is measured in rows.
+        """
+        rows, batch = self._unscored, Batch(math.inf, row_count)
+        if not (scored := score_batch(self.state, self._reader, graph, rows, batch, incidents)):
+            self.state.held_row_count += row_count or 0
+            return []
+        size, weight = len(scored.rows.times) / scored.usual_row_count, 1.0
+        is_future = rows.times.min() > scored.edges[-1]
+        if scored.rows.slots.count == 1 and (scored.is_incomplete[0] or is_future):
+            if row_count and size < LATE_SECONDS / SLOT_SECONDS:
+                self._reader.index.roll_back()
+                self.state.held_row_count += row_count
+                return []
+            weight = max(round(size), 1) if self.state.held_row_count else 1.0
+        self.state, self._unscored = scored.state, _NO_ROWS
+        self.state.held_row_count, start = 0, float(scored.edges[0])
+        self.state.schedule.record_delivery(start, start + SLOT_SECONDS * scored.rows.slots.count)
+        return scored.create_intervals(graph.snapshot, incidents, weight)
 
 
-def _list_periods(incidents: Sequence[Incident]) -> list[tuple[int | None, int | None]]:
-    return [(incident.started_at, incident.ended_at) for incident in incidents]
+def _is_short(scored: ScoredBatch) -> bool:
+    """Return whether a batch is too small a part of a slot to be scored by itself."""
+    is_brief = scored.edges[-1] - scored.edges[0] < _MIN_SLOT_SECONDS
+    is_small = len(scored.rows.times) < 2 * max(scored.usual_row_count, 10)
+    return bool(is_brief and is_small and not has_wrong_rows(scored.deviations.values)[0])
+
+
+def _find_first_open_slot(scored: ScoredBatch, arrivals: Arrivals) -> int | None:
+    """Return the index of the first slot of `scored` that must wait for more rows, if any."""
+    is_open = scored.edges[1:] > arrivals.find_open_start()
+    if not is_open[-1]:
+        return None
+    if _is_short(scored):
+        return 0
+    indices = np.flatnonzero(is_open & scored.is_incomplete)
+    if not len(indices) or scored.edges[-1] == scored.edges[0]:
+        return None
+    if scored.rows.slot_indices[0] < indices[0]:
+        return int(indices[0])
+    # A pause that is longer than the limit cannot be scored without the rows that end it.
+    return 0 if is_open[0] else None

@@ -17,11 +17,14 @@ class PageLimit(msgspec.Struct):
     row_counts: tuple[int, ...] = (0,)
     truncated_counts: tuple[int, ...] = ()
 
-    def weigh_gaps(self, deviations: Float64Array, ratios: Float64Array, row_count: int) -> None:
+    def weigh_gaps(
+        self, deviations: Float64Array, ratios: Float64Array, row_count: int | None
+    ) -> None:
         """Adjust the `deviations` of the time gaps in the slots of a delivery of `row_count` rows.
 
         A gap is conclusive after a multiple of 100 rows, or of 10 that an earlier gap followed too.
         After three equal counts, the log likelihood `ratios` count even if the history has gaps.
+        `row_count` is None if the delivery has later slots too.
         """
         count, slot = self.row_counts[-1], ratios.argmax()
         is_repeated = self.row_counts == (count,) * 3
@@ -32,4 +35,5 @@ class PageLimit(msgspec.Struct):
             self.truncated_counts = (*self.truncated_counts[-3:], count)
         elif count % 10 == 0 and is_repeated and ratios[slot] >= _MAX_DEVIATION:
             deviations[slot] = _MAX_DEVIATION
-        self.row_counts = (*self.row_counts[-2:], row_count)
+        if row_count is not None:
+            self.row_counts = (*self.row_counts[-2:], row_count)

@@ -6,9 +6,11 @@ from typing import Self
 import msgspec
 import numpy as np
 import polars as pl
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.tables.keys import compute_node_keys, mix_codes, recover_codes
@@ -70,6 +72,19 @@ class Panel(msgspec.Struct, frozen=True):
         shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (len(used_rows) + 1), 0)
         rows_per_slot = len(history.times) / history.slots.count
         return cls(*table, groups[selected], shares, np.append(is_one_way, False), rows_per_slot)
+
+    def remove_absent_accounts(self, graph: Graph) -> Self:
+        """Return the panel without the keys of the accounts that are not in `graph`."""
+        is_used = self.table_slices >= 0
+        keys, slices = self.table_keys[is_used], self.table_slices[is_used]
+        groups = self.groups[slices]
+        is_kept = groups >= SHARDS[0]
+        is_kept |= graph.find_nodes(np.where(groups % 2, ~keys, keys)) >= 0
+        if is_kept.all():
+            return self
+        table_keys, indices = _build_table(keys[is_kept])
+        table_slices = np.append(slices[is_kept], np.int16(-1))[indices]
+        return replace(self, table_keys=table_keys, table_slices=table_slices)
 
     def find_slices(self, keys: NDArray[np.uint64]) -> NDArray[np.int16]:
         """Return the slice index of each of `keys`, or -1, in the shape of `keys`."""

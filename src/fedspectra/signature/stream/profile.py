@@ -1,12 +1,13 @@
 """All that is fitted to the rows of a bank's window, and the reduction of rows to sums per slot."""
 
-from collections.abc import Collection
+import copy
 from typing import Self
 
 import msgspec
 import numpy as np
 
 from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.directions import (
@@ -101,13 +102,23 @@ class Profile(msgspec.Struct, kw_only=True):
         )
 
     def measure_rows(
-        self, sample: Sample, rows: Rows, alarms: Collection[str]
+        self,
+        sample: Sample,
+        rows: Rows,
+        incident: Incident | None,
+        is_healthy: BoolArray | None = None,
     ) -> dict[str, Moments]:
         """Return the moments of the next `rows`, which were taken from `sample`.
 
-        `alarms` are the statistics that are evidence of the open incident.
+        `incident` is the open one. A history comes with `find_healthy_slots` as `is_healthy`.
         A key is the name of a statistic, followed by `/` and the stratum if it has strata.
         """
+        alarms = incident.evidence if incident else {}
+        is_in_incident = np.full(rows.slots.count, bool(alarms))
+        if is_healthy is None:
+            is_healthy = np.zeros(rows.slots.count, np.bool_)
+        elif incident and incident.started_at:
+            is_in_incident &= rows.slots.edges[1:] > incident.started_at
         moments, exposure = _measure_exposure(
             rows, self.calendar, self.median_row_count, self.volume_state
         )
@@ -124,13 +135,14 @@ class Profile(msgspec.Struct, kw_only=True):
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
         directions = [count_directions(rows, stratum) for stratum in strata]
         exposures = measure_exposures(directions[0], self.direction_shares, exposure)
-        moments |= self.silence.measure_slots(self.panel, presence, exposures, bool(alarms))
-        if self.calendar is not None:
+        moments |= self.silence.measure_slots(self.panel, presence, exposures, is_in_incident)
+        if self.calendar is not None and rows.slots.edges[-1] > rows.slots.edges[0]:
             slots = tabulate_slots(np.vstack(directions), rows.slots.edges, self.calendar)
-            moments["thinning"] = self.thinning.measure_slots(slots, "thinning" in alarms)
+            is_alarmed = is_in_incident & ("thinning" in alarms)
+            moments["thinning"] = self.thinning.measure_slots(slots, is_alarmed, is_healthy)
         if self.lacks_direction:
             moments["one_way_flow"] = measure_one_way_flow(rows)
-        moments["time_gaps"] = self.time_gaps.measure_rows(rows)
+        moments["time_gaps"] = self.time_gaps.measure_rows(rows, "time_gaps" in alarms)
         if self.id_sequence is not None:
             moments["id_gaps"] = self.id_sequence.measure_rows(sample, rows.slots)
         if self.amount_quantiles is not None and rows.transfers.amount is not None:
@@ -140,6 +152,11 @@ class Profile(msgspec.Struct, kw_only=True):
             for key, values in moments.items()
             if key.startswith(_SURGE_SENSITIVE_NAMES)
         }
+
+    def copy(self) -> Self:
+        """Return a profile whose runs and levels `measure_rows` of this one does not change."""
+        fitted = (self.novelty, self.calendar, self.panel)
+        return copy.deepcopy(self, {id(each): each for each in fitted})
 
     def _predict_usual_counts(self, edges: Float64Array, counts: Float64Array) -> Float64Array:
         """Return the usual row count of each slot between `edges`, given its actual `counts`."""

@@ -1,26 +1,35 @@
 """Reads ranges of a graph's rows: samples them, cuts them into slots and indexes them."""
 
 import math
-from typing import NamedTuple, Self
+from dataclasses import replace
+from typing import Any, NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedspectra.arrays import Float64Array
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.rows import RowIndex, Rows
-from fedspectra.signature.stream.sample import Sample, draw_sample
+from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
 from fedspectra.signature.stream.slots import (
+    HOUR_SECONDS,
+    LATE_SECONDS,
     Clock,
+    Slots,
     assign_dated_slots,
     assign_timed_slots,
+    estimate_times,
+    find_history_extent,
+    has_time_of_day,
     is_calendar_time,
 )
 
 MAX_SAMPLE_ROW_COUNT = 4_000_000
 MAX_LOOKBACK_SLOT_COUNT = 14 * SLOTS_PER_DAY
 _PROBE_COUNT = 1024
+_MIN_SPLIT_HISTORY_SECONDS = 2 * HOUR_SECONDS
 
 
 class ReadPlan(NamedTuple):
@@ -51,32 +60,114 @@ class ReadPlan(NamedTuple):
         return cls(stride, rows_per_slot, int(lookback), describe_columns(graph))
 
 
+class UnscoredRows(NamedTuple):
+    """Sampled rows of one snapshot that have been delivered, but belong to no scored slot."""
+
+    rows: NDArray[np.uint32]
+    times: Float64Array
+
+    def select_rows(self, is_selected: BoolArray) -> "UnscoredRows":
+        """Return the rows for which `is_selected` holds."""
+        return UnscoredRows(self.rows[is_selected], self.times[is_selected])
+
+    def append_rows(self, later: "UnscoredRows") -> "UnscoredRows":
+        """Return these rows followed by `later`."""
+        return UnscoredRows(np.append(self.rows, later.rows), np.append(self.times, later.times))
+
+
+class History(NamedTuple):
+    """The rows of a window up to the end of its scored slots, and the ones after it."""
+
+    sample: Sample
+    rows: Rows
+    later_rows: UnscoredRows
+    end: float
+    """The time of its last rows that are not future-dated."""
+
+
 class RowReader:
-    """Reads consecutive deliveries. Every graph must number its nodes as the first one does."""
+    """Reads a history, and then consecutive batches of rows."""
 
     def __init__(self, plan: ReadPlan, graph: Graph) -> None:
         self.plan = plan
-        self._index = RowIndex(plan.lookback, plan.rows_per_slot, graph)
+        self.index = RowIndex(plan.lookback, plan.rows_per_slot, graph)
 
-    def read_rows(
-        self, graph: Graph, start: int, stop: int, clock: Clock | None, frozen_at: float = math.inf
-    ) -> tuple[Sample, Rows] | None:
-        """Read the rows `start:stop`, which follow `clock`. Return None if none is sampled.
-
-        Pairs are not learned from the time `frozen_at` on.
-        """
-        if start == stop:
-            return None
-        sample = draw_sample(graph, start, stop, self.plan.stride)
+    def estimate_times(self, sample: Sample, default_time: float) -> UnscoredRows:
+        """Return the rows of `sample` with their times, or `default_time` if they show none."""
         timestamps = sample.transfers.timestamp
-        if timestamps is None or not sample.has_sampled_pair.any():
-            return None
+        assert timestamps is not None
         if self.plan.is_date_only:
-            rows_per_slot = self.plan.rows_per_slot / sample.has_sampled_pair.mean()
-            slots = assign_dated_slots(timestamps, clock, rows_per_slot)
+            times = np.where(is_calendar_time(timestamps), timestamps, default_time)
+            return UnscoredRows(sample.transfers.row, times)
+        return UnscoredRows(sample.transfers.row, estimate_times(timestamps, default_time))
+
+    def read_history(
+        self,
+        graph: Graph,
+        start: int,
+        stop: int,
+        clock: Clock | None = None,
+        frozen_at: float = math.inf,
+    ) -> History | None:
+        """Index the rows `start:stop` in the order of their times. Return None if none has one.
+
+        With times of day, it ends at `clock`, or else before its last `LATE_SECONDS`, which later
+        deliveries may complete. Pairs are not learned from the time `frozen_at` on.
+        """
+        if not len(probed_times := probe_times(graph, start, stop)):
+            return None
+        sample = self._remove_new_columns(draw_sample(graph, start, stop, self.plan.stride))
+        if not sample.has_sampled_pair.any():
+            return None
+        unscored = self.estimate_times(sample, float(np.median(probed_times)))
+        times, is_scored = unscored.times, np.ones(len(unscored.times), np.bool_)
+        if self.plan.is_date_only:
+            slots = self._assign_slots(sample, times, None, math.inf)
+            end = slots.clock.time
+            if clock:
+                # Copies are found by their distance in slots from the next deliveries.
+                offset = (clock.slot_count - slots.clock.slot_count) * SLOT_SECONDS
+                slots = replace(slots, times=slots.times + offset)
         else:
-            slots = assign_timed_slots(timestamps, clock)
-        return sample, self._index.add_rows(graph, sample, slots, frozen_at)
+            first_time, end = find_history_extent(np.sort(times), SLOT_SECONDS)
+            scored_end = end - LATE_SECONDS * (end - first_time > _MIN_SPLIT_HISTORY_SECONDS)
+            scored_end = clock.time if clock else scored_end
+            is_scored = times <= scored_end
+            if not (sample := sample.select_rows(is_scored)).has_sampled_pair.any():
+                return None
+            first = Clock(min(first_time, scored_end))
+            slots = self._assign_slots(sample, times[is_scored], first, scored_end)
+        rows = self.index.add_rows(graph, sample, slots, frozen_at)
+        return History(sample, rows, unscored.select_rows(~is_scored), end)
+
+    def read_batch(
+        self, graph: Graph, batch: UnscoredRows, clock: Clock, end: float, frozen_at: float
+    ) -> tuple[Sample, Rows] | None:
+        """Index `batch` in the slots from `clock` to `end`. Return None if no pair is sampled.
+
+        `index.roll_back` undoes it. Pairs are not learned from the time `frozen_at` on.
+        """
+        self.index.begin_transaction()
+        sample = self._remove_new_columns(read_sample(graph, batch.rows, self.plan.stride))
+        if not sample.has_sampled_pair.any():
+            return None
+        slots = self._assign_slots(sample, batch.times, clock, end)
+        return sample, self.index.add_rows(graph, sample, slots, frozen_at)
+
+    def _remove_new_columns(self, sample: Sample) -> Sample:
+        """Return `sample` without the columns that the history of `plan` lacked."""
+        names = set(ALL_COLUMNS + ROUTING_COLUMNS).difference(self.plan.columns)
+        absent: dict[str, Any] = dict.fromkeys(names)
+        return replace(sample, transfers=replace(sample.transfers, **absent))
+
+    def _assign_slots(
+        self, sample: Sample, times: Float64Array, clock: Clock | None, end: float
+    ) -> Slots:
+        if self.plan.is_date_only:
+            rows_per_slot = self.plan.rows_per_slot / float(sample.has_sampled_pair.mean())
+            return assign_dated_slots(times, clock, rows_per_slot)
+        assert clock is not None and sample.transfers.timestamp is not None
+        return assign_timed_slots(times, has_time_of_day(sample.transfers.timestamp), clock, end)
 
 
 def describe_columns(graph: Graph) -> tuple[str, ...]:

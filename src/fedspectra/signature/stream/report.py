@@ -1,5 +1,6 @@
 """From deviations to the intervals that a bank publishes. They do not give away its row counts."""
 
+import itertools
 import math
 import secrets
 from collections.abc import Collection, Sequence
@@ -10,12 +11,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedspectra.arrays import Float64Array
+from fedspectra.detection.accumulation import RoundContext, add_evidence
 from fedspectra.detection.cursor import find_first_uncounted
+from fedspectra.detection.incidents import get_open_incident
+from fedspectra.detection.state import BankState
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
 from fedspectra.protocol.evidence import (
     MAX_INTERVAL_COUNT,
     SLOT_SECONDS,
     SLOTS_PER_DAY,
+    STREAM_SOURCE,
     Cursor,
     Evidence,
     FeedStatus,
@@ -25,6 +30,7 @@ from fedspectra.protocol.evidence import (
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import Deviations
 
+_INTERVAL_COUNT = 3 * SLOTS_PER_DAY // 2
 _DEVIATION_RANGE = (-3.0, 8.0)
 _CONCLUSIVE_DEVIATION = 30.0
 """It is published as 10, which lets a single slot open an incident."""
@@ -41,6 +47,8 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
     feed: FeedStatus | None = None
     accepted_version: int = 0
     """The version of the last acceptance by an operator that the scores take into account."""
+    cursor: Cursor | None = None
+    """That of the bank's last known entry, when the snapshot was scored."""
 
     def apply_acceptances(self, incidents: Sequence[Incident]) -> "StreamReport":
         """Return the report without the scores that predate an acceptance in `incidents`.
@@ -55,9 +63,36 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
         intervals = tuple(replace(interval, scores={}) for interval in self.intervals)
         return replace(self, intervals=intervals, accepted_version=version)
 
+    def add_intervals(self, intervals: Sequence[Interval]) -> "StreamReport":
+        """Return the report with the next `intervals`, and without the oldest ones."""
+        earlier, recent = self.intervals[:-MAX_INTERVAL_COUNT], self.intervals[-MAX_INTERVAL_COUNT:]
+        kept = (*(each for each in earlier if each.weight), *recent, *intervals)
+        return replace(self, intervals=kept[-_INTERVAL_COUNT:])
+
+    def predict_incidents(self, incidents: Sequence[Incident]) -> Sequence[Incident]:
+        """Return `incidents` with the alarms that the intervals after `cursor` are about to raise.
+
+        The monitor must keep its references from the onset of a fault, also while no round counts.
+        """
+        uncounted = self.intervals[find_first_uncounted(self.intervals, None, self.cursor) :]
+        add_evidence(
+            bank := BankState(), {STREAM_SOURCE: Evidence(intervals=uncounted)}, RoundContext(0)
+        )
+        if (predicted := get_open_incident(bank.incidents)) is None:
+            return incidents
+        if (current := get_open_incident(incidents)) is None:
+            return (*incidents, predicted)
+        return (*incidents[:-1], replace(current, evidence=predicted.evidence | current.evidence))
+
     def select_evidence(self, cursor: Cursor | None) -> Evidence:
-        """Return the intervals after `cursor`, the last one that the bank has seen."""
-        start = find_first_uncounted(self.intervals, None, cursor)
+        """Return the intervals after `cursor`, the last one that the bank has seen.
+
+        A version without an entry of the bank has none, and then the last known one applies.
+        """
+        start = find_first_uncounted(self.intervals, None, cursor or self.cursor)
+        if cursor and all(each.token != cursor.token for each in self.intervals):
+            # After a lost log, the cursor must move although a date may not advance for a day.
+            start = max(min(start, len(self.intervals) - 1), 0)
         return Evidence(
             previous_token=self.intervals[start - 1].token if start else None,
             intervals=merge_intervals(self.intervals[start:], MAX_INTERVAL_COUNT),
@@ -105,32 +140,77 @@ def create_intervals(
     ]
 
 
+def create_empty_interval(time: float, snapshot: int) -> Interval:
+    """Return an interval that is evidence of a delivery, and of nothing else."""
+    token, end_time = secrets.token_hex(5), round_time(time)
+    return Interval(
+        token=token, snapshot=snapshot, start_time=end_time, end_time=end_time, weight=0.0
+    )
+
+
 def round_time(time: float) -> int:
     """Round `time` to a slot. The second of a part's last row would tell the rate of rows."""
     return SLOT_SECONDS * round(time / SLOT_SECONDS)
 
 
 def merge_intervals(intervals: Sequence[Interval], max_count: int) -> tuple[Interval, ...]:
-    """Return at most `max_count` intervals, by merging equal numbers of consecutive ones."""
+    """Return at most `max_count` intervals, by merging the most similar neighbors first.
+
+    A mean across the start or the end of a fault would misdate it, or look like its end.
+    """
     if len(intervals) <= max_count:
         return tuple(intervals)
-    size = math.ceil(len(intervals) / max_count)
-    starts = range(0, len(intervals), size)
-    return tuple(_merge_group(intervals[start : start + size]) for start in starts)
+    names = {name: None for interval in intervals for name in interval.scores}
+    means = np.array(
+        [
+            [max(each.scores[name].deviation, 0) if name in each.scores else -1 for name in names]
+            for each in intervals
+        ],
+        np.float64,
+    )
+    weights = np.array([interval.weight for interval in intervals]) + 1e-6
+    starts = list(range(len(intervals)))
+
+    def compute_cost(index: int) -> float:
+        """Return the rise of the squared error by merging the group `index` with the next."""
+        first, second = starts[index : index + 2]
+        if weights[first] + weights[second] > SLOTS_PER_DAY + 1e-3:
+            return math.inf
+        distance = np.square(means[first] - means[second]).sum() + 1e-3
+        return float(distance / (1 / weights[first] + 1 / weights[second]))
+
+    costs = np.array([compute_cost(index) for index in range(len(starts) - 1)])
+    while len(starts) > max_count:
+        index = int(costs.argmin())
+        first, second = starts[index], starts.pop(index + 1)
+        weights[first] += weights[second]
+        means[first] += (means[second] - means[first]) * weights[second] / weights[first]
+        costs = np.delete(costs, index)
+        for neighbor in range(max(index - 1, 0), min(index + 1, len(costs))):
+            costs[neighbor] = compute_cost(neighbor)
+    bounds = itertools.pairwise([*starts, len(intervals)])
+    return tuple(_merge_group(intervals[start:stop]) for start, stop in bounds)
 
 
 def _merge_group(group: Sequence[Interval]) -> Interval:
     """Return one interval with the mean scores of `group`, and the sum of its weights."""
+    if len(group) == 1:
+        return group[0]
     weight = sum(interval.weight for interval in group)
     scores = {}
     for name in {name: None for interval in group for name in interval.scores}:
         members = [(each.weight, each.scores[name]) for each in group if name in each.scores]
-        deviation = round(sum(share * score.deviation for share, score in members) / weight, 2)
+        total = sum(share * score.deviation for share, score in members)
+        deviation, measured_weight = round(total / weight, 2), sum(share for share, _ in members)
+        # The slots without a score must not count as healthy ones.
+        if 2 * measured_weight < weight and deviation < _MIN_MEAN:
+            continue
         scores[name] = Score(deviation)
         if measured := [score for _, score in members if score.standard_error]:
             rate = fmean(each.rate or each.deviation * each.standard_error for each in measured)
             error = median_low(each.standard_error for each in measured)
-            scores[name] = Score(deviation, error, round(min(max(rate, 0.0), 1.0), 3))
+            rate = round(min(max(rate, 0.0), 1.0), 3)
+            scores[name] = Score(deviation, error, rate, members[0][1].age)
     return replace(
         group[0],
         token=group[-1].token,

@@ -7,14 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray, Float64Array
-from fedspectra.graph.row_keys import hash_rows
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
+from fedspectra.signature.stream.keys import confirm_copies, hash_columns
 from fedspectra.signature.stream.sample import Sample
-from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, Slots
-from fedspectra.tables.keys import mix_codes
+from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, LATE_SECONDS, Slots
 
 ROLE_MASKS = np.array([0, 2**64 - 1], np.uint64)
 """An account's key as a receiver is the complement of its key as a sender."""
@@ -76,6 +75,7 @@ class RowIndex:
     """The recent rows of one bank. It is derived from the graph, so it is never stored.
 
     Distances are numbers of rows, not times, so that a change of volume changes no feature.
+    Accounts are identified by their node keys, so the index outlasts a reread of the files.
 
     Args:
         lookback: Number of sampled rows among which a pair counts as known.
@@ -93,43 +93,70 @@ class RowIndex:
         )
         self._bursts = DecayingCounter(32 * rows_per_slot, _BURST_SLOT_COUNT * rows_per_slot)
         self._partners = DecayingCounter(8 * self._partner_distance, self._partner_distance)
+        self._saved_counts: tuple[int, float] | None = None
+
+    def begin_transaction(self) -> None:
+        """Record the next changes, so that `roll_back` can undo them."""
+        self._saved_counts = self._row_count, self._learned_count
+        for counter in self._list_counters():
+            counter.begin_transaction()
+
+    def roll_back(self) -> None:
+        """Forget the rows that were added since `begin_transaction`."""
+        assert self._saved_counts is not None
+        self._row_count, self._learned_count = self._saved_counts
+        for counter in self._list_counters():
+            counter.roll_back()
+
+    def _list_counters(self) -> list[DecayingCounter]:
+        return [each for each in vars(self).values() if isinstance(each, DecayingCounter)]
 
     def add_rows(self, graph: Graph, sample: Sample, slots: Slots, frozen_at: float) -> Rows:
         """Add the rows of `sample`, which `slots` has ordered, and return their features.
 
         Pairs and activities are not learned from the slots that end at `frozen_at` or later.
+        Copies and backfilled rows do not move the lookback, which they would otherwise empty.
         """
         is_sampled = sample.has_sampled_pair[slots.order]
         transfers = sample.transfers.select_rows(slots.order[is_sampled])
         times, is_current = slots.times[is_sampled], slots.is_current[is_sampled]
-        numbers = self._row_count + np.arange(1.0, len(transfers) + 1)
-        self._row_count += len(transfers)
+        is_timed = slots.is_timed[is_sampled]
+        is_backfill = is_timed & (times < slots.edges[0] - LATE_SECONDS)
+        numbers = self._row_count + np.maximum(np.cumsum(~is_backfill, dtype=np.float64), 1)
+        self._row_count = int(numbers[-1])
         nodes = np.column_stack([transfers.src, transfers.dst])
         endpoint_keys = graph.node_keys[nodes]
 
-        copy_keys = hash_rows(transfers, ("amount",))
-        if transfers.end_to_end_key is not None:
-            copy_keys ^= mix_codes(transfers.end_to_end_key)
+        payment_keys = hash_columns(*endpoint_keys.T, transfers.amount)
+        copy_keys = hash_columns(payment_keys, transfers.end_to_end_key)
         copy_delays, copy_counts = self._copies.add_keys(copy_keys, times)
         has_repeated_id = np.zeros(len(transfers), np.bool_)
         if transfers.transfer_key is not None:
-            delays, _ = self._ids.add_keys(hash_rows(transfers, ("amount", "transfer_key")), times)
+            delays, _ = self._ids.add_keys(
+                hash_columns(payment_keys, transfers.transfer_key), times
+            )
             has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
+        if self._saved_counts is not None:
+            is_repeated = (copy_delays <= SLOT_SECONDS) | has_repeated_id
+            is_doubtful = is_repeated & is_timed & (times <= slots.edges[0])
+            is_moved = is_doubtful & ~confirm_copies(graph, transfers, is_doubtful, has_repeated_id)
+            copy_delays[is_moved], has_repeated_id[is_moved] = np.inf, False
 
         slot_indices = slots.indices[is_sampled]
         is_learned = (slots.edges[1:] < frozen_at)[slot_indices]
-        positions = self._learned_count + np.cumsum(is_learned, dtype=np.float64)
+        is_counted = is_learned & ~is_backfill & ~has_repeated_id & (copy_delays > SLOT_SECONDS)
+        positions = self._learned_count + np.cumsum(is_counted, dtype=np.float64)
         self._learned_count = float(positions[-1])
-        distances = self._add_pairs(transfers, positions, is_learned)
+        distances = self._add_pairs(endpoint_keys, positions, is_learned)
         pair_distances = distances[::2]
         # A pair counts once per period, so a block whose pairs recur stays visible.
-        is_partner = pair_distances > numbers % self._partner_distance
+        is_partner = (pair_distances > numbers % self._partner_distance) & ~is_backfill
         role_keys = endpoint_keys ^ ROLE_MASKS
         partner_counts = _count_endpoints(self._partners, role_keys, numbers, is_partner)
-        activities = _count_endpoints(self._activities, endpoint_keys, positions, is_learned)
+        activities = _count_endpoints(self._activities, endpoint_keys, positions, is_counted)
         activities /= -np.expm1(-positions / self._activities.decay_distance)[:, None]
         usual_shares = activities / self._activities.decay_distance
-        recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers, numbers > 0)
+        recent_counts = _count_endpoints(self._bursts, endpoint_keys, numbers, ~is_backfill)
         recent_shares = (recent_counts - 2) / (_BURST_MULTIPLE * self._bursts.decay_distance)
         is_routine = (
             is_current
@@ -143,7 +170,7 @@ class RowIndex:
             transfers=transfers,
             slot_indices=slot_indices,
             times=times,
-            is_timed=slots.is_timed[is_sampled],
+            is_timed=is_timed,
             is_current=is_current,
             endpoint_keys=endpoint_keys,
             is_own=graph.account_rows[nodes] >= 0,
@@ -161,11 +188,11 @@ class RowIndex:
         )
 
     def _add_pairs(
-        self, transfers: Transfers, numbers: Float64Array, is_learned: BoolArray
+        self, endpoint_keys: NDArray[np.uint64], numbers: Float64Array, is_learned: BoolArray
     ) -> Float64Array:
         """Return each row's distances to the last row of its pair and of the reverse, in turn."""
-        reversed_rows = Transfers(transfers.row, transfers.dst, transfers.src)
-        keys = np.column_stack([hash_rows(transfers, ()), hash_rows(reversed_rows, ())])
+        senders, receivers = endpoint_keys.T
+        keys = np.column_stack([hash_columns(senders, receivers), hash_columns(receivers, senders)])
         is_counted = (is_learned[:, None] & [True, False]).ravel()
         return self._pairs.add_keys(keys.ravel(), numbers.repeat(2), is_counted)[0]
 

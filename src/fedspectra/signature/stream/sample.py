@@ -1,6 +1,7 @@
 """A consistent sample of a large bank's rows, which bounds the time and memory of every step."""
 
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,24 +26,42 @@ class Sample:
     """All rows of a sampled pair are included, so a row's copies and earlier rows are too."""
     has_sampled_id: NDArray[np.bool_]
 
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "Sample":
+        """Return the rows for which `is_selected` holds."""
+        if is_selected.all():
+            return self
+        flags = self.has_sampled_pair[is_selected], self.has_sampled_id[is_selected]
+        return Sample(self.transfers.select_rows(is_selected), *flags)
+
+
+def read_sample(graph: Graph, rows: NDArray[np.uint32], stride: int) -> Sample:
+    """Return the `rows` that an earlier `draw_sample` with `stride` has selected."""
+    transfers = graph.read_transfers(rows, _COLUMNS)
+    flags = _flag_transfers(graph, transfers, stride)
+    return Sample(transfers, flags & 1 > 0, (flags & 2 > 0) | (stride == 1))
+
 
 def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
     """Sample one in `stride` pairs and id blocks of the rows `start:stop`."""
-    if stride == 1:
+    if stride == 1 or start == stop:
         is_sampled = np.ones(stop - start, np.bool_)
         return Sample(graph.slice_transfers(start, stop, _COLUMNS), is_sampled, is_sampled)
 
     def select_chunk(first: int, last: int) -> tuple[NDArray[np.uint32], NDArray[np.uint8]]:
         chunk = graph.slice_transfers(start + first, start + last, ("transfer_key",))
-        ids = np.empty(0, np.uint64) if chunk.transfer_key is None else chunk.transfer_key
-        columns = [view_read_only(each) for each in (graph.node_keys, chunk.src, chunk.dst, ids)]
-        flags = _flag_rows(np.uint64(2**32 // stride), *columns)
+        flags = _flag_transfers(graph, chunk, stride)
         selected = np.flatnonzero(flags)
         return chunk.row[selected], flags[selected]
 
     chunks = run_in_parallel(select_chunk, stop - start, chunk_size=1 << 20)
     rows, flags = (np.concatenate(column) for column in zip(*chunks, strict=True))
     return Sample(graph.read_transfers(rows, _COLUMNS), flags & 1 > 0, flags & 2 > 0)
+
+
+def _flag_transfers(graph: Graph, transfers: Transfers, stride: int) -> NDArray[np.uint8]:
+    ids = np.empty(0, np.uint64) if transfers.transfer_key is None else transfers.transfer_key
+    columns: list[NDArray[Any]] = [graph.node_keys, transfers.src, transfers.dst, ids]
+    return _flag_rows(np.uint64(2**32 // stride), *map(view_read_only, columns))
 
 
 @compile_kernel

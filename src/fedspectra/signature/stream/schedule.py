@@ -23,12 +23,12 @@ class ExportSchedule(msgspec.Struct):
     pauses: list[tuple[float, int]] = []
     """The start time and the number of slots."""
 
-    def record_delivery(self, edges: Float64Array) -> None:
-        """Add the delivery of the slots between `edges`."""
-        self.slot_counts = (*self.slot_counts[-2:], len(edges) - 1)
-        self.pauses = [each for each in self.pauses if each[0] > edges[0] - _KEPT_SECONDS]
+    def record_delivery(self, start: float, end: float) -> None:
+        """Add the delivery of the time from `start` to `end`."""
+        self.slot_counts = (*self.slot_counts[-2:], max(round((end - start) / SLOT_SECONDS), 1))
+        self.pauses = [each for each in self.pauses if each[0] > start - _KEPT_SECONDS]
         if self.slot_counts[-1] in _RECURRING_SLOT_COUNTS:
-            self.pauses.append((float(edges[0]), self.slot_counts[-1]))
+            self.pauses.append((start, self.slot_counts[-1]))
 
     def predict_pause(self, time: float) -> int:
         """Return the slots without a delivery that are routine from `time`: an export period of

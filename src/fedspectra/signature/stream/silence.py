@@ -75,14 +75,18 @@ class Silence(msgspec.Struct, frozen=True):
             np.zeros(2),
         )
 
+    def close_slices(self, is_closed: BoolArray) -> None:
+        """Stop expecting rows of the slices for which `is_closed` holds."""
+        self.ages[is_closed] = _MAX_AGE
+
     def measure_slots(
-        self, panel: Panel, presence: BoolArray, exposures: Float64Array, is_incident_open: bool
+        self, panel: Panel, presence: BoolArray, exposures: Float64Array, is_in_incident: BoolArray
     ) -> dict[str, Moments]:
         """Return the moments of the next slots, and advance the runs."""
         first_horizons = self.horizons.searchsorted(OVERDUE_ROW_COUNT / (self.rates + 1e-30))
         slices = (self.rates, first_horizons, self.run_exposures, self.ages, panel.groups)
         counts, channel_sums = _track_runs(
-            *slices, self.horizons, self.returns, presence, exposures, is_incident_open
+            *slices, self.horizons, self.returns, presence, exposures, is_in_incident
         )
         return measure_silent_shares(counts, self.benign_shares) | {
             "silent_channels": Moments(*channel_sums)
@@ -136,7 +140,7 @@ def _track_runs(
     returns: Float64Array,
     presence: BoolArray,
     exposures: Float64Array,
-    is_incident_open: bool,
+    is_in_incident: BoolArray,
 ) -> tuple[NDArray[np.float32], Float64Array]:
     """Return the argument of `measure_silent_shares`, and `[2, slot]`: the rows that the lost
     channels and all channels were expected to have. Channels are few, so they count by rows."""
@@ -154,7 +158,7 @@ def _track_runs(
                 run_exposures[index], ages[index] = 0.0, 0
             else:
                 run_exposures[index] += exposure
-                ages[index] += not is_incident_open
+                ages[index] += not is_in_incident[slot]
             if ages[index] >= _MAX_AGE:
                 continue
             if is_channel:

@@ -1,4 +1,4 @@
-"""Cuts a delivery, the rows that one ingest appended, into slots of the data's time."""
+"""Cuts a history, or a batch of new rows, into slots of the data's time."""
 
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -16,8 +16,8 @@ LATE_SECONDS = 1500
 """A row that is further behind the clock belongs to a backfill, a replay or a shifted clock."""
 MAX_LATE_DELIVERY_COUNT = 12
 """After this many late deliveries in a row, each later than the last, the clock is set back."""
-_MIN_CLOCK_ROW_COUNT = 5
-"""A smaller delivery may consist of late rows, and shows no change of the clock."""
+_MIN_HISTORY_DENSITY = 0.02
+"""The last rows of a history are future-dated if they are sparser than this share of its mean."""
 _DATE_RESOLUTION = 1800
 """Midnight is a multiple of this in nearly every time zone."""
 _MIN_DIVIDED_SIZE = 4
@@ -26,27 +26,26 @@ _CALENDAR_RANGE = (1e8, 4e9)
 
 
 class Clock(NamedTuple):
-    """How far a feed has come, in Unix seconds."""
+    """How far a feed has been scored, in Unix seconds."""
 
     time: float
     """End of the last slot."""
-    latest_time: float
-    """End of the last delivery. It is before `time` if that delivery was late."""
-    jump: float = 0.0
-    """The last discontinuity of more than `LATE_SECONDS` between two deliveries."""
-    late_count: int = 0
     slot_count: int = 0
+    latest_date: float = 0.0
+    """With dates only, like the next three fields: the median date of the last delivery."""
+    late_count: int = 0
+    """The consecutive deliveries that were more than a day behind `time`."""
     delivery_count: int = 0
     delivery_size: float = 1.0
-    """With dates only: the geometric mean of the recent deliveries' rows, in mean slots."""
+    """The geometric mean of the recent deliveries' rows, in mean slots."""
 
 
 @dataclass(frozen=True)
 class Slots:
-    """The slots of one delivery. The per-row arrays are in slot order."""
+    """The slots of one batch. The per-row arrays are in slot order."""
 
     edges: Float64Array
-    """The `count + 1` bounds. A late delivery has one slot without duration."""
+    """The `count + 1` bounds. A batch of late rows has one slot without duration."""
     order: NDArray[np.intp]
     """Per row: its index in the delivery."""
     indices: NDArray[np.intp]
@@ -65,38 +64,24 @@ class Slots:
         return len(self.edges) - 1
 
 
-def assign_timed_slots(timestamps: Float64Array, clock: Clock | None) -> Slots:
-    """Cut the time from `clock` to the end of the delivery into equal slots of about 5 minutes.
+def assign_timed_slots(times: Float64Array, is_timed: BoolArray, clock: Clock, end: float) -> Slots:
+    """Cut the time from `clock` to `end` into equal slots of about 5 minutes.
 
-    A row without a time of day takes that of the row before it. `clock` is None for a history.
+    `times` are those of `estimate_times`, and `is_timed` is `has_time_of_day`.
     """
-    times, is_timed = _estimate_times(timestamps, clock)
     order = np.argsort(times, kind="stable")
-    times, is_timed = times[order], is_timed[order]
-    start, end = _find_extent(times)
-    times = np.minimum(times, end)
-    clock = clock or Clock(start, start)
-    quartile = times[len(times) // 4]
-    gap = quartile - (end - quartile) / 3 - (clock.time if end > clock.time else clock.latest_time)
-    is_late = end < clock.time - LATE_SECONDS
-    late_count = is_late * (clock.late_count + (end > clock.latest_time))
-    start = start if late_count >= MAX_LATE_DELIVERY_COUNT else clock.time
-    start = max(start, end - MAX_SLOT_COUNT * SLOT_SECONDS)
+    times = np.minimum(times[order], end)
+    start = max(clock.time, end - MAX_SLOT_COUNT * SLOT_SECONDS)
     count = max(round((end - start) / SLOT_SECONDS), 1)
     edges = start + np.arange(count + 1) * (max(end - start, 0) / count)
-    is_jump = abs(gap) > (1.5 * HOUR_SECONDS if is_night(clock.time) else LATE_SECONDS)
-    jump = float(gap) if is_jump and clock.slot_count else clock.jump
-    latest_time = end
-    if len(times) < _MIN_CLOCK_ROW_COUNT:
-        jump, latest_time = clock.jump, max(end, clock.latest_time)
     return Slots(
         edges=edges,
         order=order,
         indices=edges[1:-1].searchsorted(times),
         times=times,
-        is_timed=is_timed,
+        is_timed=is_timed[order],
         is_current=(times >= start - LATE_SECONDS) & (end > start),
-        clock=Clock(max(start, end), latest_time, jump, late_count, clock.slot_count + count),
+        clock=Clock(max(start, end), clock.slot_count + count),
     )
 
 
@@ -105,8 +90,8 @@ def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: 
 
     A history, or the rows of more than half a day, are cut into slots of `rows_per_slot` rows.
     """
-    dates = np.where(is_calendar_time(dates), dates, clock.time if clock else np.nanmedian(dates))
     order = np.argsort(dates, kind="stable")
+    median = float(dates[order[len(dates) // 2]])
     count = min(round(len(dates) / rows_per_slot), MAX_SLOT_COUNT)
     delivery_count, size = (clock.delivery_count, clock.delivery_size) if clock else (0, 1.0)
     if clock and count <= SLOTS_PER_DAY // 2:
@@ -117,23 +102,36 @@ def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: 
     indices = np.arange(len(dates)) * count // len(dates)
     middle_rows = ((np.arange(count) + 0.5) * len(dates) / count).astype(np.intp)
     ends = dates[order[middle_rows]]
-    clock = clock or Clock(float(ends[0]), float(ends[0]))
-    edges = np.maximum(np.concatenate([ends[:1], ends]), clock.time)
-    time = float(edges[-1])
+    if clock:
+        # A date counts once rows fill the time up to it, or a second delivery has reached it.
+        spanned_days = np.round(len(dates) / rows_per_slot / SLOTS_PER_DAY * 4 + 0.499)
+        reachable_time = clock.time + DAY_SECONDS * spanned_days
+        ends = np.minimum(ends, max(reachable_time, min(clock.latest_date, median)))
+    else:
+        ends = np.minimum(ends, find_history_extent(dates[order], DAY_SECONDS)[1])
+    clock = clock or Clock(float(ends[0]))
+    is_late = median < clock.time - DAY_SECONDS
+    late_count = is_late * (clock.late_count + (median >= clock.latest_date))
+    start = median if late_count >= MAX_LATE_DELIVERY_COUNT else clock.time
+    edges = np.maximum(np.concatenate([ends[:1], ends]), start)
+    slot_count = clock.slot_count + count
     return Slots(
         edges=edges,
         order=order,
         indices=indices,
         times=((clock.slot_count + indices) * SLOT_SECONDS).astype(np.float64),
         is_timed=np.zeros(len(dates), np.bool_),
-        is_current=dates[order] >= clock.time - DAY_SECONDS,
-        clock=Clock(time, time, 0.0, 0, clock.slot_count + count, delivery_count, size),
+        is_current=dates[order] >= start - DAY_SECONDS,
+        clock=Clock(float(edges[-1]), slot_count, median, late_count, delivery_count, float(size)),
     )
 
 
-def is_night(times: Float64Array | float) -> BoolArray:
-    """Return whether daylight saving time can begin or end at each of `times`: 23:00 to 04:30."""
-    return np.asarray((times + HOUR_SECONDS) % DAY_SECONDS < 5.5 * HOUR_SECONDS)
+def is_night(times: Float64Array | float, lead: float = 0) -> BoolArray:
+    """Return whether daylight saving time can begin or end at each of `times`: 23:00 to 04:30.
+
+    With `lead`, return whether it can do so within that many seconds from each.
+    """
+    return np.asarray((times + lead + HOUR_SECONDS) % DAY_SECONDS < lead + 5.5 * HOUR_SECONDS)
 
 
 def is_calendar_time(timestamps: Float64Array) -> BoolArray:
@@ -141,25 +139,47 @@ def is_calendar_time(timestamps: Float64Array) -> BoolArray:
     return (timestamps > _CALENDAR_RANGE[0]) & (timestamps < _CALENDAR_RANGE[1])
 
 
-def _estimate_times(
-    timestamps: Float64Array, clock: Clock | None
-) -> tuple[Float64Array, BoolArray]:
-    """Return each row's time, and whether it is the row's own timestamp."""
-    is_valid = is_calendar_time(timestamps)
+def has_time_of_day(timestamps: Float64Array) -> BoolArray:
+    """Return whether each of `timestamps` is a calendar time that cannot be a mere date."""
     half_hours = timestamps / _DATE_RESOLUTION
-    is_timed = is_valid & (half_hours != np.floor(half_hours))
+    return np.logical_and(is_calendar_time(timestamps), half_hours != np.floor(half_hours))
+
+
+def estimate_times(timestamps: Float64Array, default_time: float) -> Float64Array:
+    """Return each row's time. A row without a time of day takes that of the row before it.
+
+    If no row has one, a row without a timestamp gets `default_time`.
+    """
+    is_timed = has_time_of_day(timestamps)
     if is_timed.all():
-        return timestamps, is_timed
+        return timestamps
     if not is_timed.any():
-        default_time = clock.time if clock else np.nanmedian(timestamps)
-        return np.where(is_valid, timestamps, default_time), is_timed
+        return np.where(is_calendar_time(timestamps), timestamps, default_time)
     sources = np.where(is_timed, np.arange(len(timestamps)), is_timed.argmax())
-    return timestamps[np.maximum.accumulate(sources)], is_timed
+    return timestamps[np.maximum.accumulate(sources)]
 
 
-def _find_extent(times: Float64Array) -> tuple[float, float]:
+def find_extent(times: Float64Array) -> tuple[float, float]:
     """Return the first and last of the sorted `times`, without outliers such as future dates."""
     low, high = times[len(times) // 10], times[(len(times) - 1) * 9 // 10]
     margin = max(high - low, LATE_SECONDS)
     first, stop = times.searchsorted([low - margin, high + margin])
     return float(times[first]), float(times[stop - 1])
+
+
+def find_dense_end(times: Float64Array, min_counts: Float64Array) -> float | None:
+    """Return the one of the sorted `times` up to which the rows most exceed their `min_counts`.
+
+    Return None if they do so up to none of them.
+    """
+    excess = np.arange(1, len(times) + 1) - min_counts
+    return float(times[excess.argmax()]) if excess.max(initial=0) > 0 else None
+
+
+def find_history_extent(times: Float64Array, resolution: float) -> tuple[float, float]:
+    """Return `find_extent` of a history's sorted `times`, without a sparse, future-dated end."""
+    start, end = find_extent(times)
+    times = times[: times.searchsorted(end, "right")]
+    mean_rate = len(times) / (end - start + resolution)
+    min_counts = _MIN_HISTORY_DENSITY * mean_rate * np.maximum(times - start, 0)
+    return start, max(find_dense_end(times, min_counts) or end, start)

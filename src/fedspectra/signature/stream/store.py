@@ -1,4 +1,4 @@
-"""Scores each appended row once, through restarts and rebuilds of the graph store."""
+"""Scores each new row once, through rewritten files, restarts and rebuilds of the graph store."""
 
 import logging
 from collections.abc import Sequence
@@ -11,12 +11,21 @@ from msgspec.structs import replace
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.protocol.evidence import Cursor, Interval
 from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.changes import (
+    MAX_REWRITE_PERIOD,
+    find_rewritten_rows,
+    has_only_grown,
+    list_parts,
+    remove_moved_rows,
+    starts_stream,
+)
 from fedspectra.signature.stream.files import LogFiles, StreamLog
-from fedspectra.signature.stream.monitor import MonitorState, StreamMonitor
-from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, probe_times
+from fedspectra.signature.stream.monitor import StreamMonitor
+from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, describe_columns, probe_times
 from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.sample import draw_sample
 from fedspectra.signature.stream.schedule import describe_initial_feed
 from fedspectra.signature.stream.summaries import list_row_incidents
 from fedspectra.system.allocator import retain_freed_memory
@@ -25,7 +34,6 @@ logger = logging.getLogger(__name__)
 
 _PART_DIGEST_COUNT = 64
 _MAX_REFIT_ROW_COUNT = 500_000
-_INTERVAL_COUNT = 3 * SLOTS_PER_DAY // 2
 
 
 class StreamStore:
@@ -44,7 +52,8 @@ class StreamStore:
         self._log: StreamLog | None = None
         self._monitor: StreamMonitor | None = None
         self._graph: Graph | None = None
-        """The last snapshot that `_monitor` has read."""
+        self._stop = 0
+        """The last snapshot, and the number of its rows that `_monitor` has received."""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="backtest")
         self._scan: Future[None] | None = None
 
@@ -54,11 +63,12 @@ class StreamStore:
         return log.report if log.snapshot_id == snapshot.snapshot_id else StreamReport()
 
     def record_snapshot(
-        self, snapshot: Graph, incidents: Sequence[Incident] | None
+        self, snapshot: Graph, incidents: Sequence[Incident] | None, cursor: Cursor | None = None
     ) -> StreamReport:
         """Score the rows of `snapshot` that have not been scored, and return the report.
 
-        `incidents` are those of the bank's latest entry. None stands for the last known ones.
+        `incidents` and the stream's `cursor` are those of the bank's latest entry. If `incidents`
+        is None, the last known ones apply.
         """
         self._log = self._log or self._read_log()
         if self._scan and not self._scan.done():
@@ -70,6 +80,7 @@ class StreamStore:
             if incidents is not None:
                 report = self._log.report.apply_acceptances(incidents)
                 incidents = tuple(list_row_incidents(incidents))
+                report = replace(report, cursor=cursor)
                 self._log = replace(self._log, incidents=incidents, report=report)
             return self._score_snapshot(snapshot)
         except BaseException:
@@ -78,107 +89,170 @@ class StreamStore:
             raise
 
     def _score_snapshot(self, snapshot: Graph) -> StreamReport:
-        assert self._log is not None
-        report, times = self._log.report, probe_times(snapshot, 0, snapshot.row_count)
-        start = self._find_first_unscored(snapshot) if len(times) else None
-        if start is None or snapshot.time_kind not in ("instant", "date"):
+        log, times = self._log, probe_times(snapshot, 0, snapshot.row_count)
+        assert log is not None
+        if self._graph is None and log.previous_snapshot_id == snapshot.snapshot_id:
+            return StreamReport()  # A crash came between scoring the next one and publishing it.
+        has_times = bool(len(times)) and snapshot.time_kind in ("instant", "date")
+        if log.state is None and not (has_times and self._is_stream(snapshot)):
+            self._graph, self._stop = snapshot, snapshot.row_count
+            return replace(log.report, feed=describe_initial_feed(snapshot, times))
+        if not has_times:
             self._monitor = self._graph = None
-            if self._log.state is None:
-                return replace(report, feed=describe_initial_feed(snapshot, times))
-            return _suspend_feed(report)
-        is_continued = self._graph and (
-            self._graph.snapshot_id == snapshot.snapshot_id
-            or snapshot.count_shared_rows(self._graph)
-        )
-        state = self._log.state
-        is_applicable = state and state.is_applicable(snapshot, self._log.incidents)
-        if not is_continued or (state and not is_applicable):
-            self._start_scan(
-                snapshot, start, state if is_applicable else None, MAX_SAMPLE_ROW_COUNT
-            )
+            self._write_log(snapshot)
+            return _suspend_feed(log.report)
+        incidents = log.report.predict_incidents(log.incidents)
+        self._prepare_monitor(snapshot, incidents)
         if self._scan or self._monitor is None:
             return self._report_during_scan(snapshot)
 
         log, monitor, window_start = self._log, self._monitor, float(np.quantile(times, 0.005))
-        intervals = monitor.add_rows(snapshot, start, snapshot.row_count, log.incidents)
+        assert log is not None
+        intervals, is_export = self._add_new_rows(monitor, snapshot, incidents)
         report = replace(
-            log.report,
-            intervals=(*log.report.intervals, *intervals)[-_INTERVAL_COUNT:],
-            feed=monitor.describe_feed(window_start),
+            log.report.add_intervals(intervals), feed=monitor.describe_feed(window_start)
         )
-        digests = [part.digest for part in snapshot.transfer_parts if part.stop > part.start]
-        self._graph = snapshot
+        was_export = log.report.feed is not None and log.report.feed.max_pause is None
+        if is_export or (was_export and not intervals):
+            report = _suspend_feed(report)
+        self._graph, self._stop = snapshot, snapshot.row_count
+        is_repeated = log.snapshot_id == snapshot.snapshot_id
         self._log = replace(
             log,
             snapshot_id=snapshot.snapshot_id,
-            part_digests=tuple(digests[-_PART_DIGEST_COUNT:]),
+            previous_snapshot_id=log.previous_snapshot_id if is_repeated else log.snapshot_id,
+            part_digests=tuple(part.digest for part in list_parts(snapshot)[-_PART_DIGEST_COUNT:]),
             report=report,
+            state=monitor.state,
         )
-        self._files.write_log(self._log)
-        if monitor.is_fit_due(window_start, log.incidents):
-            self._start_scan(snapshot, snapshot.row_count, None, _MAX_REFIT_ROW_COUNT)
+        self._write_log(snapshot)
+        incidents = report.predict_incidents(log.incidents)
+        if monitor.state.plan.columns != describe_columns(snapshot):
+            monitor.state.profile_expiry = 0
+        if monitor.is_fit_due(window_start, incidents):
+            self._start_scan(snapshot, snapshot.row_count, incidents, is_refit=True)
         return report
+
+    def _is_stream(self, snapshot: Graph) -> bool:
+        """Return whether `snapshot` shows a bank that has no monitor yet to deliver a stream."""
+        # An append of accounts or labels alone does not make a stream.
+        if snapshot.new_row_start:
+            return snapshot.new_row_start <= snapshot.transfer_parts[-1].start
+        previous = self._get_comparable_graph(snapshot)
+        return (
+            previous is not None and previous is not snapshot and starts_stream(previous, snapshot)
+        )
+
+    def _get_comparable_graph(self, snapshot: Graph) -> Graph | None:
+        """Return the last snapshot, if its rows can be compared with those of `snapshot`."""
+        graph = self._graph
+        is_comparable = graph and not graph.is_outdated and graph.row_count
+        return (
+            graph
+            if graph and is_comparable and describe_columns(graph) == describe_columns(snapshot)
+            else None
+        )
+
+    def _prepare_monitor(self, snapshot: Graph, incidents: Sequence[Incident]) -> None:
+        """Start the scan that is needed, if any, for a monitor that `snapshot` can continue."""
+        assert self._log is not None
+        state, previous = self._log.state, self._get_comparable_graph(snapshot)
+        if previous is None:
+            self._start_scan(snapshot, self._find_first_unscored(snapshot), incidents)
+        elif not (self._monitor and state and state.is_applicable(snapshot, incidents)):
+            is_append = snapshot.count_shared_rows(previous) == previous.row_count
+            self._start_scan(snapshot if is_append else previous, self._stop, incidents)
+
+    def _add_new_rows(
+        self, monitor: StreamMonitor, snapshot: Graph, incidents: Sequence[Incident]
+    ) -> tuple[Sequence[Interval], bool]:
+        """Return the intervals of the rows that `snapshot` has and the last snapshot lacks, and
+        whether it is a full export, after which no further rows are due."""
+        previous, stride = self._graph, monitor.state.plan.stride
+        assert previous is not None
+        is_same = previous.snapshot_id == snapshot.snapshot_id
+        if shared_count := previous.row_count if is_same else snapshot.count_shared_rows(previous):
+            expired_count = previous.row_count - shared_count
+            start = max(self._stop - expired_count, 0)
+            added = draw_sample(snapshot, start, snapshot.row_count, stride)
+            expired = draw_sample(previous, 0, min(expired_count, self._stop), stride)
+            sample = remove_moved_rows(previous, expired, snapshot, added)
+            if sample is added:
+                monitor.follow_expiry(expired_count)
+                return monitor.add_sample(
+                    snapshot, sample, snapshot.row_count - start, incidents
+                ), False
+        else:
+            sample = find_rewritten_rows(previous, self._stop, snapshot, stride)
+        earlier_time = monitor.state.clock.time
+        released = monitor.release_dated_rows(previous, incidents)
+        monitor.follow_rewrite(snapshot, sample)
+        intervals = [*released, *monitor.add_sample(snapshot, sample, None, incidents)]
+        is_slow = monitor.state.clock.time - earlier_time > MAX_REWRITE_PERIOD
+        return intervals, is_slow and not shared_count and not has_only_grown(previous, snapshot)
 
     def _report_during_scan(self, snapshot: Graph) -> StreamReport:
         """Return the last report. Its feed stays live if `snapshot` has no rows that wait."""
         log = self._log
         assert log is not None
-        return log.report if log.snapshot_id == snapshot.snapshot_id else _suspend_feed(log.report)
+        is_scored = all(part.digest in log.part_digests for part in list_parts(snapshot)[-1:])
+        return log.report if is_scored else _suspend_feed(log.report)
 
     def _find_first_unscored(self, snapshot: Graph) -> int | None:
-        """Return the first row to score, or None if `snapshot` does not continue a stream."""
+        """Return the first new row of `snapshot`, or None if only their times tell the new rows."""
         assert self._log is not None
-        if self._graph and (shared_count := snapshot.count_shared_rows(self._graph)):
-            return shared_count
-        parts = [part for part in snapshot.transfer_parts if part.stop > part.start]
-        known = self._log.part_digests
+        parts, known, state = list_parts(snapshot), self._log.part_digests, self._log.state
         for stop in range(len(parts), 0, -1):
             if known and parts[stop - 1].digest == known[-1]:
                 digests = tuple(part.digest for part in parts[max(stop - len(known), 0) : stop])
                 if digests == known[-len(digests) :]:
                     return parts[stop - 1].stop
-        # An append of accounts or labels alone does not make a stream.
-        if not 0 < snapshot.new_row_start <= snapshot.transfer_parts[-1].start:
+        if state and state.arrivals:
             return None
-        if self._log.state is None:
-            return snapshot.new_row_start
-        # The scored parts have been rewritten, so only the time tells which rows are new.
-        later_count = sum(
-            np.count_nonzero(chunk.timestamp > self._log.state.clock.time)
-            for chunk in snapshot.iter_transfers(columns=("timestamp",))
-            if chunk.timestamp is not None
-        )
-        start = snapshot.row_count - int(later_count)
-        return min(start, snapshot.new_row_start)
+        if state:
+            state.held_row_count = 0
+        return snapshot.new_row_start or snapshot.row_count
 
     def _start_scan(
-        self, snapshot: Graph, stop: int, state: MonitorState | None, max_inline_row_count: int
+        self, graph: Graph, stop: int | None, incidents: Sequence[Incident], is_refit: bool = False
     ) -> None:
-        """Replace the monitor with one that has read the rows before `stop`.
+        """Replace the monitor with one that has received the rows of `graph` before `stop`.
 
-        It resumes `state`, or is fitted anew if that is None. More than `max_inline_row_count` rows
-        are read in the background.
+        If `stop` is None, it receives all, and scores those that are later than its last delivery.
+        It resumes the stored state if that applies, and many rows are read in the background.
         """
+        row_count = graph.row_count if stop is None else stop
 
         @retain_freed_memory()
         def scan_rows() -> None:
             log = self._log
             assert log is not None
-            self._monitor = self._graph = None
-            if state:
-                monitor = StreamMonitor.resume(state, snapshot, stop, log.incidents)
-            elif len(probe_times(snapshot, 0, stop)):
-                monitor, intervals = StreamMonitor.fit(snapshot, stop, log.incidents)
-                report = log.report if log.state else replace(log.report, intervals=(*intervals,))
-                self._log = replace(log, report=report, state=monitor.state)
+            self._monitor, self._graph, report = None, None, log.report
+            if log.state and not is_refit and log.state.is_applicable(graph, incidents):
+                monitor = StreamMonitor.resume(log.state, graph, row_count, incidents)
+            elif len(probe_times(graph, 0, row_count)):
+                monitor, intervals = StreamMonitor.fit(graph, row_count, incidents, 0, log.state)
+                report = report if log.state else replace(report, intervals=(*intervals,))
             else:
                 return
-            self._monitor, self._graph = monitor, snapshot
+            if stop is None:
+                report = report.add_intervals(monitor.add_later_rows(graph, incidents))
+            self._log = replace(log, report=report, state=monitor.state)
+            self._monitor, self._graph, self._stop = monitor, graph, row_count
 
-        if stop <= max_inline_row_count or not self.scans_in_background:
+        max_inline_row_count = _MAX_REFIT_ROW_COUNT if is_refit else MAX_SAMPLE_ROW_COUNT
+        if row_count <= max_inline_row_count or not self.scans_in_background:
             scan_rows()
         else:
             self._scan = self._executor.submit(use_background_pool()(scan_rows))
+
+    def _write_log(self, snapshot: Graph) -> None:
+        """Store the log, without the key of any account that `snapshot` lacks."""
+        assert self._log is not None and self._log.state is not None
+        state = self._log.state
+        panel = state.profile.panel.remove_absent_accounts(snapshot)
+        state = replace(state, profile=replace(state.profile, panel=panel))
+        self._files.write_log(replace(self._log, state=state))
 
     def _read_log(self) -> StreamLog:
         try:

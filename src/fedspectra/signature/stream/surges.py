@@ -30,6 +30,8 @@ def track_usual_counts(
     levels = np.empty(len(counts))
     for slot, count in enumerate(counts):
         levels[slot] = level
+        if not count:
+            continue  # A slot of backfilled rows or of copies says nothing about the level.
         if not compute_surges(count, levels[slot]):
             level, held_count = level + _LEVEL_UPDATE_RATE * (count - level), 0
         elif (held_count := held_count + 1) >= _MAX_SURGE_SLOT_COUNT:

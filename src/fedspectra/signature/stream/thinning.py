@@ -8,7 +8,7 @@ import math
 import msgspec
 import numpy as np
 
-from fedspectra.arrays import Float64Array
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.calendar import Calendar
@@ -29,6 +29,8 @@ _MAX_LEVEL = 1.2
 _MAX_SPREAD = 1.3
 """So is a fall from this multiple of a recent level."""
 _EMPTY_SHARE = 0.15
+_MIN_LOST_SHARE = 0.35
+"""It is assumed for a fall whose start was not observed."""
 _PENDING_DELIVERY_COUNT = 4
 """A fall that has opened no incident after this many deliveries is forgotten."""
 
@@ -47,23 +49,35 @@ class Thinning(msgspec.Struct):
     lost_share: float = 0.0
     delivery_count: int = 0
 
-    def measure_slots(self, slots: Float64Array, is_alarmed: bool) -> Moments:
+    def record_delivery(self, is_alarmed: bool) -> None:
+        """Forget a fall that has not become evidence of an incident, such as a common one."""
+        self.delivery_count += 1
+        if not is_alarmed and self.delivery_count > _PENDING_DELIVERY_COUNT:
+            self.level = 0.0
+
+    def measure_slots(
+        self, slots: Float64Array, is_alarmed: BoolArray, is_healthy: BoolArray
+    ) -> Moments:
         """Estimate the lost rows. The first call has the history, and sets the threshold.
 
         Args:
             slots: The result of `tabulate_slots`.
-            is_alarmed: Whether this statistic is evidence of the open incident.
+            is_alarmed: Per slot: whether it is in an open incident with this test as evidence.
+            is_healthy: Per slot: whether it is known to be in no incident.
         """
-        self.delivery_count += 1
-        if not is_alarmed and self.delivery_count > _PENDING_DELIVERY_COUNT:
-            self.level = 0.0
         all_slots = np.ascontiguousarray(np.concatenate([self.slots, slots]))
         self.slots, falls = all_slots[-_KEPT_SLOT_COUNT:], _find_falls(all_slots)
         if self.threshold == math.inf:
-            threshold = _MIN_THRESHOLD * _fit_dispersion(slots[:, :_CLASS_COUNT].sum(axis=1))
-            self.threshold = max(threshold, _HISTORY_MARGIN * float(falls[:, 0].max()))
+            dispersion = _fit_dispersion(slots[is_healthy, :_CLASS_COUNT].sum(axis=1))
+            largest_fall = float(falls[is_healthy, 0].max(initial=0))
+            self.threshold = max(_MIN_THRESHOLD * dispersion, _HISTORY_MARGIN * largest_fall)
         moments = np.zeros((len(slots), 4))
         for slot, (deviation, level, lost_share, first_deviation, age) in enumerate(falls):
+            if is_healthy[slot]:
+                self.level = 0.0
+            elif is_alarmed[slot] and not self.level:
+                self.level = _estimate_level(all_slots[slot : slot + _KEPT_SLOT_COUNT])
+                self.lost_share = _MIN_LOST_SHARE
             count, expected = (
                 slots[slot, :_CLASS_COUNT].sum(),
                 self.level * slots[slot, _CLASS_COUNT],
@@ -91,6 +105,14 @@ def tabulate_slots(counts: Float64Array, edges: Float64Array, calendar: Calendar
     # A batch can end earlier than usual.
     is_level = calendar.predict_lowest_counts(edges) >= usual_counts / 2
     return np.vstack([counts, usual_counts * np.diff(edges) / SLOT_SECONDS, is_busy & is_level]).T
+
+
+def _estimate_level(earlier_slots: Float64Array) -> float:
+    """Return the level before a fall that began after most of `earlier_slots`."""
+    slots = earlier_slots[earlier_slots[:, _CLASS_COUNT] > 0]
+    if len(slots) < _REFERENCE_SLOT_COUNT:
+        return 1.0
+    return float(np.clip(np.median(_compute_levels(slots, 6)), 1 / _MAX_LEVEL, _MAX_LEVEL))
 
 
 def _fit_dispersion(counts: Float64Array) -> float:

@@ -34,9 +34,14 @@ class TimeGaps(msgspec.Struct):
     suspended_slot_count: int = 0
     """A feed that has filled a gap later delivers out of order, and is not tested for a week."""
 
-    def measure_rows(self, rows: Rows) -> Moments:
-        """Measure the empty time in each slot of the next `rows`."""
+    def measure_rows(self, rows: Rows, is_alarmed: bool) -> Moments:
+        """Measure the empty time in each slot of the next `rows`.
+
+        The gaps of an incident, during which the test `is_alarmed`, are filled as its remedy.
+        """
         self.suspended_slot_count = max(self.suspended_slot_count - rows.slots.count, 0)
+        if is_alarmed:
+            self.gaps, self.suspended_slot_count = [], 0
         if any(self._is_filled(rows, *gap) for gap in self.gaps):
             self.gaps, self.suspended_slot_count = [], 7 * SLOTS_PER_DAY
         is_used, earlier = rows.is_current & rows.is_timed, self.last_seconds
@@ -47,11 +52,12 @@ class TimeGaps(msgspec.Struct):
         seconds = seconds[is_distinct]
         offsets = slot_indices[is_distinct].searchsorted(np.arange(rows.slots.count + 1))
         ratios, exposures, variances = _find_time_gaps(seconds, offsets)
-        for start in offsets[:-1][ratios >= _MIN_RECORDED_RATIO]:
+        for start in offsets[:-1][(ratios >= _MIN_RECORDED_RATIO) & (not is_alarmed)]:
             self.gaps.append((float(seconds[start - 1]), float(seconds[start])))
         del self.gaps[:-_RECORDED_GAP_COUNT]
         self.last_seconds = seconds[-_CONTEXT_COUNT - 1 :]
-        return Moments(ratios * (self.suspended_slot_count == 0), exposures, variances)
+        is_tested = self.suspended_slot_count == 0
+        return Moments(ratios * is_tested, exposures * is_tested, variances)
 
     def _is_filled(self, rows: Rows, start: float, end: float) -> bool:
         """Return whether `rows` occupy the gap from `start` to `end` half as densely as usual."""

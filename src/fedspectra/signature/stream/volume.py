@@ -39,7 +39,7 @@ def measure_volume(
     seasonal_counts = calendar.predict_row_counts(edges) * (edges[1:] - edges[:-1]) / SLOT_SECONDS
     expected = _track_level(counts, seasonal_counts, state[_PAUSE_FIELD_COUNT:])
     # Daylight saving time skips an hour of the night.
-    skipped_counts = is_night(edges[:-1]) * HOUR_SECONDS / SLOT_SECONDS
+    skipped_counts = is_night(edges[:-1], 2 * SLOT_SECONDS) * HOUR_SECONDS / SLOT_SECONDS
     pauses = np.maximum(calendar.predict_pauses(edges), skipped_counts)
     min_count = _MIN_MISSING_COUNT + 4 * calendar.pause_row_count
     if state[0]:

@@ -1,0 +1,194 @@
+"""How far a feed with times of day has been delivered, which is ahead of the scored slots."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.schedule import ExportSchedule
+from fedspectra.signature.stream.slots import (
+    DAY_SECONDS,
+    HOUR_SECONDS,
+    LATE_SECONDS,
+    MAX_LATE_DELIVERY_COUNT,
+    find_dense_end,
+    find_extent,
+    is_night,
+)
+
+_MIN_DENSITY = 0.1
+"""Beyond the export period, rows advance the feed if they reach this share of the usual ones."""
+_MIN_CLOCK_ROW_COUNT = 5
+"""A smaller delivery may consist of late rows, and shows no change of the clock."""
+_MIN_SHIFTED_COUNT = 2
+"""Consecutive late deliveries that are reported as a shifted clock."""
+_MIN_SPLIT_SHARE = 0.1
+_SPLIT_MEMORY_SECONDS = 8 * DAY_SECONDS
+
+
+class Batch(NamedTuple):
+    """The delivered rows up to `end`, which are scored together."""
+
+    end: float
+    row_count: int | None = None
+    """The rows of the delivery that ends there, if one does."""
+    start: float | None = None
+    """Where its slots begin, unless they follow the scored ones."""
+
+
+class Arrivals(msgspec.Struct, kw_only=True):
+    """The progress of the deliveries, in Unix seconds of the data's time."""
+
+    end: float
+    """Rows after this time are future-dated, and wait until the feed reaches them."""
+    latest_time: float
+    """Equal to `end`, except while the deliveries continue at an earlier time."""
+    max_end: float
+    """The largest `end` so far."""
+    batches: list[Batch] = []
+    """The deliveries whose slots have not been scored."""
+    jump: float = 0.0
+    """The last discontinuity of more than `LATE_SECONDS`."""
+    gap: tuple[float, float] = (0.0, 0.0)
+    """The start and the end of the last such jump forward."""
+    unconfirmed_end: float | None = None
+    """The end of the last delivery's future-dated rows. The next delivery may continue there."""
+    late_count: int = 0
+    late_start: float = 0.0
+    late_end: float = 0.0
+    """The number and the extent of the consecutive deliveries that end before `end`."""
+    backfill_end: float = 0.0
+    backfill_until: float = 0.0
+    """The progress of a backfill beside the live rows, and the `end` until which it may go on."""
+    split_until: float = 0.0
+    """Until then, a long export is expected to arrive in several deliveries."""
+    last_start: float = 0.0
+    last_row_count: int = 0
+    """Of the last delivery that advanced `end`."""
+
+    def record_delivery(
+        self,
+        times: Float64Array,
+        unscored_times: Float64Array,
+        row_count: int,
+        schedule: ExportSchedule,
+        predict_row_counts: Callable[[float, Float64Array], Float64Array],
+        history_start: float,
+    ) -> bool:
+        """Add a delivery. Return whether it continues the feed, unlike old or future-dated rows.
+
+        Args:
+            times: The sorted times of its sampled rows.
+            unscored_times: Those of all unscored rows, in any order.
+            row_count: Its rows, whether sampled or not.
+            predict_row_counts: Gives the usual sampled rows from a time to each of later times.
+            history_start: Rows before this time extend the history backwards.
+        """
+        recent = times[times > self.end - LATE_SECONDS]
+        ends = []
+        if len(recent):
+            period = SLOT_SECONDS * (min(schedule.slot_counts, default=1) + 1)
+
+            def find_end(start: float) -> float:
+                later = recent[(recent > start) & (recent <= find_extent(recent)[1])]
+                usual_counts = predict_row_counts(start + period, later)
+                return find_dense_end(later, _MIN_DENSITY * usual_counts) or start
+
+            median, start = recent[len(recent) // 2], self.unconfirmed_end
+            if start is not None and self.end < start < median <= (end := find_end(start)):
+                ends = [start, end]
+            elif (end := find_end(self.end)) > self.end:
+                ends = [end]
+            future = recent[recent > max([self.end, *ends])]
+            self.unconfirmed_end = find_extent(future)[1] if len(future) else None
+        is_split = np.count_nonzero((times > self.last_start) & (times <= self.end - LATE_SECONDS))
+        if is_split > _MIN_SPLIT_SHARE * self.last_row_count + _MIN_CLOCK_ROW_COUNT:
+            self.split_until = self.end + _SPLIT_MEMORY_SECONDS
+        if ends and ends[-1] - self.end >= SLOT_SECONDS / 2:
+            schedule.record_delivery(self.end, ends[-1])
+            self.last_start, self.last_row_count = self.end, len(times)
+        if ends:
+            self._record_jump(times[times <= ends[-1]], unscored_times, ends[-1])
+            for end in ends:
+                self._advance_end(end, row_count, unscored_times)
+        elif times[0] <= self.end:
+            self._record_late_delivery(times[times <= self.end], history_start)
+        is_live = bool(ends) or bool(np.any(recent <= self.end))
+        return is_live or self.latest_time < self.end
+
+    def is_scored_ahead(self, times: Float64Array) -> BoolArray:
+        """Return whether each of `times` is in a slot that was scored before `end` was set back."""
+        start = self.gap[1] - 1 if self.gap[0] <= self.end < self.gap[1] else self.end
+        return (times > start) & (times <= self.max_end)
+
+    def find_open_start(self) -> float:
+        """Return the time after which a slot can still receive rows that are not too late."""
+        if any(batch.start is not None for batch in self.batches[1:]):
+            return np.inf
+        start = self.end - LATE_SECONDS
+        return min(start, self.last_start) if self.end < self.split_until else start
+
+    def _record_jump(self, times: Float64Array, unscored_times: Float64Array, end: float) -> None:
+        """Record the discontinuity, if any, of a delivery of `times` that advances to `end`."""
+        if self.late_count >= _MIN_SHIFTED_COUNT:
+            self.backfill_end, self.backfill_until = self.late_end, end + HOUR_SECONDS
+        self.late_count, self.latest_time = 0, end
+        passed = np.sort(unscored_times[(unscored_times > self.end) & (unscored_times <= end)])
+        if len(passed) < _MIN_CLOCK_ROW_COUNT > len(times):
+            return
+        gaps = np.diff(passed, prepend=self.end)
+        if self._is_jump(gap := float(gaps.max())):
+            gap_end = float(passed[gaps.argmax()])
+            self.jump, self.gap = gap, (gap_end - gap, gap_end)
+        elif self._is_jump(gap := _estimate_start(times) - self.end):
+            self.jump = gap
+
+    def _advance_end(self, end: float, row_count: int, unscored_times: Float64Array) -> None:
+        batch, last = Batch(end, row_count), self.batches[-1] if self.batches else None
+        first_time = unscored_times[unscored_times > self.end].min(initial=end)
+        if self.end + LATE_SECONDS < self.max_end <= min(first_time + LATE_SECONDS, end):
+            # The feed returns from old rows, and the time in between has been scored before.
+            batch = batch._replace(start=self.max_end)
+        elif last and end - last.end < SLOT_SECONDS / 2:
+            self.batches.pop()
+            batch = Batch(end, (last.row_count or 0) + row_count, last.start)
+        self.batches.append(batch)
+        self.end, self.max_end = end, max(end, self.max_end)
+
+    def _record_late_delivery(self, times: Float64Array, history_start: float) -> None:
+        """Follow deliveries that continue each other at an earlier time, without live ones."""
+        start, end = _estimate_start(times), find_extent(times)[1]
+        if self.end < self.backfill_until and abs(start - self.backfill_end) < LATE_SECONDS:
+            self.backfill_end, self.backfill_until = end, self.end + HOUR_SECONDS
+            return
+        is_late = end < self.end - LATE_SECONDS
+        if not self.late_count or end < self.late_end - LATE_SECONDS:
+            self.late_count, self.late_start = int(is_late), start
+        elif end > self.late_end + (not is_late) * SLOT_SECONDS / 2:
+            self.late_count += 1
+        self.late_end, has_rows = end, len(times) >= _MIN_CLOCK_ROW_COUNT
+        # The feed undoes its last jump forward.
+        is_return = has_rows and abs(self.end - start - self.gap[1] + self.gap[0]) < SLOT_SECONDS
+        if has_rows and (is_return or self.late_count >= _MIN_SHIFTED_COUNT):
+            self.latest_time = end
+            if self._is_jump(gap := self.late_start - self.end):
+                self.jump = gap
+        max_count = MAX_LATE_DELIVERY_COUNT if end >= history_start else SLOTS_PER_DAY
+        if is_late and (is_return or self.late_count >= max_count):
+            self.batches += [Batch(self.end), Batch(end, start=end)]
+            self.end = self.latest_time = self.last_start = end
+            self.late_count = 0
+
+    def _is_jump(self, gap: float) -> bool:
+        return bool(
+            abs(gap) > (1.5 * HOUR_SECONDS if is_night(self.end, LATE_SECONDS) else LATE_SECONDS)
+        )
+
+
+def _estimate_start(times: Float64Array) -> float:
+    """Return the start of evenly spread sorted `times`, whatever few rows come before it."""
+    quartile = times[len(times) // 4]
+    return float(quartile - (find_extent(times)[1] - quartile) / 3)

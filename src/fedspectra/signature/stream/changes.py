@@ -1,0 +1,101 @@
+"""Which rows of a snapshot are new, however its part files have been merged, moved or rewritten."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedspectra.graph.row_keys import match_keys
+from fedspectra.graph.transfers import TransferPart
+from fedspectra.graph.version import Graph
+from fedspectra.signature.stream.keys import hash_columns, hash_payments
+from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, probe_times
+from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
+from fedspectra.signature.stream.slots import HOUR_SECONDS, find_extent, is_calendar_time
+
+MAX_REWRITE_PERIOD = 6 * HOUR_SECONDS
+"""Full windows that follow each other faster are a stream: consecutive ones hardly differ."""
+
+
+def list_parts(graph: Graph) -> list[TransferPart]:
+    """Return the parts of `graph` that have rows."""
+    return [part for part in graph.transfer_parts if part.stop > part.start]
+
+
+def remove_moved_rows(previous: Graph, removed: Sample, snapshot: Graph, added: Sample) -> Sample:
+    """Return the `added` rows of `snapshot` that do not replace a `removed` row of `previous`."""
+    if not len(removed.transfers) or not len(added.transfers):
+        return added
+    keys = [
+        hash_columns(hash_payments(graph, each.transfers), each.transfers.timestamp)
+        for graph, each in ((snapshot, added), (previous, removed))
+    ]
+    return added.select_rows(match_keys(*keys) < 0)
+
+
+def find_rewritten_rows(previous: Graph, stop: int, snapshot: Graph, stride: int) -> Sample:
+    """Sample the rows of `snapshot` that are not among the rows of `previous` before `stop`.
+
+    Only the parts whose content differs are read.
+    """
+    earlier_parts = [part for part in list_parts(previous) if part.stop <= stop]
+    parts = list_parts(snapshot)
+    removed = _sample_parts(previous, _subtract_parts(earlier_parts, parts), stride)
+    added = _sample_parts(snapshot, _subtract_parts(parts, earlier_parts), stride)
+    return remove_moved_rows(previous, removed, snapshot, added)
+
+
+def has_only_grown(previous: Graph, snapshot: Graph) -> bool:
+    """Return whether rewriting a few files has had the effect of an append and an expiry.
+
+    At least half of the rows are in unchanged parts. Every other part of `previous` has more rows
+    under the same name, or is gone together with all the parts before it.
+    """
+    earlier_parts, parts = list_parts(previous), list_parts(snapshot)
+    changed = _subtract_parts(earlier_parts, parts)
+    sizes = {part.name: part.stop - part.start for part in parts}
+    leading = {part for part, other in zip(earlier_parts, changed, strict=False) if part == other}
+    rewritten = [part for part in changed if part.name in sizes or part not in leading]
+    return (
+        snapshot.time_kind in ("instant", "date")
+        and 0 < 2 * sum(part.stop - part.start for part in rewritten) <= previous.snapshot_row_count
+        and 2 * sum(part.stop - part.start for part in changed) <= previous.snapshot_row_count
+        and all(sizes.get(part.name, 0) > part.stop - part.start for part in rewritten)
+    )
+
+
+def starts_stream(previous: Graph, snapshot: Graph) -> bool:
+    """Return whether `snapshot`, which was read as a full window, is the next step of a stream."""
+    if has_only_grown(previous, snapshot):
+        return True
+    earlier_times, times = (probe_times(each, 0, each.row_count) for each in (previous, snapshot))
+    if snapshot.time_kind != "instant" or not len(earlier_times):
+        return False
+    if abs(np.quantile(times, 0.98) - np.quantile(earlier_times, 0.98)) > 2 * MAX_REWRITE_PERIOD:
+        return False
+    stride = math.ceil(snapshot.row_count / MAX_SAMPLE_ROW_COUNT)
+    added = find_rewritten_rows(previous, previous.row_count, snapshot, stride).transfers
+    assert added.timestamp is not None
+    if not len(new_times := np.sort(added.timestamp[is_calendar_time(added.timestamp)])):
+        return False
+    start, end = find_extent(new_times)
+    is_later = np.median(new_times) > find_extent(np.sort(earlier_times))[1]
+    return bool(is_later and end - start <= MAX_REWRITE_PERIOD)
+
+
+def _subtract_parts(
+    parts: Sequence[TransferPart], others: Sequence[TransferPart]
+) -> list[TransferPart]:
+    """Return `parts` without one part of the same content for each of `others`."""
+    counts, remaining = Counter(part.digest for part in others), []
+    for part in parts:
+        counts[part.digest] -= 1
+        if counts[part.digest] < 0:
+            remaining.append(part)
+    return remaining
+
+
+def _sample_parts(graph: Graph, parts: Sequence[TransferPart], stride: int) -> Sample:
+    rows = [draw_sample(graph, part.start, part.stop, stride).transfers.row for part in parts]
+    return read_sample(graph, np.concatenate([np.empty(0, np.uint32), *rows]), stride)
