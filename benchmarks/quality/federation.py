@@ -19,6 +19,7 @@ from fedspectra.protocol.policy import Policy, WeightingPolicy
 from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
 from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import VolumeOrigin
+from fedspectra.signature.degrees import compute_degree_laplacian
 from fedspectra.weighting import create_initial_state, weigh_round
 
 
@@ -69,6 +70,11 @@ class Federation:
         previous = self._graphs or [None] * len(graphs)
         self._signatures = [
             compute_signature(graph, earlier, volume_origin=VolumeOrigin(0.0, 0))
+            | {
+                "degree_laplacian": float(
+                    f"{compute_degree_laplacian(graph, includes_hubs=True):.3g}"
+                )
+            }
             for graph, earlier in zip(graphs, previous, strict=True)
         ]
         self._graphs = graphs

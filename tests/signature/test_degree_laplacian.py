@@ -52,7 +52,8 @@ def test_degenerate_graph_has_valid_signature(edges):
 def test_estimate_for_large_graph_is_close_to_exact_value(monkeypatch):
     edges = np.random.default_rng(0).zipf(1.5, (50_000, 2)) % 5000
     graph = build_from_edges(edges, 5000)
-    exact = degrees.compute_degree_laplacian(graph)
+    exact = degrees.compute_degree_laplacian(graph, includes_hubs=True)
     monkeypatch.setattr(degrees, "EXACT_ROW_COUNT", 0)
     monkeypatch.setattr(degrees, "SPACED_ROW_COUNT", 20_000)
-    assert degrees.compute_degree_laplacian(graph) == pytest.approx(exact, rel=0.03)
+    estimate = degrees.compute_degree_laplacian(graph, includes_hubs=True)
+    assert estimate == pytest.approx(exact, rel=0.03)

@@ -17,6 +17,7 @@ from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import round_delta
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import RELEASE
+from fedspectra.signature.degrees import compute_degree_laplacian
 
 
 def create_update(
@@ -41,6 +42,10 @@ def create_update(
             pinned.graph, model_version.parameters, policy.model, policy.training, seed, examples
         )
     report = create_report(pinned, model_version.entry)
+    if policy.weighting.aggregation == "fedsdr":
+        # That baseline is defined on all nodes, although hubs make it reveal their degree.
+        score = float(f"{compute_degree_laplacian(pinned.graph, includes_hubs=True):.3g}")
+        report = replace(report, scores=report.scores | {"degree_laplacian": score})
     totals = create_totals(pinned, model_version, client_id)
     delta = round_delta(result.delta)
     has_no_training_data = not (skip_training or any(each.any() for each in delta.values()))

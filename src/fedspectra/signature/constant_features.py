@@ -1,7 +1,10 @@
 """Features that have stopped telling accounts apart."""
 
+import math
+
 import numpy as np
 
+from fedspectra.arrays import Int64Array
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature.sampling import choose_accounts
@@ -11,6 +14,8 @@ MIN_SAMPLE_SIZE = 1024
 MIN_VARYING_COUNT = 20
 """A feature that differs at fewer sampled accounts counts as partly constant, so that a rare
 flag does not change the statistic when its last account closes."""
+_STEP_ERROR = 0.2
+"""The standard error that a feature near one of the two steps of its count adds."""
 
 
 def measure_constant_features(graph: Graph) -> Signature:
@@ -26,11 +31,21 @@ def measure_constant_features(graph: Graph) -> Signature:
     varying_counts = (is_known & (values != medians)).sum(axis=1)
     # A flag can be 0 at one healthy bank, so it must count alike at all of them.
     other_counts = (is_known & (values != 0) & (values != 1)).sum(axis=1)[known_counts > 0]
-    rare_count = max(
-        each[each < 2 * MIN_VARYING_COUNT].sum() for each in (varying_counts, other_counts)
+    uncertain_count = max(
+        np.count_nonzero((each >= MIN_VARYING_COUNT / 4) & (each < 2 * MIN_VARYING_COUNT))
+        for each in (varying_counts, other_counts)
     )
     return {
-        "constant_features": np.maximum(1 - varying_counts / MIN_VARYING_COUNT, 0).sum(),
-        "binary_features": np.maximum(1 - other_counts / MIN_VARYING_COUNT, 0).sum(),
-        "constant_features.error": np.sqrt(rare_count) / MIN_VARYING_COUNT,
+        "constant_features": _count_constant(varying_counts),
+        "binary_features": _count_constant(other_counts),
+        "constant_features.error": _STEP_ERROR * math.sqrt(uncertain_count),
     }
+
+
+def _count_constant(varying_counts: Int64Array) -> float:
+    """Count each feature as 1 below half of `MIN_VARYING_COUNT`, and as a half below all of it.
+
+    A finer function of `varying_counts` would publish how many accounts have a rare value.
+    """
+    limits = (MIN_VARYING_COUNT / 2, MIN_VARYING_COUNT)
+    return sum(int(np.count_nonzero(varying_counts < limit)) for limit in limits) / 2

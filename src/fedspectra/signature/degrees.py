@@ -10,7 +10,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel, view_read_only
 from fedspectra.kernels.gather import gather_values
 from fedspectra.kernels.threads import run_in_parallel
-from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, Signature
 
 EXACT_ROW_COUNT = 1 << 24
 SPACED_ROW_COUNT = 1 << 19
@@ -19,17 +19,23 @@ FLAT_NODE_COUNT = 16
 _CHUNK_SIZE = 1 << 19
 
 
-def compute_degree_laplacian(graph: Graph) -> float:
+def compute_degree_laplacian(graph: Graph, includes_hubs: bool = False) -> float:
     """Return d'Ld / d'd of the undirected multigraph, or 0 if it has no transfers.
 
-    d'Ld = sum(d^3) - 2 sum over rows of d[src] d[dst]. Above `EXACT_ROW_COUNT` rows the second
-    sum, which is much the smaller, is estimated from evenly spaced rows.
+    d'Ld is the sum over rows of (d[src] - d[dst])^2. A dominant node makes the result its own
+    degree, so without `includes_hubs` both sums omit the nodes whose degree exceeds the
+    `MIN_ACCOUNT_COUNT`-th largest. Above `EXACT_ROW_COUNT` rows, d'Ld is estimated from evenly
+    spaced rows; with hubs, only its much smaller term 2 sum of d[src] d[dst] is.
     """
     degrees = np.empty(graph.node_count, np.uint32)
     arguments = (graph.out_degree, graph.in_degree, degrees)
     sums = run_in_parallel(_add_degrees, len(degrees), *arguments, chunk_size=_CHUNK_SIZE)
     squares, cubes = map(float, np.sum([(0.0, 0.0), *sums], axis=0))
-    if squares == 0:
+    if not includes_hubs and len(degrees) >= MIN_ACCOUNT_COUNT:
+        is_hub = degrees > np.partition(degrees, -MIN_ACCOUNT_COUNT)[-MIN_ACCOUNT_COUNT]
+        squares -= float(np.square(degrees[is_hub], dtype=np.float64).sum())
+        degrees[is_hub] = 0
+    if squares <= 0:
         return 0.0
     if graph.transfer_count <= EXACT_ROW_COUNT:
         energy = 0.0
@@ -41,10 +47,11 @@ def compute_degree_laplacian(graph: Graph) -> float:
     if graph.overlay is not None and len(removed := graph.overlay.removed_rows):
         rows = rows[removed.take(removed.searchsorted(rows), mode="clip") != rows]
     sample = graph.read_transfers(rows, ())
-    product = float(
-        np.mean(_read_degrees(degrees, sample.src) * _read_degrees(degrees, sample.dst))
-    )
-    return max(cubes - 2 * product * graph.transfer_count, 0) / squares
+    sent, received = _read_degrees(degrees, sample.src), _read_degrees(degrees, sample.dst)
+    if includes_hubs:
+        return max(cubes - 2 * float(np.mean(sent * received)) * graph.transfer_count, 0) / squares
+    energies = np.square(sent - received) * (sent * received > 0)
+    return float(energies.mean()) * graph.transfer_count / squares
 
 
 def measure_caps(graph: Graph) -> Signature:
@@ -64,7 +71,10 @@ def measure_caps(graph: Graph) -> Signature:
         # Capped nodes lose other rows too, so they may differ, but by less than a Poisson error.
         if largest >= MIN_CAP and len(degrees) >= FLAT_NODE_COUNT:
             shortfall = largest - int(np.sort(degrees)[-FLAT_NODE_COUNT])
-            flatness = max(flatness, 1 - (shortfall + 0.5) / math.sqrt(largest))
+            # A limit piles nodes up at the top. The tail of small counts only thins out there.
+            top_count = np.count_nonzero(degrees >= largest - shortfall)
+            if 3 * top_count >= np.count_nonzero(degrees >= largest - 2 * shortfall - 1):
+                flatness = max(flatness, 1 - (shortfall + 0.5) / math.sqrt(largest))
     return {"flat_hubs": flatness}
 
 
@@ -100,7 +110,8 @@ def _sum_energy(
 ) -> float:
     energy = 0.0
     for row in range(np.uint64(start), np.uint64(stop)):
-        energy += (float(degrees[src[row]]) - float(degrees[dst[row]])) ** 2
+        sent, received = float(degrees[src[row]]), float(degrees[dst[row]])
+        energy += (sent - received) ** 2 * (sent * received > 0)
     return energy
 
 

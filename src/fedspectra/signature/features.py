@@ -15,6 +15,9 @@ SIGNAL_WIDTH = 64
 SCALE_ROW_COUNT = 1 << 12
 """Rows from which a column's mean and deviation are estimated."""
 CLIP_DEVIATIONS = np.float32(3)
+_OUTLIER_MULTIPLE = 1e5
+"""Of the median size of a column's nonzero values."""
+_MEDIAN_ROW_COUNT = 256
 _PREFETCHED_ROW_COUNT = 16
 _LINE_VALUE_COUNT = 16
 
@@ -53,8 +56,22 @@ def _compress_tail(value: np.float32) -> np.float32:
     return np.float32(np.copysign(np.sqrt(np.sqrt(np.abs(value))), value))
 
 
-@compile_kernel
 def _estimate_scale(values: Signals) -> Signals:
+    """Return `_compute_scale` without the values that dwarf nearly all others, such as sentinels.
+
+    Those would make every ordinary value of their column look the same.
+    """
+    if not len(values):
+        return _compute_scale(values)
+    sizes = np.nan_to_num(np.abs(values[:: len(values) // _MEDIAN_ROW_COUNT + 1]), posinf=0)
+    middles = len(sizes) - 1 - np.count_nonzero(sizes, axis=0, keepdims=True) // 2
+    medians = np.take_along_axis(np.sort(sizes, axis=0), middles, axis=0)
+    is_outlier = (np.abs(values) / _OUTLIER_MULTIPLE > medians) & (medians > 0)
+    return _compute_scale(np.where(is_outlier, np.float32(np.nan), values))
+
+
+@compile_kernel
+def _compute_scale(values: Signals) -> Signals:
     """Return the mean and the inverse deviation of each column's finite compressed values."""
     width = values.shape[1]
     counts, means, squares = np.zeros(width), np.zeros(width), np.zeros(width)

@@ -142,7 +142,7 @@ def is_calendar_time(timestamps: Float64Array) -> BoolArray:
 def has_time_of_day(timestamps: Float64Array) -> BoolArray:
     """Return whether each of `timestamps` is a calendar time that cannot be a mere date."""
     half_hours = timestamps / _DATE_RESOLUTION
-    return np.logical_and(is_calendar_time(timestamps), half_hours != np.floor(half_hours))
+    return np.asarray(is_calendar_time(timestamps) & (half_hours != np.floor(half_hours)))
 
 
 def estimate_times(timestamps: Float64Array, default_time: float) -> Float64Array:

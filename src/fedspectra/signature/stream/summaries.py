@@ -26,10 +26,12 @@ Summaries = NDArray[np.void]
 """An array of `SUMMARY_DTYPE`, in slot order."""
 
 MIN_ROW_COUNT = 4
-"""In a slot with fewer rows, a score of pairs or amounts would describe a single transfer."""
-_DESCRIBES_ROWS = [
-    each.kind in ("phantom", "swapped", "amount_scale") for each in STREAM_STATISTICS
-]
+"""A score of fewer rows would describe a single transfer."""
+_KINDS = np.array([each.kind for each in STREAM_STATISTICS])
+_DESCRIBES_ROUTINE_ROWS = np.isin(_KINDS, ("phantom", "swapped", "amount_scale"))
+_DESCRIBES_ROUTINE_ROWS[STATISTIC_INDICES["dense_block"]] = False
+_DESCRIBES_ROWS = _KINDS != "drop"
+_DESCRIBES_ROWS[[STATISTIC_INDICES[name] for name in ("id_gaps", "one_way_flow")]] = True
 _ONSET_MARGIN = 3 * SLOT_SECONDS
 
 
@@ -44,7 +46,9 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
         for field, value in enumerate(values[:3]):
             target[STATISTIC_INDICES[name], field, int(stratum or 0)] = value
     row_counts = np.bincount(rows.slot_indices, minlength=rows.slots.count)
-    summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, np.array(_DESCRIBES_ROWS))] = 0
+    summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, _DESCRIBES_ROWS)] = 0
+    has_few_routine_rows = rows.sum_by_slot(rows.is_routine) < MIN_ROW_COUNT
+    summaries["moments"][np.ix_(has_few_routine_rows, _DESCRIBES_ROUTINE_ROWS)] = 0
     return summaries
 
 
