@@ -199,6 +199,16 @@ def test_change_of_daylight_saving_time_is_no_incident(tmp_path, hour, shift):
     assert bank.describe_incidents() == []
 
 
+def test_two_consecutive_parts_of_scheduled_rows_do_not_stop_the_tests(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(8)
+    for step in (1, 2):
+        bank.append_part(f"scheduled-{step}", bank.get_rows(step).with_columns(TIME + DAY))
+    bank.run_steps(12)
+    assert bank.describe_incidents() == []
+    assert bank.run_steps(6, "amount_scale")[-1].flagged
+
+
 def test_brief_shift_ahead_ends_when_the_timestamps_are_right_again(tmp_path):
     bank = RunningBank(tmp_path)
     bank.run_steps(12)

@@ -130,6 +130,7 @@ def test_new_column_does_not_close_a_drop_that_fills_most_of_the_window(tmp_path
         if path.stem.startswith("day"):
             bank.write_part(path.stem, add_column(rows.filter(TIME > HISTORY_END - 3600)))
     bank.restart()
+    assert bank.graphs.confirm_shrinkage()
     entries = bank.run_steps(20, lambda rows: add_column(FAULTS["random_drop"](rows)))
     assert all(entry.flagged for entry in entries)
     assert not bank.run_steps(12, add_column)[-1].flagged

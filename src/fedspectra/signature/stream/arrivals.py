@@ -55,7 +55,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
     gap: tuple[float, float] = (0.0, 0.0)
     """The start and the end of the last such jump forward."""
     unconfirmed_end: float | None = None
-    """The end of the last delivery's future-dated rows. The next delivery may continue there."""
+    """The end of the last delivery if it had only future-dated rows. The next may follow it."""
     late_count: int = 0
     late_start: float = 0.0
     late_end: float = 0.0
@@ -89,8 +89,9 @@ class Arrivals(msgspec.Struct, kw_only=True):
         """
         recent = times[times > self.end - LATE_SECONDS]
         ends = []
-        if len(recent):
-            period = SLOT_SECONDS * (min(schedule.slot_counts, default=1) + 1)
+        period = SLOT_SECONDS * (min(schedule.slot_counts, default=1) + 1)
+        is_return = self._is_return(times[times <= self.end - LATE_SECONDS], period)
+        if len(recent) and not is_return:
 
             def find_end(start: float) -> float:
                 later = recent[(recent > start) & (recent <= find_extent(recent)[1])]
@@ -103,7 +104,8 @@ class Arrivals(msgspec.Struct, kw_only=True):
             elif (end := find_end(self.end)) > self.end:
                 ends = [end]
             future = recent[recent > max([self.end, *ends])]
-            self.unconfirmed_end = find_extent(future)[1] if len(future) else None
+            is_candidate = len(future) == len(recent)
+            self.unconfirmed_end = find_extent(future)[1] if is_candidate else None
         is_split = np.count_nonzero((times > self.last_start) & (times <= self.end - LATE_SECONDS))
         if is_split > _MIN_SPLIT_SHARE * self.last_row_count + _MIN_CLOCK_ROW_COUNT:
             self.split_until = self.end + _SPLIT_MEMORY_SECONDS
@@ -115,9 +117,10 @@ class Arrivals(msgspec.Struct, kw_only=True):
             for end in ends:
                 self._advance_end(end, row_count, unscored_times)
         elif times[0] <= self.end:
-            self._record_late_delivery(times[times <= self.end], history_start)
+            late_times = times[times <= self.end - is_return * LATE_SECONDS]
+            self._record_late_delivery(late_times, is_return, history_start)
         is_live = bool(ends) or bool(np.any(recent <= self.end))
-        return is_live or self.latest_time < self.end
+        return is_live or is_return or self.latest_time < self.end
 
     def is_scored_ahead(self, times: Float64Array) -> BoolArray:
         """Return whether each of `times` is in a slot that was scored before `end` was set back."""
@@ -130,6 +133,20 @@ class Arrivals(msgspec.Struct, kw_only=True):
             return np.inf
         start = self.end - LATE_SECONDS
         return min(start, self.last_start) if self.end < self.split_until else start
+
+    def _is_return(self, late_times: Float64Array, period: float) -> bool:
+        """Return whether a delivery's `late_times` undo the last jump forward.
+
+        They do if they follow `end` but for that jump, or follow the rows before a recent jump.
+        """
+        if len(late_times) < _MIN_CLOCK_ROW_COUNT:
+            return False
+        start, (gap_start, gap_end) = _estimate_start(late_times), self.gap
+        if self.end < gap_end or find_extent(late_times)[1] - start > 2 * period:
+            return False
+        is_recent = self.end - gap_end < LATE_SECONDS
+        is_unshifted = abs(self.end - start - (gap_end - gap_start)) < SLOT_SECONDS
+        return is_unshifted or (is_recent and abs(start - gap_start) < period)
 
     def _record_jump(self, times: Float64Array, unscored_times: Float64Array, end: float) -> None:
         """Record the discontinuity, if any, of a delivery of `times` that advances to `end`."""
@@ -158,20 +175,23 @@ class Arrivals(msgspec.Struct, kw_only=True):
         self.batches.append(batch)
         self.end, self.max_end = end, max(end, self.max_end)
 
-    def _record_late_delivery(self, times: Float64Array, history_start: float) -> None:
+    def _record_late_delivery(
+        self, times: Float64Array, is_return: bool, history_start: float
+    ) -> None:
         """Follow deliveries that continue each other at an earlier time, without live ones."""
         start, end = _estimate_start(times), find_extent(times)[1]
-        if self.end < self.backfill_until and abs(start - self.backfill_end) < LATE_SECONDS:
+        is_backfill = (
+            self.end < self.backfill_until and abs(start - self.backfill_end) < LATE_SECONDS
+        )
+        if is_backfill and not is_return:
             self.backfill_end, self.backfill_until = end, self.end + HOUR_SECONDS
             return
         is_late = end < self.end - LATE_SECONDS
-        if not self.late_count or end < self.late_end - LATE_SECONDS:
+        if is_return or not self.late_count or end < self.late_end - LATE_SECONDS:
             self.late_count, self.late_start = int(is_late), start
         elif end > self.late_end + (not is_late) * SLOT_SECONDS / 2:
             self.late_count += 1
         self.late_end, has_rows = end, len(times) >= _MIN_CLOCK_ROW_COUNT
-        # The feed undoes its last jump forward.
-        is_return = has_rows and abs(self.end - start - self.gap[1] + self.gap[0]) < SLOT_SECONDS
         if has_rows and (is_return or self.late_count >= _MIN_SHIFTED_COUNT):
             self.latest_time = end
             if self._is_jump(gap := self.late_start - self.end):

@@ -27,7 +27,6 @@ from fedspectra.signature.stream.scoring import ScoredBatch, score_batch
 from fedspectra.signature.stream.slots import HOUR_SECONDS, LATE_SECONDS, MAX_SLOT_COUNT
 from fedspectra.signature.stream.state import WARM_UP_SLOT_COUNT, MonitorState
 from fedspectra.signature.stream.summaries import find_healthy_slots
-from fedspectra.signature.stream.time_gaps import TimeGaps
 
 _MIN_SLOT_SECONDS = 200
 """A shorter batch waits for the next delivery, unless it has twice the rows of a slot."""
@@ -233,7 +232,7 @@ class StreamMonitor:
         while True:
             batch = batches[0] if batches else Batch(self.state.clock.time)
             if batch.start is not None and batch.start != self.state.clock.time:
-                self.state.profile.time_gaps = TimeGaps(np.empty(0))
+                self.state.profile.forget_gaps()
                 self.state.clock = self.state.clock._replace(time=batch.start)
             is_due = self._unscored.times <= batch.end
             rows = self._unscored.select_rows(is_due)

@@ -38,7 +38,11 @@ from fedspectra.signature.stream.surges import (
 )
 from fedspectra.signature.stream.thinning import Thinning, tabulate_slots
 from fedspectra.signature.stream.time_gaps import TimeGaps
-from fedspectra.signature.stream.volume import create_volume_state, measure_volume
+from fedspectra.signature.stream.volume import (
+    PAUSE_FIELD_COUNT,
+    create_volume_state,
+    measure_volume,
+)
 
 _SURGE_SENSITIVE_NAMES = ("reversed_roles", "reversed_pairs", "scaled_amounts")
 """Salaries are large amounts from accounts that usually receive."""
@@ -152,6 +156,11 @@ class Profile(msgspec.Struct, kw_only=True):
             for key, values in moments.items()
             if key.startswith(_SURGE_SENSITIVE_NAMES)
         }
+
+    def forget_gaps(self) -> None:
+        """Discard the recent times and any pending pause, because the clock has been reset."""
+        self.time_gaps = TimeGaps(np.empty(0))
+        self.volume_state[:PAUSE_FIELD_COUNT] = 0
 
     def copy(self) -> Self:
         """Return a profile whose runs and levels `measure_rows` of this one does not change."""

@@ -20,14 +20,14 @@ _EMPTY_SHARE_OF_LOWEST = 0.2
 _MIN_MISSING_COUNT = 40
 _CATCH_UP_SLOT_COUNT = 6
 _MIN_RECOVERED_SHARE = 0.4
-_PAUSE_FIELD_COUNT, _RECOVERED_INDEX = 6, 4
+PAUSE_FIELD_COUNT, _RECOVERED_INDEX = 6, 4
 _NO_PAUSE, _BEGUN, _PENDING, _LOST = -1.0, 0.5, 0.0, 8.0
 """Deviations. The total is positive from a pause's first slot, which makes that the onset."""
 
 
 def create_volume_state() -> Float64Array:
     """Return the fields of the current pause, then the recent ratios of rows to expected rows."""
-    return np.concatenate([np.zeros(_PAUSE_FIELD_COUNT), np.ones(_LEVEL_SLOT_COUNT)])
+    return np.concatenate([np.zeros(PAUSE_FIELD_COUNT), np.ones(_LEVEL_SLOT_COUNT)])
 
 
 def measure_volume(
@@ -37,7 +37,7 @@ def measure_volume(
     edges = rows.slots.edges
     counts = rows.sum_by_slot(rows.is_routine)
     seasonal_counts = calendar.predict_row_counts(edges) * (edges[1:] - edges[:-1]) / SLOT_SECONDS
-    expected = _track_level(counts, seasonal_counts, state[_PAUSE_FIELD_COUNT:])
+    expected = _track_level(counts, seasonal_counts, state[PAUSE_FIELD_COUNT:])
     # Daylight saving time skips an hour of the night.
     skipped_counts = is_night(edges[:-1], 2 * SLOT_SECONDS) * HOUR_SECONDS / SLOT_SECONDS
     pauses = np.maximum(calendar.predict_pauses(edges), skipped_counts)
@@ -48,7 +48,7 @@ def measure_volume(
         _EMPTY_SHARE * expected, _EMPTY_SHARE_OF_LOWEST * calendar.predict_lowest_counts(edges)
     )
     verdicts = _track_pauses(
-        counts, expected, max_empty_counts, pauses, min_count, state[:_PAUSE_FIELD_COUNT]
+        counts, expected, max_empty_counts, pauses, min_count, state[:PAUSE_FIELD_COUNT]
     )
     moments = {
         "volume": Moments(np.maximum(expected - counts, -expected / 2), expected, expected),
