@@ -1,0 +1,40 @@
+"""A stream's log that release 0.2 has stored keeps its baseline and its position."""
+
+import pytest
+
+from fedspectra.signature.stream.files import LogFiles
+from tests.signature.stream.running_bank import RunningBank
+from tests.upgrade.releases import RELEASES, extract_release, run_python
+
+WRITE_LOG = """
+import sys
+from pathlib import Path
+from fedspectra.graph.store import GraphStore
+from fedspectra.signature.stream.store import StreamStore
+from fedspectra.tables import BankSource
+directory = Path(sys.argv[1])
+source = BankSource(accounts=directory / "accounts.parquet", transfers=directory / "parts")
+graphs, stream = GraphStore(directory / "released_graphs"), StreamStore(directory / "stream")
+for path in [None, *sorted(directory.glob("part-*"))]:
+    path and path.rename(directory / "parts" / path.name)
+    stream.record_snapshot(graphs.ingest(source), ())
+"""
+
+
+@pytest.mark.parametrize("has_dates", [False, True])
+async def test_log_of_format_1_is_continued(tmp_path, pytestconfig, caplog, has_dates):
+    bank = RunningBank(tmp_path, has_dates=has_dates)
+    for bank.step in range(1, 13):
+        bank.write_part(f"../part-{bank.step}", bank.get_rows(bank.step))
+    tree = extract_release(RELEASES["0.2.0"], pytestconfig.cache.mkdir("released"))
+    await run_python(tree, "-c", WRITE_LOG, tmp_path)
+    released = LogFiles(tmp_path / "stream").read_log()
+
+    bank.restart("graphs")
+    assert bank.report.intervals == released.report.intervals
+    assert not any(entry.flagged for entry in bank.run_steps(8))
+    assert bank.run_steps(6, "amount_scale")[-1].flagged
+    state = LogFiles(tmp_path / "stream").read_log().state
+    assert state.profile_expiry == released.state.profile_expiry
+    assert state.clock.slot_count == released.state.clock.slot_count + 14
+    assert "damaged" not in caplog.text
