@@ -1,0 +1,54 @@
+"""Healthy changes that open an incident, and faults that open none: see docs/detection.md."""
+
+import copy
+from dataclasses import replace
+
+import polars as pl
+import pytest
+
+from benchmarks.stream_detection.replay import decide_consortium, report_feed
+from fedspectra.protocol.policy import WeightingPolicy
+from tests.detection.test_streams import STEP, replay_rows, report_healthy_bank
+from tests.signature.stream.feeds import create_feed
+from tests.signature.stream.running_bank import RunningBank
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+
+
+@expect_failure("K14: the pairs from before the incident are in no file")
+def test_phantom_incident_that_outlasts_its_lookback_closes_after_a_restart(tmp_path):
+    bank = RunningBank(tmp_path, history_days=2)
+    bank.run_steps(12, "wrong_mapping")
+    for path in sorted(bank.parts.glob("day-*"))[:2]:
+        path.unlink()
+    bank.poll()
+    bank.graphs.confirm_shrinkage()
+    bank.poll()
+    bank.restart()
+    assert not bank.run_steps(20)[-1].flagged
+
+
+@expect_failure("K15: a bank's own table cannot tell stopped business from lost rows")
+def test_quarter_of_the_customers_that_stops_paying_is_no_incident():
+    rows = create_feed().transfers
+    assert not replay_rows(rows.filter((STEP < 10) | (pl.col("src") % 4 > 0))).incidents
+
+
+@expect_failure("K16: amounts are no evidence during a surge")
+def test_scaled_amounts_during_a_surge_are_an_incident():
+    surge = create_feed(3, rows_per_slot=1600).transfers.filter(STEP.is_between(10, 30))
+    rows = pl.concat([create_feed().transfers, surge])
+    factor = 1 + 99 * STEP.is_between(10, 30)
+    assert replay_rows(rows.with_columns(pl.col("amount") * factor)).incidents
+
+
+@expect_failure("K16: the consortium's clock is that of the median feed")
+def test_dead_feeds_at_most_banks_are_incidents():
+    feeds = [create_feed(seed) for seed in (1, 2)]
+    runs = [
+        report_feed(replace(each, transfers=each.transfers.filter(STEP < 10))) for each in feeds
+    ]
+    decide_consortium([*runs, copy.deepcopy(report_healthy_bank(0))], WeightingPolicy())
+    assert all(run.flags[-1] for run in runs)
