@@ -1,0 +1,22 @@
+# A long stall after a key replacement beside a partition (open)
+
+K25, `history/k25_key_replacement_beside_cut`. Seen once by a model testing [replica changes](replica-changes.md).
+
+**Symptom.** With one of 3 replicas cut off for 5 s, `replace-replica-key` stalled the commits for 19 s.
+
+**Attempts.** All on release 0.2, on one overloaded machine. The script's 10 attempts gave gaps of 6.8 to 8.6 s. In 10
+more, the partition began before the publication and lasted 5 to 7 s; the gaps were 0.9 to 4.2 s longer than it.
+
+**Likely cause.** A starting etcd serves no client until it has committed its own attributes, and repeats a lost
+proposal only after 5 s plus two election timeouts. That was confirmed on three plain etcd members with a 60 ms delay.
+If the leader was killed as a restarted follower heard of it, a new leader followed within 1.3 s of the start, but the
+follower served only after 6.2 to 6.4 s (3 runs). Otherwise it served after 0.4 s (2 runs). When the partition heals,
+the returning replica learns the new key and restarts its etcd, which can lose such a proposal. The window is about one
+round trip, and no run of the product hit it.
+
+**Not fixed.** The 5 s are no setting of etcd. Restarting a member that knows a leader but does not serve would also
+interrupt one that is only slow, and could not be measured without a reproduction.
+
+The other two cases of K25, a disk of 20 IOPS and links of 10 Mbit/s, were not tried.
+
+**Test.** None shows it.
