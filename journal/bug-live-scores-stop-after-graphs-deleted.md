@@ -12,6 +12,10 @@ its start.
 **Fix:** Each ingest checks that the current snapshot is stored, and rebuilds a deleted or damaged store in
 place. The publisher's minimum applies only to the store that it started with.
 
+A first version looked for the report's `snapshot_id`, which stays that of an earlier snapshot while only
+accounts or labels change. It rebuilt healthy stores; `test_snapshots_without_new_transfers_never_rebuild_the_store`
+shows that.
+
 **Cost:** One directory listing per ingest.
 
 **Test:** `tests/client/test_recovery.py::test_live_scores_continue_after_the_graph_store_is_deleted`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import gc
 import os
 import shutil
 import time
@@ -196,3 +197,16 @@ async def test_client_waits_for_a_command_that_owns_the_state(files, client, run
         assert not task.done()
     await task
     assert client.graphs.current.graph.snapshot == 1
+
+
+def test_snapshots_without_new_transfers_never_rebuild_the_store(tmp_path, files, caplog):
+    files.ingest_into(graphs := ScoredGraphs(tmp_path / "state"))
+    files.append_part()
+    for _ in range(5):
+        files.accounts.write_parquet(files.source.accounts)
+        files.ingest_into(graphs)
+        gc.collect()
+        graphs.compact_store()
+
+    assert graphs.current.graph.snapshot == 6
+    assert "Rebuilding" not in caplog.text

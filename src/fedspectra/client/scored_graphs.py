@@ -132,7 +132,8 @@ class ScoredGraphs:
         `model_version` is the latest that the bank has, and selects the feature columns. A store
         that was deleted or damaged since it was opened is rebuilt.
         """
-        if self._record and not self.store.has_snapshot(self._record.report.snapshot_id):
+        current = self.current if self.is_stored else None
+        if current and not self.store.has_snapshot(current.graph.snapshot_id):
             self._reset_store(f"{self.store.directory} was deleted")
         try:
             self._ingest_files(source, model_version)
