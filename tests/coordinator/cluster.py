@@ -5,6 +5,7 @@ import contextlib
 
 import msgspec
 import numpy as np
+import psutil
 
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
@@ -92,8 +93,13 @@ class Cluster:
         for transport in self._transports.values():
             await transport.close()
         await self.stop_replicas(*self.tasks)
-        # A server cannot abort a TLS handshake, whose socket closes once it reads the peer's FIN.
-        await asyncio.sleep(0.05)
+        # A client that was closing gracefully keeps its socket until it reads the server's FIN.
+        ports = {address.port for address in self.addresses}
+        for _ in range(20):
+            connections = psutil.Process().net_connections("tcp4")
+            if not any(each.raddr and each.raddr.port in ports for each in connections):
+                break
+            await asyncio.sleep(0.01)
 
     async def request(self, name, method, path, body=b"", headers=None, timeout=TIMEOUT):
         if name not in self._transports:

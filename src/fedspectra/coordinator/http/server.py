@@ -1,12 +1,12 @@
 """Serving a request handler over mutual TLS."""
 
-import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
+from fedspectra.coordinator.http.listener import TlsListener
 from fedspectra.coordinator.http.messages import Request, Response, create_error_response
 from fedspectra.protocol.wire import USER_AGENT, RejectedError
 from fedspectra.transport.bodies import create_payload
@@ -14,8 +14,6 @@ from fedspectra.transport.bodies import create_payload
 RequestHandler = Callable[[Request], Awaitable[Response]]
 
 _IDLE_TIMEOUT = 3600.0
-_HANDSHAKE_TIMEOUT = 20.0
-_CONNECTION_BACKLOG = 4096
 _SHUTDOWN_TIMEOUT = 1.0
 _READ_BUFFER_BYTES = 64 << 10
 """Until a handler reads a body, TCP flow control holds back what exceeds twice this size."""
@@ -50,19 +48,14 @@ async def serve_requests(
         read_bufsize=_READ_BUFFER_BYTES,
         keepalive_timeout=_IDLE_TIMEOUT,
     )
-    acceptor = await asyncio.get_running_loop().create_server(
-        server,
-        sock=listener,
-        ssl=context,
-        backlog=_CONNECTION_BACKLOG,
-        ssl_handshake_timeout=_HANDSHAKE_TIMEOUT,
-    )
+    acceptor = TlsListener(listener, context, server)
     try:
-        await asyncio.Event().wait()
+        await acceptor.accept_connections()
     finally:
-        acceptor.close()
+        await acceptor.close()
         # Long polls would outlast a graceful shutdown. Their clients move to another replica.
         for connection in server.connections:
             if connection.transport:
                 connection.transport.abort()
         await server.shutdown(_SHUTDOWN_TIMEOUT)
+        await acceptor.wait_closed()

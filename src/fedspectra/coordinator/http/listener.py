@@ -1,0 +1,89 @@
+"""Accepting TLS connections.
+
+`loop.create_server` cannot end a connection during its TLS handshake or its TLS shutdown.
+"""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from typing import NoReturn
+from weakref import WeakSet
+
+logger = logging.getLogger(__name__)
+
+_HANDSHAKE_TIMEOUT = 20.0
+_CONNECTION_BACKLOG = 4096
+_RETRY_DELAY = 0.1
+_CLOSE_POLL_INTERVAL = 0.01
+_MAX_CLOSE_POLL_COUNT = 100
+
+
+class TlsListener:
+    """Gives each connection of `listener` to a new protocol, after its handshake."""
+
+    def __init__(
+        self,
+        listener: socket.socket,
+        context: ssl.SSLContext,
+        create_protocol: Callable[[], asyncio.BaseProtocol],
+    ) -> None:
+        self._listener = listener
+        self._context = context
+        self._create_protocol = create_protocol
+        self._connections: WeakSet[socket.socket] = WeakSet()
+        self._handshakes: set[asyncio.Task[None]] = set()
+        listener.setblocking(False)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit it.
+        listener.listen(_CONNECTION_BACKLOG)
+
+    async def accept_connections(self) -> NoReturn:
+        """Accept until cancelled."""
+        while True:
+            await self._wait_until_readable()
+            try:
+                for _ in range(_CONNECTION_BACKLOG):
+                    self._connections.add(connection := self._listener.accept()[0])
+                    self._handshakes.add(task := asyncio.create_task(self._start_tls(connection)))
+                    task.add_done_callback(self._handshakes.discard)
+            except (BlockingIOError, ConnectionAbortedError):
+                pass
+            except OSError as error:
+                logger.warning("accepting a connection will be repeated: %s", error)
+                await asyncio.sleep(_RETRY_DELAY)
+
+    async def close(self) -> None:
+        """Close the listener and end every connection. No protocol gets one afterwards."""
+        self._listener.close()
+        for connection in self._connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+        if self._handshakes:
+            await asyncio.wait(self._handshakes)
+
+    async def wait_closed(self) -> None:
+        """Return once the event loop has closed the socket of every connection."""
+        for _ in range(_MAX_CLOSE_POLL_COUNT):
+            if all(connection.fileno() < 0 for connection in self._connections):
+                return
+            await asyncio.sleep(_CLOSE_POLL_INTERVAL)
+
+    async def _wait_until_readable(self) -> None:
+        # A cancelled `loop.sock_accept` can drop a connection without closing it.
+        loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_reader(descriptor := self._listener.fileno(), is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
+
+    async def _start_tls(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await asyncio.get_running_loop().connect_accepted_socket(
+                self._create_protocol,
+                connection,
+                ssl=self._context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT,
+            )
