@@ -57,6 +57,24 @@ def no_failure_detection(monkeypatch):
     monkeypatch.setattr(InactivityTimer, "_check_activity", lambda *_: None)
 
 
+@pytest.mark.xfail(
+    reason="K41: on full links and a starved CPU, etcd loses its leader and banks upload again",
+    strict=False,
+)
+async def test_burst_on_slow_links_is_spread_out_and_commits(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "fedspectra.transport")
+    banks = {f"bank-{index}": 1 for index in range(50)}
+    async with run_linked_cluster(tmp_path, banks, {"x": np.zeros(25_000, np.float32)}) as cluster:
+        for link in cluster.links:
+            link.rate = 1e6
+        async with run_first_round(cluster, banks):
+            assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
+    upload_times = [record.created for record in caplog.records if "uploading" in record.message]
+    assert len(banks) <= len(upload_times) <= 1.5 * len(banks)
+    # The links need 5 s for the updates, which were all ready at once.
+    assert upload_times[len(banks) - 1] - upload_times[0] > 1
+
+
 @pytest.mark.usefixtures("no_failure_detection")
 async def test_burst_on_slow_links_queues_one_window_per_replica_and_no_body_twice(
     tmp_path, caplog, monkeypatch
@@ -77,7 +95,6 @@ async def test_burst_on_slow_links_queues_one_window_per_replica_and_no_body_twi
     assert max(link.longest_queue_delay * link.rate for link in cluster.links) < 4 * WINDOW_BYTES
 
 
-@pytest.mark.usefixtures("no_failure_detection")
 async def test_no_body_is_sent_while_the_window_is_full(tmp_path, caplog):
     caplog.set_level(logging.INFO, "fedspectra.transport")
     banks = dict.fromkeys("abcdef", 1)

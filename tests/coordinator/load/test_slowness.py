@@ -55,6 +55,14 @@ def test_replica_is_not_slow_without_faster_peers_to_take_over(reports):
     assert observe_period(SlownessTracker(), 0, 2, reports, disk=5.0) is None
 
 
+def test_lasting_network_delay_stays_the_cause_while_the_peers_have_a_peak():
+    tracker = SlownessTracker()
+    assert observe_period(tracker, 0, 1, network=2.0) == "network"
+    reports = [create_report(network=1.0)] * 2
+    assert observe_period(tracker, 1, 3, reports, network=2.0, bandwidth=2.0) == "network"
+    assert observe_period(tracker, 3, 9, reports, bandwidth=2.0) == "bandwidth"
+
+
 def test_replica_that_relapses_is_avoided_for_longer():
     tracker = SlownessTracker()
     observe_period(tracker, 0, 1, disk=5.0)

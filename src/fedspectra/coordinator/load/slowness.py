@@ -77,11 +77,16 @@ class SlownessTracker:
                 self._relapse_count = self._relapse_count + 1 if is_relapse else 0
             self.slow_since = self.slow_since if self.cause else now
             self.is_lasting = cause in ("disk", "CPU") or now - self.slow_since > _DRAIN_PERIOD
-            self.cause, self._served_round_count = cause, 0
+            self.cause, self._served_round_count = self._select_cause(cause), 0
             self._slow_until = now + _HOLD_PERIODS[min(self._relapse_count, len(_HOLD_PERIODS) - 1)]
         elif now > self._slow_until and not any(map(_is_busy, available)):
             # In the middle of a round, this replica would have to fetch its segments.
             self.cause = None
+
+    def _select_cause(self, cause: str) -> str:
+        """Return `cause`, unless long round trips persist, which also look like a full link."""
+        has_delay = max(self._samples["network"]) > _TOLERANCES["network"]
+        return "network" if self.cause == "network" and has_delay else cause
 
     def _get_recent_delay(self, name: str, age: float = 0.0) -> float:
         """Return the median of the second that ended `age` seconds ago, or of the oldest one."""
