@@ -6,11 +6,13 @@ import signal
 
 import pytest
 
+from fedspectra.coordinator.api import peers
 from fedspectra.coordinator.pipeline import driver
+from fedspectra.coordinator.storage.disk import create_segment_name
 from fedspectra.coordinator.weighting import process
 from fedspectra.protocol.errors import StorageError
 from tests.coordinator.cluster import encode_update, run_cluster
-from tests.polling import wait_until
+from tests.polling import TIMEOUT, wait_until
 
 
 def fail_write(*_):
@@ -47,8 +49,8 @@ async def test_start_during_the_replication_repeats_it_but_not_the_aggregation(t
             steps.append("aggregate")
             return await aggregate_round(*arguments)
 
-        async def store_before_start(blobs):
-            await store_blobs(blobs)
+        async def store_before_start(*arguments):
+            await store_blobs(*arguments)
             steps.append("store")
             if steps.count("store") < 3:
                 await replica.metadata.start_incarnation()
@@ -57,6 +59,41 @@ async def test_start_during_the_replication_repeats_it_but_not_the_aggregation(t
         replica.store.store_blobs = store_before_start
         await cluster.run_round(0, "a")
         assert steps == ["aggregate", "store", "store", "store"]
+
+
+async def test_start_during_each_transfer_of_a_file_does_not_prevent_the_commit(
+    tmp_path, monkeypatch
+):
+    """Stands for files that take longer to send than a replica in a restart loop takes to start."""
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        receive_file = peers.receive_file
+
+        async def receive_beside_start(context, request, *arguments):
+            is_segment = "segments" in request.path
+
+            def write_and_note(name, parts):
+                arguments[0](name, parts)
+                contents.append(b"".join(parts))
+
+            contents = []
+            response = await receive_file(context, request, write_and_note, *arguments[1:])
+            if is_segment or b'"weight":{"dtype"' in contents[0]:
+                await context.replica.metadata.start_incarnation()
+            return response
+
+        monkeypatch.setattr(peers, "receive_file", receive_beside_start)
+        async with asyncio.timeout(TIMEOUT):
+            assert len((await cluster.run_round(0, "a")).contributors) == 1
+
+
+@pytest.mark.parametrize("stored_content", [None, b"upd", b"updatE", b"update"])
+async def test_peer_confirms_only_an_intact_copy(tmp_path, stored_content):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        name, disks = create_segment_name(1), [cluster.replicas[i].store.disk for i in (1, 2)]
+        for disk in disks if stored_content else ():
+            disk.write_segment(name, [stored_content])
+        await cluster.replicas[0].store.confirm_segment(name, [b"up", b"date"])
+        assert b"update" in [disk.read_segment(name) for disk in disks]
 
 
 @pytest.mark.parametrize("receiver_index", [0, 1])

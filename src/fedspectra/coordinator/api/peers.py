@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 import zstandard
@@ -15,8 +16,14 @@ from fedspectra.coordinator.http.messages import (
 )
 from fedspectra.coordinator.incidents.log import INDEX_PATH
 from fedspectra.coordinator.load.links import PROBE_PATH
-from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, SEGMENT_PATTERN, read_file
+from fedspectra.coordinator.storage.disk import (
+    DIGEST_PATTERN,
+    SEGMENT_PATTERN,
+    compute_checksum,
+    read_file,
+)
 from fedspectra.coordinator.storage.peers import LOST_HEADER
+from fedspectra.coordinator.storage.totals import read_totals_file
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
@@ -50,6 +57,30 @@ async def put_blob(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
     return await receive_file(context, request, context.replica.store.disk.write_segment)
+
+
+@ROUTES.add_route(
+    "POST",
+    f"/peer/(?P<kind>blobs|segments|totals)/(?P<name>{DIGEST_PATTERN}|{SEGMENT_PATTERN})"
+    "/(?P<checksum>[0-9a-f]{16})",
+    "replica",
+)
+async def confirm_file(context: ApiContext, request: Request) -> Response:
+    """Answer like a PUT of this replica's own copy if that has the checksum, or else 404."""
+    disk, name = context.replica.store.disk, request.path_parameters["name"]
+    accessors: dict[str, tuple[Callable[[str], bytes | None], Callable[..., None]]] = {
+        "blobs": (disk.read_blob, disk.write_blob),
+        "segments": (disk.read_segment, disk.write_segment),
+        "totals": (partial(read_totals_file, disk.totals_directory), disk.write_totals_file),
+    }
+    read_copy, write_file = accessors[request.path_parameters["kind"]]
+    content = await access_disk(context, read_copy, name)
+    checksum = content and await asyncio.to_thread(compute_checksum, content)
+    if content is None or checksum != request.path_parameters["checksum"]:
+        return create_file_response(context, request, None)
+    # A readable copy is not durable if its write was interrupted, or its fsync has failed.
+    await access_disk(context, write_file, name, [content], byte_count=len(content))
+    return Response(status=204)
 
 
 @ROUTES.add_route("DELETE", _SEGMENT_PATH, "replica")

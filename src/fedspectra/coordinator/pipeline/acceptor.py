@@ -302,6 +302,12 @@ class Acceptor:
         finally:
             self._load.copies.finish_transfer(batch.segment)
         await self._metadata.append_record(basis, batch)
+        # A new segment could take longer to send than a replica in a restart loop takes to start.
+        while (view := self._metadata.view).has_only_new_incarnation(basis):
+            if batch in view.state.batches:
+                return
+            await self._store.confirm_segment(batch.segment, bodies)
+            await self._metadata.append_record(basis := view, batch)
 
     async def _search_history(self, key: UpdateKey) -> Receipt:
         counted = await self._chain.find_counted_update(key.client_id, key.base_version)

@@ -57,6 +57,7 @@ class _RoundResult:
     totals: TotalsFiles | None
     unstored_publication: Publication | None = None
     """The latest publication, while a majority lacks its files."""
+    was_sent: bool = False
 
 
 class RoundDriver:
@@ -160,13 +161,13 @@ class RoundDriver:
             result = self._result = _RoundResult(basis.head_revision, content, totals)
         if result.unstored_publication:
             # Each new `committed_at` makes new files, so a stalled round repeats the old ones.
-            await self._store_files(result.unstored_publication, result.totals)
+            await self._store_files(result.unstored_publication, result)
         publication = await asyncio.to_thread(create_publication, result.content, state.head)
         # Only a replica that starts from here on can lose files that it has acknowledged.
         if (basis := self._metadata.view).head_revision != result.head_revision:
             return
         result.unstored_publication, totals = publication, result.totals
-        await self._store_files(publication, totals)
+        await self._store_files(publication, result)
         result.unstored_publication, self._has_failed = None, False
         next_start = round_started_at + parent.policy.rounds.round_interval
         head = create_committed_head(
@@ -188,9 +189,10 @@ class RoundDriver:
         elif self._metadata.view.head_revision == basis.head_revision:
             logger.info("storing round %d again, because a replica has started", state.round)
 
-    async def _store_files(self, publication: Publication, totals: TotalsFiles | None) -> None:
-        writes = [self._store.store_totals_files(totals.contents)] if totals else []
-        await asyncio.gather(self._store.store_blobs(publication.blobs), *writes)
+    async def _store_files(self, publication: Publication, result: _RoundResult) -> None:
+        is_repeat, result.was_sent, totals = result.was_sent, True, result.totals
+        writes = [self._store.store_totals_files(totals.contents, is_repeat)] if totals else []
+        await asyncio.gather(self._store.store_blobs(publication.blobs, is_repeat), *writes)
 
     async def _preload_updates(self) -> None:
         while True:

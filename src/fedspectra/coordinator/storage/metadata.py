@@ -82,6 +82,12 @@ class StateView:
     def head_revision(self) -> int:
         return self.guard_revisions[_HEAD_KEY]
 
+    def has_only_new_incarnation(self, basis: "StateView") -> bool:
+        """Return whether the incarnation key is the one guard that has changed since `basis`."""
+        revisions, earlier = self.guard_revisions, basis.guard_revisions
+        changed_keys = [key for key in _GUARD_KEYS if revisions.get(key) != earlier.get(key)]
+        return changed_keys == [_INCARNATION_KEY]
+
     def compare_guards(self, *keys: str) -> list[Compare]:
         return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
 

@@ -12,6 +12,7 @@ import zstandard
 
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.peer_pools import PeerPools
+from fedspectra.coordinator.storage.disk import compute_checksum
 from fedspectra.protocol.base import Buffer
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
@@ -46,23 +47,33 @@ class PeerFiles:
         self._senders: dict[str, str] = {}
         self._tasks: set[asyncio.Task[object]] = set()
 
-    async def send_files(self, files: Mapping[str, Sequence[Buffer]], is_version: bool) -> None:
+    async def send_files(
+        self, files: Mapping[str, Sequence[Buffer]], is_version: bool, is_repeat: bool = False
+    ) -> None:
         """Return once enough peers have stored `files` to form a majority with this replica.
 
         With `is_version`, the other responsive peers receive them too, compressed if the link is
-        limited. The rest fetch them later, so that requests do not pile up.
+        limited. The rest fetch them later, so that requests do not pile up. With `is_repeat`, a
+        peer that still has a file confirms it, so that only the missing ones cross the link.
         """
         load, compressed = self._health.load, {}
+        checksums = await asyncio.to_thread(_compute_checksums, files) if is_repeat else {}
         if is_version and load.needs_admission():
             compressed = await asyncio.to_thread(_compress_files, files)
 
-        async def send_to_peer(peer: str) -> bool | None:
+        async def send_file(peer: str, path: str) -> Response | None:
+            if is_repeat:
+                response = await self._send_request(peer, "POST", f"{path}/{checksums[path]}")
+                if response is None or response.status == 204:
+                    return response
             # Release 0.1.0, which sends no report, has no endpoint for compressed files.
             has_report = peer in load.links and load.links[peer].report
-            bodies = compressed if compressed and has_report else files
-            responses = await asyncio.gather(
-                *(self._send_request(peer, "PUT", path, bodies[path]) for path in bodies)
-            )
+            if compressed and has_report:
+                return await self._send_request(peer, "PUT", f"{path}.zst", compressed[path])
+            return await self._send_request(peer, "PUT", path, files[path])
+
+        async def send_to_peer(peer: str) -> bool | None:
+            responses = await asyncio.gather(*(send_file(peer, path) for path in files))
             return all(each and each.status == 204 for each in responses) or None
 
         # The copy on a leaving replica does not count, also if that is this replica.
@@ -222,4 +233,8 @@ class PeerFiles:
 
 
 def _compress_files(files: Mapping[str, Sequence[Buffer]]) -> dict[str, Sequence[Buffer]]:
-    return {f"{path}.zst": [zstandard.compress(b"".join(files[path]), 1)] for path in files}
+    return {path: [zstandard.compress(b"".join(files[path]), 1)] for path in files}
+
+
+def _compute_checksums(files: Mapping[str, Sequence[Buffer]]) -> dict[str, str]:
+    return {path: compute_checksum(b"".join(parts)) for path, parts in files.items()}

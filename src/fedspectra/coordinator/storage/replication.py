@@ -52,13 +52,23 @@ class ReplicatedStore:
             await asyncio.to_thread(self.disk.delete_segment, name)
             raise error
 
-    async def store_blobs(self, blobs: Mapping[Digest, bytes]) -> None:
-        """Send `blobs` to the replicas, and return once a majority, with this one, has them."""
-        await self._store_files("blobs", blobs, self.disk.write_blob)
+    async def confirm_segment(self, name: str, parts: Sequence[Buffer]) -> None:
+        """Renew the peers' acknowledgements of a segment that `store_segment` has stored."""
+        files = {f"/peer/segments/{name}": parts}
+        await self.peers.send_files(files, is_version=False, is_repeat=True)
 
-    async def store_totals_files(self, contents: Mapping[str, bytes]) -> None:
+    async def store_blobs(self, blobs: Mapping[Digest, bytes], is_repeat: bool = False) -> None:
+        """Send `blobs` to the replicas, and return once a majority, with this one, has them.
+
+        `is_repeat` says that the peers probably have the larger ones already.
+        """
+        await self._store_files("blobs", blobs, self.disk.write_blob, is_repeat)
+
+    async def store_totals_files(
+        self, contents: Mapping[str, bytes], is_repeat: bool = False
+    ) -> None:
         """Like `store_blobs`, for the private files of reconciliation."""
-        await self._store_files("totals", contents, self.disk.write_totals_file)
+        await self._store_files("totals", contents, self.disk.write_totals_file, is_repeat)
 
     async def read_blob(self, digest: Digest, must_store: bool = False) -> bytes:
         """Return a blob, from a peer if the local copy is missing or damaged.
@@ -126,11 +136,15 @@ class ReplicatedStore:
             )
 
     async def _store_files(
-        self, kind: str, contents: Mapping[str, bytes], write: Callable[[str, list[bytes]], None]
+        self,
+        kind: str,
+        contents: Mapping[str, bytes],
+        write: Callable[[str, list[bytes]], None],
+        is_repeat: bool,
     ) -> None:
         files = {f"/peer/{kind}/{name}": [content] for name, content in contents.items()}
         await asyncio.gather(
-            self.peers.send_files(files, is_version=True),
+            self.peers.send_files(files, is_version=True, is_repeat=is_repeat),
             *(asyncio.to_thread(write, name, [content]) for name, content in contents.items()),
         )
 
