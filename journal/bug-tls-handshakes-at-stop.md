@@ -13,4 +13,5 @@ of the sleep, the teardown waits until the clients have closed their ends.
 
 **Cost.** One Python task per new connection.
 
-**Test.** `tests/coordinator/http/test_listener.py`, with both event loops.
+**Test.** `tests/coordinator/http/test_listener.py`, with both event loops. The tests of `tests/coordinator`,
+`tests/operator` and `tests/transport` then gave no such warning in one run at load averages of 100 to 300.

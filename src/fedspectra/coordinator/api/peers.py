@@ -75,8 +75,8 @@ async def confirm_file(context: ApiContext, request: Request) -> Response:
     }
     read_copy, write_file = accessors[request.path_parameters["kind"]]
     content = await access_disk(context, read_copy, name)
-    checksum = content and await asyncio.to_thread(compute_checksum, content)
-    if content is None or checksum != request.path_parameters["checksum"]:
+    checksum = request.path_parameters["checksum"]
+    if content is None or await asyncio.to_thread(compute_checksum, content) != checksum:
         return create_file_response(context, request, None)
     # A readable copy is not durable if its write was interrupted, or its fsync has failed.
     await access_disk(context, write_file, name, [content], byte_count=len(content))
