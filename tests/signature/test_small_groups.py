@@ -65,4 +65,4 @@ def test_slot_of_very_few_transfers_has_no_score_of_their_content(row_count, cop
     names = {name for each in intervals if each.start_time > HISTORY_END for name in each.scores}
     assert "volume" in names
     kinds = {STATISTICS[name].kind for name in names - {"dense_block"}}
-    assert kinds == ({"drop"} if copy_count == 1 else {"drop", "duplicate"})
+    assert kinds == ({"drop"} if row_count == copy_count == 1 else {"drop", "duplicate"})

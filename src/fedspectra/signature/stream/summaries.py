@@ -30,8 +30,9 @@ MIN_ROW_COUNT = 4
 _KINDS = np.array([each.kind for each in STREAM_STATISTICS])
 _DESCRIBES_ROUTINE_ROWS = np.isin(_KINDS, ("phantom", "swapped", "amount_scale"))
 _DESCRIBES_ROUTINE_ROWS[STATISTIC_INDICES["dense_block"]] = False
-_DESCRIBES_ROWS = _KINDS != "drop"
-_DESCRIBES_ROWS[[STATISTIC_INDICES[name] for name in ("id_gaps", "one_way_flow")]] = True
+_MIN_ROW_COUNTS = np.select([_KINDS == "drop", _KINDS == "duplicate"], [0, 2], MIN_ROW_COUNT)
+"""By statistic. A share of copies says nothing about accounts or amounts."""
+_MIN_ROW_COUNTS[[STATISTIC_INDICES[name] for name in ("id_gaps", "one_way_flow")]] = MIN_ROW_COUNT
 _ONSET_MARGIN = 3 * SLOT_SECONDS
 
 
@@ -46,7 +47,7 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
         for field, value in enumerate(values[:3]):
             target[STATISTIC_INDICES[name], field, int(stratum or 0)] = value
     row_counts = np.bincount(rows.slot_indices, minlength=rows.slots.count)
-    summaries["moments"][np.ix_(row_counts < MIN_ROW_COUNT, _DESCRIBES_ROWS)] = 0
+    summaries["moments"][row_counts[:, None] < _MIN_ROW_COUNTS] = 0
     has_few_routine_rows = rows.sum_by_slot(rows.is_routine) < MIN_ROW_COUNT
     summaries["moments"][np.ix_(has_few_routine_rows, _DESCRIBES_ROUTINE_ROWS)] = 0
     return summaries
