@@ -11,6 +11,8 @@ one.
 version that missed its majority is repeated byte for byte, and gets a current `committed_at` only once that
 succeeds. Collecting unnamed blobs was rejected: a restore may need a version that the local head lacks.
 
+`status` said that such a round waited for the banks. It now names the replicas whose writes fail.
+
 **Cost.** A new peer request, `DELETE /peer/segments/NAME`, which earlier releases refuse; their copies expire with
 the round. A stall leaves one manifest and header per replica, and stores the version twice at its end.
 

@@ -211,7 +211,12 @@ class Replica:
             has_majority=self.is_ready,
             head=state.head.header,
             round=describe_round(
-                state, policy, decision, self.driver.clock.get_age(), self.is_ready
+                state,
+                policy,
+                decision,
+                self.driver.clock.get_age(),
+                self.is_ready,
+                self._list_unwritable_replicas(),
             ),
             replicas=replicas,
             clients=clients,
@@ -249,10 +254,23 @@ class Replica:
             is_committing=self.health.is_committing(),
             is_aggregating=self.driver.is_aggregating,
             duplicate_clients=self.duplicates.list_clients(),
+            has_failing_disk=self._has_failing_disk(),
         )
 
+    def _has_failing_disk(self) -> bool:
+        return time.monotonic() - self.store.disk.failed_at <= _DISK_FAILURE_PERIOD
+
+    def _list_unwritable_replicas(self) -> list[str]:
+        """Return the replicas with a failing disk, if the others that answer are no majority."""
+        reports = {name: link.report for name, link in self.load.links.items() if link.report}
+        failures = {name: report.has_failing_disk for name, report in reports.items()}
+        failures[self.config.name] = self._has_failing_disk()
+        names = sorted(name for name in failures if failures[name])
+        copy_count = self.config.configuration.current.copy_count
+        return names if len(failures) - len(names) < copy_count else []
+
     def _create_heartbeat(self) -> Heartbeat:
-        has_space = time.monotonic() - self.store.disk.failed_at > _DISK_FAILURE_PERIOD
+        has_space = not self._has_failing_disk()
         version = self.chain.versions[-1] if self.chain.versions else None
         is_withdrawn = self.load.slowness.cause or self.config.describe_exclusion()
         return Heartbeat(self.is_caught_up and has_space and not is_withdrawn, version)

@@ -1,5 +1,7 @@
 """Describing the current round for operators."""
 
+from collections.abc import Sequence
+
 from fedspectra.coordinator.rounds.sealing import SealDecision, find_overdue_clients
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.upgrade import UPGRADE_REASON
@@ -20,8 +22,12 @@ def describe_round(
     decision: SealDecision,
     elapsed: float,
     has_majority: bool,
+    unwritable_replicas: Sequence[str] = (),
 ) -> RoundStatus:
-    """Return the status of the round in `state`, `elapsed` seconds after its start."""
+    """Return the status of the round in `state`, `elapsed` seconds after its start.
+
+    `unwritable_replicas` are those whose failing disks leave too few replicas to store a file.
+    """
     counts, enrolled = state.account_counts, max(state.enrolled_account_count, 1)
     missing = sorted(counts.keys() - state.updates.keys(), key=lambda key: (-counts[key], key))
     quorum_percent = max(policy.quorum_percent, MIN_QUORUM_PERCENT)
@@ -40,6 +46,11 @@ def describe_round(
     remaining = max(decision.due - elapsed, 0.0)
     if not has_majority:
         reason = "The round waits for a majority of the replicas."
+    elif unwritable_replicas:
+        reason = (
+            "The round waits for a majority of the replicas that can write. Writes fail on the "
+            f"disk of {', '.join(unwritable_replicas)}, which may be full or read-only."
+        )
     elif phase == "pacing":
         reason = f"The round starts in {-elapsed:.0f} s."
     elif phase == "aggregating":

@@ -1,6 +1,7 @@
 """A failing minority cannot starve a commit, and a stalled round uses bounded disk."""
 
 import asyncio
+import math
 import os
 import signal
 
@@ -151,3 +152,19 @@ async def test_replica_that_hangs_in_one_round_delays_no_later_round(tmp_path, m
             await cluster.run_round(replica.state.version, "a")
             await replica.synchronize()
         assert not replica.create_load_report().is_aggregating
+
+
+async def test_status_names_the_disks_that_stall_a_round(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        observer = cluster.replicas[0]
+        cluster.replicas[1].store.disk.failed_at = math.inf
+        await wait_until(
+            lambda: (
+                not observer.health.is_healthy("replica-2")
+                and "Waiting for a" in observer.get_status().round.reason
+            )
+        )
+        cluster.replicas[2].store.disk.failed_at = math.inf
+        await wait_until(
+            lambda: "disk of replica-2, replica-3" in observer.get_status().round.reason
+        )

@@ -58,6 +58,8 @@ class LoadReport(Message, frozen=True, kw_only=True):
     """Whether its etcd transactions succeed promptly."""
     is_aggregating: bool
     duplicate_clients: tuple[ClientId, ...]
+    has_failing_disk: bool = False
+    """Whether a write has recently failed. Release 0.2 does not report it."""
 
 
 class PeerLink:
