@@ -6,4 +6,4 @@
 - **Fix.** A run stores a digest of the transfers' values. A digest of the files was rejected, because equal
   data need not have equal bytes.
 - **Cost.** The transfers are read once more at the end of a run and by `evaluate`.
-- **Test.** `tests/simulation/results/test_evaluation.py::test_dataset_with_other_transfers_is_an_error`
+- **Test.** `tests/simulation/results/test_evaluation.py::test_dataset_with_other_rows_is_an_error`

@@ -13,8 +13,8 @@ labels.
 tables. With `account_updates` the parts' rows are merged, so the table is copied whole, and is held if
 another of its parts is replaced.
 
-**Cost:** Such a held accounts table waits for the invalid part. A change of the input options or of the
-reader version still reads only the files.
+**Cost:** Such a held accounts table waits for the invalid part. A change of the input options
+still reads only the files.
 
 **Test:**
 `tests/graph/test_store_kept_rows.py::test_invalid_part_keeps_its_rows_when_other_files_are_read_again`.

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import dataclasses
 import random
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from fedspectra.client import updates
 from fedspectra.client.scored_graphs import ScoredGraphs
@@ -18,6 +20,7 @@ from fedspectra.coordinator.rounds.deferral import is_deferred
 from fedspectra.coordinator.rounds.records import Batch, Deferral
 from fedspectra.coordinator.rounds.sealing import can_seal
 from fedspectra.coordinator.rounds.state import apply_records
+from fedspectra.operator import OperatorClient
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import RoundPolicy
 from fedspectra.protocol.tensors import TensorLayout, encode_tensors
@@ -142,3 +145,30 @@ async def test_zero_delta_with_validation_metrics_gets_its_receipt_at_once(tmp_p
     async with run_cluster(tmp_path, dict.fromkeys("abc", 1), min_contributors=3) as cluster:
         assert (await cluster.submit("a", 0, update)).round == 1
         assert len((await cluster.run_round(0, "b", "c")).contributors) == 3
+
+
+async def test_straggler_keeps_its_unlabelled_update_until_the_next_round_takes_it(
+    tmp_path, monkeypatch
+):
+    def create_delta(result):
+        set_training(bank := SimpleNamespace(), result)
+        return bank.update
+
+    monkeypatch.setattr(acceptor, "DEFERRAL_TIMEOUT", 0.1)
+    options = {"min_contributors": 2, "round_deadline": 0.0}
+    cluster = Cluster(tmp_path, {"a": 9, "b": 9, "late": 1}, 1, options, PARAMETERS)
+    async with contextlib.aclosing(SimpleNamespace(aclose=cluster.close)):
+        await cluster.start_replicas(0)
+        for name in "ab":
+            await cluster.submit(name, 0, create_delta("trained"))
+        policy = (await cluster.wait_for_manifest(1)).policy
+        async with OperatorClient(tmp_path / "operator") as operator:
+            rounds = replace(policy.rounds, round_deadline=600.0)
+            version = await operator.set_policy(replace(policy, rounds=rounds))
+
+        late = asyncio.create_task(cluster.submit("late", 0, create_delta("unlabelled")))
+        await wait_until(lambda: late.done() or cluster.replicas[0].state.deferrals)
+        await asyncio.sleep(1)
+        await cluster.submit("a", version, create_delta("trained"))
+        await cluster.submit("b", version, create_delta("trained"))
+        assert (await late).round >= 2

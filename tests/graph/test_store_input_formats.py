@@ -112,3 +112,22 @@ def test_id_argument_is_normalized_like_the_files(id_matching):
     frame = pl.DataFrame({"account_id": ["00a-7/1", "7"], "account_bank": "12"})
     expected = convert_accounts(frame, options)["account_id"]
     assert normalize_id_arguments(["012/00a-7/1", "12/7.00"], options).equals(expected)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_new_reader_keeps_the_stored_rows_of_unusable_files(tmp_path, monkeypatch, is_deleted):
+    parts = {f"transfers/{index}.csv": "src,dst\n" + "1,2\n" * 10 for index in range(4)}
+    with monkeypatch.context() as patch:
+        for module in ("store", "ingest.builder"):
+            patch.setattr(f"fedspectra.graph.{module}.READER_VERSION", 2)
+        assert ingest_files(tmp_path, TABLES | parts).get_latest().is_outdated
+    (tmp_path / "transfers/1.csv").write_text("src,dst\n1,2,3\n")
+    for index in range(3 * is_deleted):
+        (tmp_path / f"transfers/{index}.csv").unlink()
+
+    store = ingest_files(tmp_path, {})
+
+    assert (store.get_latest().transfer_count, store.get_latest().is_outdated) == (40, False)
+    assert [each.cause for each in store.read_problems()] == [
+        "shrunken" if is_deleted else "invalid"
+    ]

@@ -42,7 +42,11 @@ from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.memory import check_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
-from fedspectra.graph.storage.layout import READER_VERSION, iter_references
+from fedspectra.graph.storage.layout import (
+    MIN_COPIED_READER_VERSION,
+    READER_VERSION,
+    iter_references,
+)
 from fedspectra.graph.storage.mappings import FileMappings
 from fedspectra.graph.storage.records import (
     RecordCache,
@@ -99,10 +103,11 @@ class GraphStore:
         """
         with self._write_exclusively():
             record = self._read_latest_record()
-            is_current = record is not None and record.layout.reader_version == READER_VERSION
             if is_confirmed := self._confirmation_path.exists():
                 self._plan = None
-            ingested = record.source if record and is_current else IngestedSource()
+            ingested = IngestedSource()
+            if record and record.layout.reader_version >= MIN_COPIED_READER_VERSION:
+                ingested = record.source
             self._plan = plan = IngestPlan(source, ingested, self._plan)
             plan.must_reread = record is not None and record.retention.is_reread_due()
             plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}
@@ -241,6 +246,7 @@ class GraphStore:
         if record and transfers.expired:
             plan.must_reread |= record.layout.node_keys.length > 2 * record.initial_node_count
         is_reread = not transfers.kept or (plan.must_reread and not plan.held_tables)
+        is_reread |= record is not None and record.layout.reader_version != READER_VERSION
         if not is_reread and all(table.is_empty for table in change.values()):
             return None
         base = self._open_latest(record).storage if record and not is_reread else None

@@ -38,7 +38,7 @@ class RunLayout:
 
     @property
     def dataset_digest_path(self) -> Path:
-        """The digest of the transfers that were simulated."""
+        """The digest of the tables that were simulated."""
         return self.directory / "dataset.digest"
 
     @property

@@ -13,9 +13,12 @@ import hashlib
 import math
 import os
 import shutil
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import polars as pl
 
@@ -23,6 +26,7 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.injection import Fault
 from fedspectra.system.files import try_lock_file
 from fedspectra.system.interrupts import ignore_stop_signals
+from fedspectra.tables import TableOptions, iter_account_parts, iter_transfers
 from fedspectra.tables.keys import encode_ids
 
 GROUND_TRUTH_FORMAT_VERSION = "1"
@@ -127,16 +131,21 @@ def list_banks(dataset: Path) -> dict[str, list[SnapshotFiles]]:
     return banks
 
 
-def hash_transfers(banks: Mapping[str, list[SnapshotFiles]]) -> str:
-    """Return a digest of the values of all transfers, which does not depend on their encoding."""
+def hash_tables(banks: Mapping[str, list[SnapshotFiles]]) -> str:
+    """Return a digest of the values that an ingest reads, which their encoding does not change."""
+    snapshots = [snapshot for snapshots in banks.values() for snapshot in snapshots]
+    options = TableOptions(features=())
+    paths = dict.fromkeys(
+        path for each in snapshots for path in (each.accounts, each.labels) if path
+    )
+    tables = [iter_account_parts([path], options) for path in paths]
     digest = hashlib.sha256()
-    for snapshots in banks.values():
-        for snapshot in snapshots:
-            for column in pl.read_parquet(snapshot.transfers, glob=False):
-                if column.dtype.is_float() or column.dtype.is_temporal():
-                    digest.update(column.to_physical().cast(pl.Float64).to_numpy().tobytes())
-                elif not column.dtype.is_nested() and column.dtype != pl.Binary:
-                    digest.update(encode_ids(column).tobytes())
+    for batches in chain(tables, (iter_transfers(each.transfers, options) for each in snapshots)):
+        columns: dict[str, Any] = defaultdict(hashlib.sha256)
+        for column in chain.from_iterable(batches):
+            values = column.to_numpy() if column.dtype.is_float() else encode_ids(column)
+            columns[column.name].update(values.tobytes())
+        digest.update(b"".join(columns[name].digest() for name in sorted(columns)))
     return digest.hexdigest()
 
 

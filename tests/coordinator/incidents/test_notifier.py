@@ -84,3 +84,15 @@ async def test_outages_that_replicas_start_into_have_distinct_ids():
     await asyncio.sleep(0.01)
     (second,) = await Notifier(replica, URL("http://localhost"))._list_conditions()
     assert first.id != second.id
+
+
+async def test_replacing_webhook_gets_what_the_previous_one_refused(tmp_path, receiver):
+    receiver.status = 401
+    async with run_cluster(tmp_path, BANKS) as cluster, run_receiver() as replacement:
+        await run_round(cluster, 0, is_faulty=True)
+        await wait_until(lambda: receiver.attempts)
+        await run_round(cluster, 1, is_faulty=False)
+        await cluster.stop_replicas(0)
+        receiver.url = replacement.url
+        await cluster.start_replicas(0)
+        assert (await replacement.wait_for_event("incident_closed"))["incident"]["bank_id"] == "a"

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 
+import polars as pl
 import pytest
 
 from fedspectra.operator import OperatorClient
@@ -85,3 +86,13 @@ def test_dataset_directory_may_start_with_a_tilde(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_dataset(generate_consortium(SETTINGS), (tmp_path / "~/x").relative_to(tmp_path))
     assert len(list_banks(tmp_path / "~/x")) == 2
+
+
+def test_dataset_with_one_labelled_bank_is_simulated(dataset, output, start_command):  # noqa: F811
+    for path in dataset.glob("banks/bank-00[12]/*/labels.parquet"):
+        path.unlink()
+    for path in dataset.glob("banks/bank-00[12]/*/accounts.parquet"):
+        pl.read_parquet(path).with_columns(label=pl.lit(None, pl.Int8)).write_parquet(path)
+    process = start_command("simulate", dataset, "--output", output)
+    text = process.communicate(timeout=600)[0]
+    assert process.returncode == 0, text

@@ -5,7 +5,7 @@ import pytest
 from sklearn.metrics import average_precision_score
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.dataset import hash_transfers, list_banks, read_snapshot_truth
+from fedspectra.simulation.dataset import hash_tables, list_banks, read_snapshot_truth
 from fedspectra.simulation.results.evaluation import _list_outcomes, evaluate_run
 
 
@@ -96,14 +96,14 @@ def test_more_than_two_classes_give_an_accuracy(example_dataset, example_run, tm
     assert evaluation.accuracy == pytest.approx(0.5, abs=0.05)
 
 
-def test_dataset_with_other_transfers_is_an_error(example_dataset, example_run, tmp_path):
+def test_dataset_with_other_rows_is_an_error(example_dataset, example_run, tmp_path):
     dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
-    (example_run / "dataset.digest").write_text(hash_transfers(list_banks(dataset)))
+    (example_run / "dataset.digest").write_text(hash_tables(list_banks(dataset)))
     path = list_banks(dataset)["bank-001"][-1].transfers
     pl.read_parquet(path).write_parquet(path, compression="gzip", row_group_size=100)
     assert evaluate_run(dataset, example_run).bank_count == 8
     rewrite_table(path, lambda table: table.with_columns(src="dst", dst="src"))
-    with pytest.raises(InputError, match="other transfers"):
+    with pytest.raises(InputError, match="other rows"):
         evaluate_run(dataset, example_run)
 
 
@@ -118,3 +118,18 @@ def test_unreported_snapshot_does_not_split_an_incident():
         trust=0.01,
     )
     assert _list_outcomes(snapshots)[0].flagged_snapshots == [2, 3, 4, 7]
+
+
+def test_digest_covers_the_labels_and_no_unused_column(example_dataset, tmp_path):
+    banks = list_banks(shutil.copytree(example_dataset, tmp_path / "dataset"))
+    expected, files = hash_tables(banks), banks["bank-001"][0]
+    rewrite_table(files.transfers, lambda table: table.with_columns(memo=pl.lit([b"\xff"]), x=1))
+    assert hash_tables(banks) == expected
+    rewrite_table(files.accounts, lambda table: table.with_columns(label=pl.lit(None, pl.Int8)))
+    assert hash_tables(banks) != expected
+
+
+def test_bank_without_a_label_column_is_evaluated(example_dataset, example_run, tmp_path):
+    dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
+    rewrite_table(list_banks(dataset)["bank-001"][-1].accounts, lambda table: table.drop("label"))
+    assert evaluate_run(dataset, example_run) == evaluate_run(example_dataset, example_run)

@@ -10,6 +10,7 @@ from fedspectra.coordinator.pipeline import validation
 from fedspectra.coordinator.pipeline.acceptor import DeferredUpdateError
 from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
+from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_MODEL_BYTES, MAX_TOTALS_BYTES
 
 ROUTES = RouteTable()
@@ -61,7 +62,17 @@ async def post_update(context: ApiContext, request: Request) -> Response:
         with contextlib.suppress(DeferredUpdateError):
             return create_json_response(await replica.acceptor.accept_update(update))
     # Outside the budget, which the updates that end this wait need.
-    return create_json_response(await replica.acceptor.accept_deferred_update(update))
+    try:
+        return create_json_response(await replica.acceptor.accept_deferred_update(update))
+    except DeferredUpdateError as error:
+        # A bank that is slower than the rounds would be late again with each new update.
+        is_late = update.key.base_version < replica.state.version
+        deadline = replica.chain.latest.policy.rounds.round_deadline
+        if is_late and replica.driver.clock.get_age() < deadline:
+            raise UnavailableError(
+                f"round {replica.state.round} cannot use this untrained update yet; send it again"
+            ) from error
+        raise
 
 
 def _get_announced_length(context: ApiContext, request: Request) -> int:

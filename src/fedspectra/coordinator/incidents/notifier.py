@@ -63,7 +63,9 @@ class Notifier:
             await self._write_cursor(cursor)
         elif cursor is None or receiver != self._receiver:
             open_versions = [each.opened_version for each in reports if each.closed_version is None]
-            await self._write_cursor(cursor := min([*open_versions, version + 1]) - 1)
+            # What the previous webhook has not confirmed goes to the new one.
+            first_version = version + 1 if cursor is None else cursor + 1
+            await self._write_cursor(cursor := min([*open_versions, first_version]) - 1)
         events = [
             event
             for report in reports

@@ -15,6 +15,8 @@ from fedspectra.graph.transfers import Direction
 
 READER_VERSION = 3
 """Increase it when the same files can give other values. A store then reads its files again."""
+MIN_COPIED_READER_VERSION = 2
+"""That read keeps the stored rows of unusable files if their reader's version is at least this."""
 
 
 class ArrayReference(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ from fedspectra.simulation.cluster.local import REPLICA_COUNT, LocalCluster, sel
 from fedspectra.simulation.cluster.processes import ProcessSpec, ProcessSupervisor
 from fedspectra.simulation.cluster.recorder import RunRecorder
 from fedspectra.simulation.cluster.schema import infer_schema
-from fedspectra.simulation.dataset import hash_transfers, list_banks
+from fedspectra.simulation.dataset import hash_tables, list_banks
 from fedspectra.simulation.prepare import compile_kernels
 from fedspectra.simulation.settings import SimulationSettings
 from fedspectra.system.files import write_atomically
@@ -79,6 +79,8 @@ class _Simulation:
             model=model,
             rounds=RoundPolicy(
                 round_interval=settings.round_interval,
+                # One user owns all banks, and a dataset may have labels at only one of them.
+                min_contributors=1,
                 # Here the banks compete for cores; a real round has 5 minutes for one part.
                 wait_for_all_clients=has_appends and not settings.straggler_share,
             ),
@@ -110,7 +112,7 @@ class _Simulation:
                     self._supervisor.stop_processes()
                     shutil.rmtree(directory, ignore_errors=True)
         self._recorder.write_decisions()
-        self._layout.dataset_digest_path.write_text(hash_transfers(self._banks))
+        self._layout.dataset_digest_path.write_text(hash_tables(self._banks))
 
     async def _run_cluster(self, cluster: LocalCluster) -> None:
         clients = cluster.plan_clients(self._banks, self._round_count, self._settings, self._layout)

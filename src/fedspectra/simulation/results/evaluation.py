@@ -11,7 +11,7 @@ from fedspectra.operator.run_layout import RunLayout, read_run_table
 from fedspectra.operator.run_verification import iter_signed_manifests, read_signed_head
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.dataset import (
-    hash_transfers,
+    hash_tables,
     list_banks,
     read_labels,
     read_snapshot_truth,
@@ -153,11 +153,11 @@ def _join_decisions(
 
 
 def _check_dataset_digest(dataset: Path, layout: RunLayout) -> None:
-    """Refuse a dataset with other transfers. A run of release 0.2 or earlier has no digest."""
+    """Refuse a dataset with other rows. A run of release 0.2 or earlier has no digest."""
     path = layout.dataset_digest_path
-    if path.exists() and path.read_bytes().strip() != hash_transfers(list_banks(dataset)).encode():
+    if path.exists() and path.read_bytes().strip() != hash_tables(list_banks(dataset)).encode():
         raise InputError(
-            f"{layout.directory}: the run was trained on other transfers than those in {dataset}. "
+            f"{layout.directory}: the run was trained on other rows than those in {dataset}. "
             "Pass the dataset that was simulated."
         )
 
@@ -204,9 +204,10 @@ def _read_scored_accounts(dataset: Path, run_directory: Path) -> pl.DataFrame:
     for bank_id, snapshots in list_banks(dataset).items():
         path = RunLayout(run_directory).get_predictions_path(bank_id)
         scores = read_run_table(path).cast({"account_id": pl.String})
-        features = pl.read_parquet(snapshots[-1].accounts, glob=False).select(
-            "account_id", features=pl.struct(pl.exclude("account_id", "labelled_at"))
-        )
+        table = pl.read_parquet(snapshots[-1].accounts, glob=False)
+        # The column `label` only reserves the intercept's position. A bank need not have it.
+        names = sorted({*table.columns, "label"} - {"account_id", "labelled_at"})
+        features = table.with_columns(label=0).select("account_id", features=pl.struct(names))
         accounts = (
             features.join(read_labels(dataset, bank_id), on="account_id", maintain_order="left")
             .cast({"account_id": pl.String})
@@ -219,4 +220,4 @@ def _read_scored_accounts(dataset: Path, run_directory: Path) -> pl.DataFrame:
                 f"({unscored.height} in all). Pass the dataset that was simulated."
             )
         frames.append(accounts.drop_nulls("label"))
-    return pl.concat(frames)
+    return pl.concat(frames, how="vertical_relaxed")
