@@ -64,7 +64,7 @@ def measure_coordinator(bank_count: int, round_count: int) -> dict:
             cache.start_round(names)
             scored = cache.add_scores(contributions, sent)
             times.append(time.perf_counter())
-            files = cache.encode_round(end - FIRST_SLOT + 1, contributors, enrollments, ())
+            files = cache.encode_round(end - FIRST_SLOT + 1, contributors, enrollments)
             times.append(time.perf_counter())
             cache.finish_round()
             times.append(time.perf_counter())

@@ -134,7 +134,9 @@ def test_fedavg_weighs_by_accounts_alone():
         ),
         create_contribution("b", account_count=100),
     ]
-    result = weigh_round(contributions, b"", create_policy(aggregation="fedavg"), 0)
+    result = weigh_round(
+        contributions, create_initial_state(), create_policy(aggregation="fedavg"), 0
+    )
     assert [each.weight for each in result.contributors] == [0.75, 0.25]
 
 
@@ -143,7 +145,9 @@ def test_fedsdr_is_the_softmax_of_the_scaled_distance_from_the_weighted_mean():
         create_contribution("a", {"degree_laplacian": 10.0}, account_count=300),
         create_contribution("b", {"degree_laplacian": 50.0}, account_count=100),
     ]
-    result = weigh_round(contributions, b"", create_policy(aggregation="fedsdr"), 0)
+    result = weigh_round(
+        contributions, create_initial_state(), create_policy(aggregation="fedsdr"), 0
+    )
     masses = [math.exp(-1 / 3), math.exp(-1)]
     expected = [mass / sum(masses) for mass in masses]
     assert [each.weight for each in result.contributors] == pytest.approx(expected)

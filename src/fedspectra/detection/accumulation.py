@@ -10,6 +10,7 @@ from fedspectra.detection.agreement import end_recovering_alarms, is_explained, 
 from fedspectra.detection.cursor import advance_cursor, find_first_uncounted
 from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES, SLOT_SOURCE
+from fedspectra.detection.source_changes import ROW_SOURCES, create_substitute_interval
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import SOURCES, STATISTICS
 from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, Interval, Score
@@ -55,7 +56,11 @@ def add_evidence(
         for interval in intervals:
             if source == STREAM_SOURCE or STREAM_SOURCE not in bank.cursors:
                 bank.data_time = interval.end_time or bank.data_time
+            if source in ROW_SOURCES:
+                bank.scored_version = context.version
             add_interval(bank, source, interval, context, other_findings)
+            if substitute := create_substitute_interval(bank, source, interval, evidence_by_source):
+                add_interval(bank, *substitute, context, other_findings)
     return counted
 
 

@@ -78,10 +78,16 @@ def _standardize_score(scores: Signature, name: str, sign: int, min_error: float
     return Score(round(size / error, 1), 2 ** round(math.log2(error)), rate)
 
 
-def convert_report(report: ScoreReport) -> ScoreReport:
+def add_volume(scores: Signature, released_volume: float) -> Signature:
+    """Return `scores` of release 0.1 with the `relative_volume` since `released_volume`."""
+    return scores | {"relative_volume": scores["volume"] - released_volume}
+
+
+def convert_report(report: ScoreReport, released_volume: float | None = None) -> ScoreReport:
     """Return `report` as it is published: without the statistics that this release does not know.
 
-    A report of release 0.1 gets coarse sizes, and its `new.` statistics become evidence.
+    A report of release 0.1 gets coarse sizes, and its `new.` statistics become evidence. Its
+    full window also gets a `relative_volume`, given the bank's `WindowRecord.released_volume`.
     """
     is_released = "volume" in report.scores
     convert_scores = round_signature if is_released else select_known_scores
@@ -89,6 +95,8 @@ def convert_report(report: ScoreReport) -> ScoreReport:
     if is_released and NEW_PREFIX + "growth" in report.scores:
         interval = create_append_interval(report.scores, report.snapshot_id, report.snapshot)
         evidence = {APPEND_SOURCE: Evidence(intervals=(interval,))}
+    elif is_released and released_volume is not None:
+        report = replace(report, scores=add_volume(report.scores, released_volume))
     return replace(
         report,
         scores=convert_scores(report.scores),

@@ -14,6 +14,8 @@ MAX_ROUND_SECONDS = 3600
 """One report adds at most this much staleness, since a bank that was away may still be reading."""
 MIN_SHIFT = 2700
 """A smaller change of a feed's offset is jitter of its export job."""
+MAX_UNEXPLAINED_LEAD = 86_400
+"""A feed that is further ahead than this and two of its longest pauses has jumped."""
 _PAUSE_COUNT, _SETTLED_PAUSE_COUNT = 5, 4
 _JITTER, _OFFSET_STEP = 900, 60
 _FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
@@ -43,6 +45,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the last report changed `latest_time`, and `jump`."""
     is_shifted: bool = False
     """Whether the last delivery's offset differs from the usual one by its jump."""
+    has_unconfirmed_lead: bool = False
+    """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
     """The time of the last report that counted as evidence of a shift."""
 
@@ -98,12 +102,36 @@ def observe_feed(
 
 def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
     """Return the consortium's time after a round whose contributors have `clocks`."""
-    times = [
-        clock.latest_time - clock.offset
-        for clock in clocks
-        if clock.latest_time is not None and clock.offset is not None and not clock.is_shifted
-    ]
+    times: list[int] = []
+    jumped_times: list[int] = []
+    jumped_count = live_count = 0
+    for clock in clocks:
+        if clock.latest_time is None or clock.offset is None:
+            continue
+        time = clock.latest_time - clock.offset
+        is_explained = clock.has_jumped and _is_explained_by_jump(clock, time - now)
+        has_jumped = time - now >= MIN_SHIFT and (
+            clock.is_shifted or is_explained or _is_implausible_lead(clock, time - now)
+        )
+        jumped_count += has_jumped
+        if not clock.is_shifted:
+            (jumped_times if has_jumped else times).append(time)
+            is_live = clock.has_advanced or now - clock.delivered_at <= INITIAL_PERIOD
+            live_count += is_live and not has_jumped
+    # The time never goes back, so it follows a jump only if most of the live feeds have made it.
+    if jumped_count > live_count:
+        times += jumped_times
     return max(median_high(times), now) if times else now
+
+
+def _is_explained_by_jump(clock: FeedClock, shift: int) -> bool:
+    return abs(shift - clock.jump) < abs(shift) / 3
+
+
+def _is_implausible_lead(clock: FeedClock, lead: int) -> bool:
+    """Return whether `lead` is a jump, although the bank reports none for a part of a few rows."""
+    is_settled = len(clock.pauses) >= _SETTLED_PAUSE_COUNT
+    return is_settled and lead > MAX_UNEXPLAINED_LEAD + 2 * clock.longest_pause
 
 
 def align_clock(clock: FeedClock, now: int) -> FeedClock:
@@ -122,9 +150,11 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     shift = clock.latest_time - now - clock.offset
     # The first deliveries may all have been late, so their offset is not yet the usual one.
     has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
-    is_explained = has_jumped and abs(shift - clock.jump) < abs(shift) / 3
+    is_explained = has_jumped and _is_explained_by_jump(clock, shift)
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return replace(clock, is_shifted=True)
+    if _is_implausible_lead(clock, shift) and not clock.has_unconfirmed_lead:
+        return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.
     step = 0 if abs(shift) <= _JITTER else max(shift, -_OFFSET_STEP)
-    return replace(clock, is_shifted=False, offset=clock.offset + step)
+    return replace(clock, is_shifted=False, has_unconfirmed_lead=False, offset=clock.offset + step)

@@ -17,13 +17,14 @@ from fedspectra.detection.accumulation import (
 )
 from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
 from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
-from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE
 from fedspectra.detection.signatures import SignatureDetector, create_first_banks
+from fedspectra.detection.source_changes import ROW_SOURCES, transfer_alarms_to_window
 from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.detection.stream_statistics import CLOCK_SOURCE
 from fedspectra.detection.trust import compute_trust
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, Interval
+from fedspectra.protocol.evidence import STREAM_SOURCE, Interval
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.signature import Diagnosis
@@ -62,14 +63,13 @@ class Detector:
     ) -> list[Decision]:
         """Return the decision on each of `contributions`, at most one per bank."""
         banks = [self._copy_bank(each.client_id, accepted_baselines) for each in contributions]
-        contributions = [
-            # The coordinator scored these days before it knew of the acceptance.
-            replace(each, evidence=each.evidence | {DAILY_SOURCE: Evidence()})
-            if each.client_id in accepted_baselines
-            else each
-            for each in contributions
-        ]
         signatures, context = self._signatures, self._context
+        contributions = [
+            _remove_accepted_scores(each, bank.incidents, context.version)
+            for each, bank in zip(contributions, banks, strict=True)
+        ]
+        for bank, contribution in zip(banks, contributions, strict=True):
+            transfer_alarms_to_window(bank, contribution)
         if not self.parent.banks:
             first_banks = create_first_banks(contributions, context.version)
             signatures = SignatureDetector(first_banks, context.threshold_factor)
@@ -88,13 +88,15 @@ class Detector:
             banks[client_id] = self._copy_bank(client_id, accepted_baselines)
         for client_id, bank in contributors.items():
             banks[client_id] = replace(bank, clock=bank.clock and align_clock(bank.clock, now))
-        return DetectorState(time=now, banks=dict(sorted(banks.items())))
+        revoked = {key: bank for key, bank in self.parent.revoked_banks.items() if key not in banks}
+        return DetectorState(time=now, banks=dict(sorted(banks.items())), revoked_banks=revoked)
 
     def _copy_bank(
         self, client_id: ClientId, accepted_baselines: Collection[ClientId]
     ) -> BankState:
         """Return a copy of a bank's record in the parent, after any acceptance by an operator."""
-        bank = self.parent.banks.get(client_id, BankState()).copy()
+        stored = self.parent.banks.get(client_id) or self.parent.revoked_banks.get(client_id)
+        bank = (stored or BankState()).copy()
         if client_id in accepted_baselines:
             bank.accumulators, bank.clock = {}, None
             self._signatures.accept_bank(bank)
@@ -147,6 +149,28 @@ class Detector:
         unrepaired_share = signatures.estimate_unrepaired_share(bank, contribution)
         trust = compute_trust(bank, findings, contribution, unrepaired_share, self._policy)
         return Decision(suspicion, trust, diagnosis, bank)
+
+
+def _remove_accepted_scores(
+    contribution: Contribution, incidents: Sequence[Incident], version: int
+) -> Contribution:
+    """Return `contribution` to `version` without the scores that predate an acceptance.
+
+    They compare with the former baseline, and would open the accepted incident again. The bank
+    learns of an acceptance from its base version, and reconciliation from the parent version.
+    """
+    accepted_version = max(
+        (each.closed_version or 0 for each in incidents if each.is_accepted), default=0
+    )
+    if accepted_version <= contribution.base_version:
+        return contribution
+    evidence = {
+        source: replace(each, intervals=tuple(replace(i, scores={}) for i in each.intervals))
+        if source in ROW_SOURCES or accepted_version == version
+        else each
+        for source, each in contribution.evidence.items()
+    }
+    return replace(contribution, evidence=evidence)
 
 
 def _compute_common_modes(state: DetectorState) -> dict[str, float]:

@@ -10,6 +10,8 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError
 
 _RELEASED_FORMAT_VERSION = 2
+_FIRST_JSON_FORMAT_VERSION = 3
+"""That of release 0.2. It lacks only fields that have defaults."""
 _JSON_PREFIX = b'{"format_version":'
 
 
@@ -31,11 +33,13 @@ def encode_state(state: DetectorState) -> bytes:
 
 
 def decode_state(content: bytes) -> DetectorState:
-    """Return the state that `encode_state`, or release 0.1, stored in `content`."""
+    """Return the state that `encode_state`, or an earlier release, stored in `content`."""
     try:
         if not content.startswith(_JSON_PREFIX):
             return _convert_released_state(content)
-        _check_format(msgspec.json.decode(content, type=_Header), STATE_FORMAT_VERSION)
+        header = msgspec.json.decode(content, type=_Header)
+        if header.format_version != _FIRST_JSON_FORMAT_VERSION:
+            _check_format(header, STATE_FORMAT_VERSION)
         state = msgspec.json.decode(content, type=DetectorState)
     except (safetensors.SafetensorError, msgspec.DecodeError, KeyError) as error:
         raise StorageError(f"the detector state is damaged: {error}") from error

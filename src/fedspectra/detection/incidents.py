@@ -23,6 +23,7 @@ KIND_PRECEDENCE: tuple[FaultKind, ...] = (
     "labels",
 )
 """Each kind can also move the statistics of later ones: swapped rows are unknown pairs too."""
+ACCOUNT_KINDS: tuple[FaultKind, ...] = ("features", "labels")
 
 
 class Finding(NamedTuple):
@@ -74,11 +75,14 @@ def update_incidents(
     """
     alarms = [finding for finding in findings if finding.is_alarmed]
     current = get_open_incident(incidents)
-    if not alarms:
-        if current is None:
-            return incidents
+    if current and _has_fault_ended(current, alarms):
         ended_at = data_time if recovered_at is None else recovered_at
-        return (*incidents[:-1], replace(current, closed_version=version, ended_at=ended_at))
+        if ended_at is not None and current.started_at is not None:
+            ended_at = max(ended_at, current.started_at)
+        closed = replace(current, closed_version=version, ended_at=ended_at)
+        incidents, current = (*incidents[:-1], closed), None
+    if not alarms:
+        return incidents
 
     cause = _select_cause(alarms)
     evidence = {
@@ -98,15 +102,51 @@ def update_incidents(
             detected_at=data_time,
         )
         return (*incidents[1 - MAX_INCIDENT_COUNT :], opened)
+    if current.kind in ACCOUNT_KINDS and cause.kind not in ACCOUNT_KINDS:
+        current = replace(current, kind=cause.kind, rate=cause.rate)
+        if current.started_at is None and cause.started_at is not None:
+            current = replace(
+                current,
+                started_at=cause.started_at,
+                first_snapshot=cause.first_snapshot,
+                has_revised_onset=True,
+            )
     # Only a new alarm changes the kind, because the last alarm to end may be a side effect.
-    kind = cause.kind if evidence.keys() - current.evidence.keys() else current.kind
+    has_new_alarm = any(
+        alarm.evidence.keys() - current.evidence.keys()
+        for alarm in _select_row_alarms(alarms)
+        if not alarm.is_recovering
+    )
+    kind = cause.kind if has_new_alarm else current.kind
     rate = cause.rate if cause.kind == kind and not cause.is_recovering else current.rate
     updated = replace(current, kind=kind, rate=rate, evidence=current.evidence | evidence)
     return (*incidents[:-1], updated)
 
 
+def _has_fault_ended(incident: Incident, alarms: Sequence[Finding]) -> bool:
+    """Return whether the open `incident` has no alarm left, or only those of a separate fault."""
+    if any(alarm.kind == incident.kind for alarm in alarms):
+        return False
+    if all(alarm.kind in ACCOUNT_KINDS for alarm in alarms):
+        return True
+    cause = _select_cause(alarms)
+    # Most faults of the rows also move the statistics of phantoms and drops.
+    is_separate = cause.kind not in ("phantom", "drop", "stale") or incident.kind == "amount_scale"
+    is_lasting = cause.evidence.keys() <= incident.evidence.keys() and not cause.is_recovering
+    has_onset = cause.started_at is not None
+    return is_separate and is_lasting and has_onset and incident.kind not in ACCOUNT_KINDS
+
+
+def _select_row_alarms(alarms: Sequence[Finding]) -> Sequence[Finding]:
+    """Return the alarms of wrong or missing rows, else those of a stale feed, else all `alarms`."""
+    transfer_alarms = [alarm for alarm in alarms if alarm.kind not in ACCOUNT_KINDS]
+    row_alarms = [alarm for alarm in transfer_alarms if alarm.kind != "stale"]
+    return row_alarms or transfer_alarms or alarms
+
+
 def _select_cause(alarms: Sequence[Finding]) -> Finding:
     """Return the finding that names the fault."""
+    alarms = _select_row_alarms(alarms)
     min_rate = SIDE_EFFECT_SHARE * max(alarm.rate for alarm in alarms)
     return min(
         (alarm for alarm in alarms if alarm.rate >= min_rate),

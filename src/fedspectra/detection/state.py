@@ -1,6 +1,7 @@
 """The detector's memory of each bank."""
 
 import copy
+from collections.abc import Collection
 from typing import Self
 
 import msgspec
@@ -13,7 +14,7 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import Cursor
 from fedspectra.protocol.incident import Incident
 
-STATE_FORMAT_VERSION = 3
+STATE_FORMAT_VERSION = 4
 
 
 class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -23,6 +24,8 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     """By source."""
     data_time: int | None = None
     """End of the latest counted interval."""
+    scored_version: int = 0
+    """The last version that counted an interval of the bank's new rows."""
     accumulators: dict[str, Accumulator] = {}
     """By statistic; only those with a positive total."""
     recent_deviations: dict[str, float] = {}
@@ -51,3 +54,18 @@ class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     time: int = 0
     """The consortium's clock: the seconds by which the median feed has advanced."""
     banks: dict[ClientId, BankState] = {}
+    revoked_banks: dict[ClientId, BankState] = {}
+    """The baselines of revoked banks. They are no reference, and apply again on readmission."""
+
+    def revoke_banks(self, client_ids: Collection[ClientId]) -> "DetectorState":
+        """Return the state without the alarms, incidents, clocks and norms of `client_ids`."""
+        revoked = {
+            client_id: BankState(window=bank.window, accounts=bank.accounts)
+            for client_id, bank in self.banks.items()
+            if client_id in client_ids
+        }
+        return DetectorState(
+            time=self.time,
+            banks={key: bank for key, bank in self.banks.items() if key not in revoked},
+            revoked_banks=self.revoked_banks | revoked,
+        )

@@ -14,7 +14,7 @@ from fedspectra.detection.reconciliation.statistics import (
 from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import Score
-from fedspectra.protocol.manifest import Contribution, Manifest
+from fedspectra.protocol.manifest import WEIGHTING_RULES, Contribution, Manifest
 from fedspectra.protocol.wire import RejectedError, decode_reply
 
 _REQUEST_TIMEOUT = 120.0
@@ -23,7 +23,8 @@ _REQUEST_TIMEOUT = 120.0
 async def verify_reconciliation(url: str, kit_directory: Path, first_version: int = 0) -> list[int]:
     """Check the versions from the oldest checkpoint that `url` retains, and return their numbers.
 
-    Checkpoints before the last one at or below `first_version` are not read.
+    Checkpoints before the last one at or below `first_version` are not read. Versions under
+    earlier weighting rules only advance the state.
     """
     async with OperatorClient(kit_directory, _REQUEST_TIMEOUT, url.rstrip("/")) as operator:
         return await _replay_records(operator, first_version)
@@ -39,9 +40,10 @@ async def _replay_records(operator: OperatorClient, first_version: int) -> list[
                 reconciler = Reconciler(records.decode_state(record.checkpoint))
             if reconciler:
                 manifest = decode_reply(await operator.get_manifest(version), Manifest)
-                check_scores(reconciler, record, manifest)
-                reconciler.finish_round(record.round_input)
-                versions.append(version)
+                if manifest.weighting_rules == WEIGHTING_RULES:
+                    check_scores(reconciler, record, manifest)
+                    versions.append(version)
+                reconciler.finish_or_reset_round(record.round_input)
     return versions
 
 

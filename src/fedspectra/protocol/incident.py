@@ -5,7 +5,7 @@ from fedspectra.protocol.signature import FaultKind
 
 
 class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
-    """One fault of one bank, identified by `opened_version` and `started_at`.
+    """One fault of one bank, identified by `opened_version` and its first `started_at`.
 
     Times are on the clock of the bank's timestamps, and None if it has none.
     """
@@ -20,6 +20,8 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     closed_version: int | None = None
     started_at: int | None = None
     """Estimated onset."""
+    has_revised_onset: bool = False
+    """It opened without `started_at`, for labels or features, and a fault of the rows followed."""
     detected_at: int | None = None
     ended_at: int | None = None
     """Estimated time from which the rows were right again."""

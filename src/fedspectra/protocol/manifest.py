@@ -84,7 +84,7 @@ class Manifest(Message, frozen=True, kw_only=True):
     accepted_baselines: tuple[ClientId, ...] = ()
     """Banks whose current signature an operator accepted as their new baseline."""
     revoked_clients: tuple[ClientId, ...] = ()
-    """Banks revoked since the parent version; the detector state drops them."""
+    """Banks revoked since the parent version; the detector state sets them aside."""
     contributors: tuple[Contributor, ...]
 
 

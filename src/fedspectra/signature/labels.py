@@ -29,6 +29,7 @@ DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 def measure_labels(graph: Graph) -> Signature:
     """Return the statistics of class 0 against the other classes; none if either is too small.
 
+    A bank whose labels are nearly all of the other classes reports only `label_odds`.
     As in training, empty labels count as class 0 at a bank whose only label is 1.
     """
     labels = graph.labels
@@ -37,7 +38,8 @@ def measure_labels(graph: Graph) -> Signature:
         is_negative = ~is_positive
     counts = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
     if min(counts) < MIN_CLASS_SIZE:
-        return {}
+        is_one_sided = counts[0] >= max(MIN_CLASS_SIZE, math.exp(MAX_LOG_ODDS) * counts[1])
+        return {"label_odds": MAX_LOG_ODDS} if is_one_sided else {}
     positives, negatives = (_sample_rows(graph, mask) for mask in (is_positive, is_negative))
     rows = np.append(positives, negatives)
     is_rare = is_positive if counts[0] < counts[1] else is_negative

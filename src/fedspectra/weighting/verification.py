@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from fedspectra.detection.encoding import create_initial_state
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
@@ -105,8 +106,15 @@ class ChainVerifier:
         if parent and manifest.origin == "training":
             yield from _check_quorum(manifest)
             yield from self._check_exactly_once(manifest, parent)
-            if is_current or manifest.policy.weighting.aggregation != "fidelity":
+            if is_current:
                 yield from _check_weights(manifest, state, parent, self._parent_state)
+            elif manifest.policy.weighting.aggregation != "fidelity":
+                # Under earlier rules, `fedavg` and `fedsdr` neither read nor changed the state.
+                unchanged = replace(manifest, accepted_baselines=(), revoked_clients=())
+                empty_state = create_initial_state()
+                yield from _check_weights(unchanged, empty_state, parent, empty_state)
+                if state != self._parent_state:
+                    yield "the detector state differs from the parent's"
             else:
                 yield from self._earlier_rules.find_problems(manifest, state, self._parent_state)
                 self.earlier_rules.add(manifest.weighting_rules)

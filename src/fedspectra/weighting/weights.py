@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
 import msgspec
@@ -44,16 +44,19 @@ class RoundWeigher:
         parent_version: int,
         revoked_clients: Collection[ClientId] = (),
     ) -> None:
-        self._parent_state = parent_state
+        self._parent_state, self._has_revocations = parent_state, bool(revoked_clients)
         self._settings = policy.weighting
         self._version = parent_version + 1
         self._decisions: dict[ClientId, tuple[Contribution, Decision]] = {}
+        self._parent = decode_state(parent_state).revoke_banks(revoked_clients)
         self._detector: Detector | None = None
         if self._settings.aggregation == "fidelity":
-            parent = decode_state(parent_state)
-            for client_id in revoked_clients:
-                parent.banks.pop(client_id, None)
-            self._detector = Detector(parent, self._settings, self._version)
+            self._detector = Detector(self._parent, self._settings, self._version)
+
+    def get_released_volume(self, client_id: ClientId) -> float | None:
+        """Return the `WindowRecord.released_volume` of `client_id` in the parent version."""
+        bank = self._parent.banks.get(client_id) or self._parent.revoked_banks.get(client_id)
+        return bank.window.released_volume if bank else None
 
     def score_contributions(self, contributions: Sequence[Contribution]) -> None:
         """Run the detector on some of the round's contributions, at most one per client."""
@@ -77,10 +80,21 @@ class RoundWeigher:
         sizes: list[float] = [each.account_count for each in contributions]
         discounts = clip_factors = [1.0] * count
         compute_state: Callable[[], bytes] = partial(bytes, self._parent_state)
-        if self._settings.aggregation == "fedsdr":
-            decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
-        elif (detector := self._detector) is None:
+        if (detector := self._detector) is None:
             decisions = [Decision(0.0, 1.0)] * count
+            if self._settings.aggregation == "fedsdr":
+                decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
+            # The detector is suspended, but the operator's changes are in this version only.
+            state = self._parent
+            if accepted_baselines or self._has_revocations:
+                suspended = Detector(state, self._settings, self._version)
+                state = suspended.advance_state({}, accepted_baselines)
+                compute_state = partial(encode_state, state)
+            # A bank keeps its baselines and its uncounted evidence by its incidents and cursors.
+            decisions = [
+                replace(decision, bank=state.banks.get(each.client_id, decision.bank))
+                for each, decision in zip(contributions, decisions, strict=True)
+            ]
         else:
             decisions = self._complete_decisions(contributions, detector, accepted_baselines)
             banks = {

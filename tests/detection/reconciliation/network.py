@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedspectra.detection.detector import Detector
-from fedspectra.detection.reconciliation.reconciler import Reconciler, RoundInput
+from fedspectra.detection.reconciliation.reconciler import Reconciler, create_round_input
 from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.detection.state import DetectorState
 from fedspectra.protocol import totals
@@ -97,16 +97,9 @@ class Rounds:
         decisions = dict(zip(sent, decisions, strict=True))
         banks = {name: decision.bank for name, decision in decisions.items()}
         self.state = detector.advance_state(banks, accepted)
-        round_input = RoundInput(
-            totals=sent,
-            member_keys=totals.compute_member_keys(self.network.members),
-            flags={name: bool(decision.diagnosis) for name, decision in decisions.items()},
-            accepted_baselines=accepted,
-            recovered_banks=tuple(
-                name for name, each in self.incidents.items() if not each[-1].is_open
-            ),
-        )
-        self.reconciler.finish_round(round_input)
+        keys = totals.compute_member_keys(self.network.members)
+        incidents = {name: bank.incidents for name, bank in banks.items()}
+        self.reconciler.finish_round(create_round_input(self.version, sent, keys, incidents))
 
     @property
     def incidents(self):

@@ -92,6 +92,9 @@ def _check_scores(entry: dict, payload: Payload, rules: int) -> Iterator[str]:
     if rules > 1 and "release" not in report and "volume" in report["scores"]:
         for name in ("scores", "repaired_scores"):
             sent[name] = sent[name] and convert_released_scores(sent[name])
+        # The origin of a flagged bank's volume is in the detector state of release 0.1.
+        if "relative_volume" in entry["scores"]:
+            sent["scores"]["relative_volume"] = entry["scores"]["relative_volume"]
         # Its `new.` statistics become one interval.
         appended = entry.get("evidence", {}).get("append", {}).get("intervals", ())
         if [interval["token"] for interval in appended] == [report["snapshot_id"]]:

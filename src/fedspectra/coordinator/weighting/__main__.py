@@ -21,6 +21,7 @@ from fedspectra.detection.appends import convert_report
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
 from fedspectra.weighting import RoundWeigher, RoundWeights
@@ -54,7 +55,9 @@ class _Round:
                     metadata, totals = decode_update_suffix(body[get_encoded_length(body) :])
                     if totals:
                         totals_by_bank[metadata.client_id] = totals
-                    contributions.append(_create_contribution(update, metadata))
+                    volume = self._weigher.get_released_volume(metadata.client_id)
+                    report = convert_report(metadata.report, volume)
+                    contributions.append(_create_contribution(update, metadata, report))
                 else:
                     damaged_segments.add(update.segment)
         if not damaged_segments:
@@ -64,7 +67,6 @@ class _Round:
         return damaged_segments
 
     def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
-        self._accepted_baselines = seal.accepted_baselines
         # An account count can have changed since its update was added.
         contributions = [
             msgspec.structs.replace(contribution, account_count=seal.account_counts[client_id])
@@ -86,7 +88,6 @@ class _Round:
             self.start.parent_version + 1,
             self._weights.contributors,
             enrollments,
-            self._accepted_baselines,
         )
         return messages.EncodedWeights(contributors, self._weights.state, totals)
 
@@ -101,8 +102,10 @@ class _Round:
         return _Round(self._segment_directory, start, self._reconciliation)
 
 
-def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadata) -> Contribution:
-    stored, report = update.stored, convert_report(metadata.report)
+def _create_contribution(
+    update: messages.PendingUpdate, metadata: UpdateMetadata, report: ScoreReport
+) -> Contribution:
+    stored = update.stored
     return Contribution(
         client_id=stored.client_id,
         update_id=format_update_id(stored.client_id, stored.base_version),

@@ -9,7 +9,11 @@ from fedspectra.coordinator.rounds.records import TotalsHead
 from fedspectra.coordinator.storage.totals import TotalsFiles, read_totals_file
 from fedspectra.detection.reconciliation import records
 from fedspectra.detection.reconciliation.disagreements import list_disagreements
-from fedspectra.detection.reconciliation.reconciler import Reconciler, RoundInput
+from fedspectra.detection.reconciliation.reconciler import (
+    Reconciler,
+    RoundInput,
+    create_round_input,
+)
 from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
@@ -45,7 +49,7 @@ class ReconciliationCache:
             for record in map(records.decode_record, filter(None, contents.values())):
                 if record.checkpoint:
                     self._reconciler = Reconciler(records.decode_state(record.checkpoint))
-                self._reconciler.finish_round(record.round_input)
+                self._reconciler.finish_or_reset_round(record.round_input)
             self._record_names = record_names
         return damaged_names
 
@@ -66,7 +70,6 @@ class ReconciliationCache:
         version: int,
         contributors: Sequence[Contributor],
         enrollments: Mapping[ClientId, Enrollment],
-        accepted_baselines: tuple[ClientId, ...],
     ) -> TotalsFiles | None:
         """Return the private files of `version`. There are none until a bank sends totals."""
         if not self._totals and not self._record_names:
@@ -76,14 +79,11 @@ class ReconciliationCache:
         record = records.TotalsRecord(
             previous_name=self._previous_name,
             checkpoint=None if names else records.encode_state(state),
-            round_input=RoundInput(
-                totals=self._totals,
-                member_keys=compute_member_keys(list_members(enrollments)),
-                flags={each.client_id: each.flagged for each in contributors},
-                accepted_baselines=accepted_baselines,
-                recovered_banks=tuple(
-                    each.client_id for each in contributors if each.incidents and not each.flagged
-                ),
+            round_input=create_round_input(
+                version,
+                self._totals,
+                compute_member_keys(list_members(enrollments)),
+                {each.client_id: each.incidents for each in contributors},
             ),
         )
         contents: dict[str, bytes] = {}
@@ -102,4 +102,4 @@ class ReconciliationCache:
         """Advance the pair state past `encode_round`, assuming that its version commits."""
         if self._encoded:
             round_input, self._record_names = self._encoded
-            self._reconciler.finish_round(round_input)
+            self._reconciler.finish_or_reset_round(round_input)

@@ -31,6 +31,8 @@ MIN_ROW_COUNT = 50
 LOST_DIRECTION_EFFECT = -1.7
 """No holiday holds back this much of one direction."""
 UNKNOWN_OFFSET_DAYS = 0.1
+FLAGGED_WEIGHT = 1e-3
+"""Banks whose incident changes their counts set the limits only if no other bank has days."""
 
 
 class DailySums(NamedTuple):
@@ -62,6 +64,8 @@ def fit_limits(state: PairState) -> None:
         state.daily_sums.swapaxes(1, 2) * state.is_day_covered[:, None]
     )
     weights, effects = np.sqrt(sizes.clip(max=1000)), differences / (sizes + 1)
+    # Faults at half of the banks would otherwise become what is healthy.
+    weights[state.fault_signs.any(axis=1)] *= FLAGGED_WEIGHT
     state.common_daily_effects = compute_weighted_median(effects, weights)
     residuals = effects - state.common_daily_effects
     residuals -= compute_weighted_median(residuals.swapaxes(0, 1), weights.swapaxes(0, 1))[:, None]

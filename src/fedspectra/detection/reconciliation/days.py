@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedspectra.arrays import Float32Array, Int64Array
+from fedspectra.arrays import BoolArray, Float32Array, Int64Array
 from fedspectra.detection.reconciliation.daily_faults import (
     CLOSING_LEVEL,
     MIN_CHANGE_DAYS,
@@ -15,7 +15,7 @@ from fedspectra.detection.reconciliation.daily_faults import (
     find_fault,
     fit_limits,
 )
-from fedspectra.detection.reconciliation.reports import Report
+from fedspectra.detection.reconciliation.reports import Report, has_outdated_day
 from fedspectra.detection.reconciliation.state import DAY_RING_LENGTH, PairState
 from fedspectra.protocol.totals import decode_counts
 
@@ -38,6 +38,11 @@ def add_days(state: PairState, reports: Sequence[Report]) -> None:
         ring.clear_bank(bank)
         ring.store_counts(bank, counts.periods, counts.all_channels)
         state.has_unscored_days[bank] = True
+    covered = ring.list_covered_periods()
+    for report in reports:
+        if report.days:
+            is_early = int(report.days.periods[-1]) not in covered
+            state.has_early_day[report.bank] = is_early and report.slots is None
 
     banks = np.flatnonzero(state.has_unscored_days).tolist()
     mirrors = np.stack([each.T[banks, ::-1] for each in ring.counts], axis=1)
@@ -45,7 +50,7 @@ def add_days(state: PairState, reports: Sequence[Report]) -> None:
         was_excluded = state.has_daily_fault | state.is_flagged
         for index, bank in enumerate(banks):
             own, mirror = decode_counts(ring.counts[:, bank]), decode_counts(mirrors[index])
-            state.daily_sums[:, :, bank] = _compare_days(state, own, mirror)
+            state.daily_sums[:, :, bank] = _compare_days(state, bank, own, mirror)
         fit_limits(state)
         for bank in banks:
             _record_fault(state, bank)
@@ -62,17 +67,25 @@ def assess_days(state: PairState, report: Report) -> DailyFault | None:
         days, own = report.days.periods, decode_counts(report.days.all_channels)
         mirror = state.days.get_mirror(days, bank)
         mirror[~state.days.has_periods(days)] = np.nan
-        daily = _select_days(state, days, _compare_days(state, own, mirror))
+        daily = _select_days(state, days, _compare_days(state, bank, own, mirror))
         return find_fault(state, bank, daily) if daily else None
     # On a stream, the counterparties complete a new day in the same round.
-    if report.days or not state.has_unscored_days[bank]:
+    if report.days or not state.has_unscored_days[bank] or has_outdated_day(state, bank):
         return None
     if not (daily := _select_stored_days(state, bank)):
         return None
     fault = find_fault(state, bank, daily)
-    # A fault that has had an incident of its own must not open a second one.
-    is_known = fault.first_day <= max(state.flagged_days[bank], state.accepted_days[bank] + 1)
-    return None if is_stream and is_known and fault.level >= CLOSING_LEVEL else fault
+    # A fault that has had an incident of its own must not open a second one, nor hide a later one.
+    while is_stream and fault.level >= CLOSING_LEVEL:
+        explained_day = state.explained_days[bank, int(fault.effects.sum() > 0)]
+        if fault.first_day > explained_day:
+            break
+        is_kept = (daily.days < fault.first_day) | (daily.days > explained_day)
+        daily = DailySums._make(each[is_kept] for each in daily)
+        if fault.last_day <= explained_day or daily.sizes.sum() < MIN_ROW_COUNT:
+            return None
+        fault = find_fault(state, bank, daily)
+    return fault
 
 
 def mark_scored_days(state: PairState, reports: Sequence[Report]) -> None:
@@ -86,14 +99,17 @@ def mark_scored_days(state: PairState, reports: Sequence[Report]) -> None:
             state.is_stream[report.bank] = report.late_share is not None
 
 
-def _compare_days(state: PairState, own: Float32Array, mirror: Float32Array) -> Float32Array:
-    """Compare a bank's `own` counts [day, direction, counterparty] with the counterparties'.
+def _compare_days(
+    state: PairState, bank: int, own: Float32Array, mirror: Float32Array
+) -> Float32Array:
+    """Compare the `own` counts [day, direction, counterparty] of `bank` with the counterparties'.
 
     Return the terms of `PairState.daily_sums` by [term, day, direction].
     """
     sizes = np.fmax((own + mirror) / 2, 0)
     differences = 2 * (np.fmin(own, 2 * sizes) - sizes)  # 0 if either side is NaN.
-    pair_sizes = sizes.sum(axis=(0, 1)) * ~(state.is_flagged | state.has_daily_fault)
+    pair_sizes = sizes.sum(axis=(0, 1))
+    pair_sizes *= _select_references(state, bank, differences, pair_sizes)
     mean_size = pair_sizes.sum() / np.maximum(np.sign(pair_sizes).sum(), 1)
     weights = np.minimum(mean_size / (pair_sizes + 1), 1) * (pair_sizes > 0)
     # The one counterparty that disagrees most can be the faulty side itself.
@@ -105,6 +121,23 @@ def _compare_days(state: PairState, own: Float32Array, mirror: Float32Array) -> 
     damping = weights / (sizes + 20)
     dispersions = np.vecdot(residuals**2, damping) / (np.vecdot(sizes, damping) + 1e-3)
     return np.stack([totals, total_sizes, dispersions])
+
+
+def _select_references(
+    state: PairState, bank: int, differences: Float32Array, pair_sizes: Float32Array
+) -> BoolArray:
+    """Return whether each counterparty is a reference for `bank`, before one of them is ignored.
+
+    If most banks are flagged, none of their incidents could close. A flagged bank is then compared
+    with the half of its counterparties that agree best, if those are at least two.
+    """
+    is_present = pair_sizes > 0
+    is_reference = is_present & ~(state.is_flagged | state.has_daily_fault)
+    if is_reference.sum() > 1 or not state.is_flagged[bank] or is_present.sum() < 3:
+        return is_reference
+    effects = np.abs(differences.sum(axis=0)).sum(axis=0) / (pair_sizes + 1)
+    ranks = np.argsort(np.where(is_present, effects, np.inf), kind="stable").argsort()
+    return np.asarray(ranks <= max(is_present.sum() // 2, 2))
 
 
 def _select_days(state: PairState, days: Int64Array, sums: Float32Array) -> DailySums | None:
@@ -127,7 +160,7 @@ def _record_fault(state: PairState, bank: int) -> None:
         state.latest_daily_effects[bank] = daily.compute_effects(1) - common
         if 0 < state.reported_days[bank] - state.accepted_days[bank] <= 2:
             # Only now is there a whole day of the change that an operator accepted.
-            state.accepted_effects[bank] = state.latest_daily_effects[bank]
+            state.accept_effects(bank, state.latest_daily_effects[bank])
         if (fault := find_fault(state, bank, daily)).level >= 1:
             state.daily_faults[bank] = fault.effects
         corrected = state.corrected_effects[bank]

@@ -79,11 +79,13 @@ def create_daily_interval(state: PairState, report: Report) -> Interval | None:
         "missing_daily_rows": fault.level * (effect < 0),
         "extra_daily_rows": fault.level * (effect > 0),
     }
+    # A healthy interval gives the end of a fault, and only its latest day is known to follow that.
+    start_day = fault.first_day if fault.level > CLOSING_LEVEL else fault.last_day
     # Without an end time, a corrected export of the same days counts too.
     return Interval(
         token=f"{report.snapshot}:{fault.last_day}",
         snapshot=report.snapshot,
-        start_time=fault.first_day * DAY_SECONDS,
+        start_time=start_day * DAY_SECONDS,
         scores={
             name: _create_score(DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, effect)
             if level > CLOSING_LEVEL

@@ -1,16 +1,19 @@
 """One round of reconciliation after another."""
 
+import logging
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from fedspectra.detection.incidents import get_open_incident
 from fedspectra.detection.reconciliation.days import add_days, mark_scored_days
 from fedspectra.detection.reconciliation.disagreements import (
     count_counterparties,
     update_disagreements,
 )
 from fedspectra.detection.reconciliation.evidence import create_daily_interval, create_slot_interval
+from fedspectra.detection.reconciliation.fault_signs import FaultSigns, find_fault_signs
 from fedspectra.detection.reconciliation.reports import (
     BankTotals,
     Report,
@@ -28,7 +31,10 @@ from fedspectra.detection.reconciliation.statistics import (
 )
 from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.evidence import Evidence
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution
+
+logger = logging.getLogger(__name__)
 
 
 class RoundInput(Message, frozen=True, kw_only=True):
@@ -42,6 +48,37 @@ class RoundInput(Message, frozen=True, kw_only=True):
     accepted_baselines: tuple[ClientId, ...] = ()
     recovered_banks: tuple[ClientId, ...] = ()
     """The contributors with a closed incident. A pair state that was lost does not know of it."""
+    fault_signs: dict[ClientId, FaultSigns] = {}
+    """Of each flagged or accepted bank's last incident, and of all those of a recovered bank.
+    Release 0.2 stored none, which stands for both signs."""
+
+
+def create_round_input(
+    version: int,
+    totals: dict[ClientId, BankTotals],
+    member_keys: dict[ClientId, int],
+    incidents_by_bank: Mapping[ClientId, Sequence[Incident]],
+) -> RoundInput:
+    """Return the input of `version`, given the incidents of each of its contributors."""
+    flags = {key: bool(get_open_incident(each)) for key, each in incidents_by_bank.items()}
+    histories = {key: each for key, each in incidents_by_bank.items() if each}
+    accepted = {
+        key: [incident]
+        for key, each in histories.items()
+        for incident in each
+        if incident.is_accepted and incident.closed_version == version
+    }
+    current = {key: each[-1:] for key, each in histories.items() if flags[key]}
+    return RoundInput(
+        totals=totals,
+        member_keys=member_keys,
+        flags=flags,
+        accepted_baselines=tuple(accepted),
+        recovered_banks=tuple(key for key in histories if not flags[key]),
+        fault_signs={
+            key: find_fault_signs(each) for key, each in (histories | current | accepted).items()
+        },
+    )
 
 
 class Reconciler:
@@ -79,19 +116,39 @@ class Reconciler:
         if not state.client_ids:
             return
         for bank, client_id in enumerate(state.client_ids):
-            state.is_flagged[bank] = round_input.flags.get(client_id, state.is_flagged[bank])
+            signs = np.array(round_input.fault_signs.get(client_id, FaultSigns()))
+            if (is_flagged := round_input.flags.get(client_id)) is not None:
+                state.is_flagged[bank], state.fault_signs[bank] = is_flagged, signs & is_flagged
             sent = round_input.totals.get(client_id)
             if sent and state.flagged_days[bank] <= 0 and client_id in round_input.recovered_banks:
                 state.flagged_days[bank] = sent.totals.complete_days
-            if client_id in round_input.accepted_baselines:
-                state.accept_bank(bank)
+                state.explained_days[bank, signs] = sent.totals.complete_days
+            if client_id in round_input.accepted_baselines and signs.any():
+                state.accept_bank(bank, signs)
         add_days(state, reports)
         add_slots(state, reports)
         state.flagged_days[state.is_flagged] = state.reported_days[state.is_flagged]
+        np.maximum(
+            state.explained_days,
+            state.reported_days[:, None],
+            out=state.explained_days,
+            where=state.fault_signs,
+        )
         self._scores = score_slots(state)
         deviations = np.max([each.deviations for each in self._scores.values()], axis=0)
         state.is_suspected = deviations > SUSPECT_DEVIATION
         update_disagreements(state)
+
+    def finish_or_reset_round(self, round_input: RoundInput) -> None:
+        """Call `finish_round` for a committed round, and start from an empty state if it fails.
+
+        Every replica replays the same rounds, so an exception would stop all later ones for good.
+        """
+        try:
+            self.finish_round(round_input)
+        except (ArithmeticError, LookupError, ValueError) as error:
+            logger.error("reconciliation starts anew from the banks' history: %r", error)
+            self.state, self._scores = create_state({}), {}
 
     def _score_contribution(
         self, contribution: Contribution, report: Report | None, sent: BankTotals | None

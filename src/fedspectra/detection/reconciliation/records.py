@@ -20,7 +20,7 @@ NAME_PATTERN = "[0-9]{1,19}-[0-9a-f]{32}"
 class TotalsRecord(Message, frozen=True, kw_only=True):
     """The private part of one version."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     previous_name: str | None
     checkpoint: bytes | None
     """`encode_state` of the pair state before the round."""
@@ -60,6 +60,12 @@ def encode_state(state: PairState) -> bytes:
 
 def decode_state(content: bytes) -> PairState:
     arrays = dict(np.load(io.BytesIO(content)))
+    if "explained_days" not in arrays:  # Release 0.2 did not record the signs of a fault.
+        days = np.maximum(arrays["flagged_days"], arrays["accepted_days"] + 1)
+        arrays["explained_days"] = np.column_stack([days, days])
+        arrays["fault_signs"] = np.column_stack([arrays["is_flagged"]] * 2)
+        arrays["accepted_signs"] = np.ones_like(arrays["fault_signs"])
+        arrays["has_early_day"] = np.zeros_like(arrays["is_flagged"])
     for name in RING_NAMES:
         keys = [key for key in arrays if key.startswith(f"{name}.")]
         fields = {key.partition(".")[2]: arrays.pop(key) for key in keys}

@@ -79,7 +79,17 @@ def needs_days(state: PairState, report: Report | None, totals: ControlTotals) -
     is_stored = state.days.is_reported[last_day % len(state.days.periods), report.bank]
     # A bank that was ahead of the others has sent days that were not yet in range.
     is_missing = bool((state.days.has_periods(last_day) & ~is_stored).any())
-    return is_missing or totals.complete_days != int(state.reported_days[report.bank])
+    has_new_day = totals.complete_days != int(state.reported_days[report.bank])
+    return is_missing or has_new_day or has_outdated_day(state, report.bank)
+
+
+def has_outdated_day(state: PairState, bank: int) -> bool:
+    """Return whether `bank` must count its last day again, now that most banks have completed it.
+
+    Rows with the next day's date can make a day look complete while its rows still arrive.
+    """
+    last_day = int(state.reported_days[bank]) - 1
+    return bool(state.has_early_day[bank]) and last_day in state.days.list_covered_periods()
 
 
 def select_channel(state: PairState, bank: int, counts: Counts) -> NDArray[np.float16]:

@@ -168,7 +168,8 @@ def _learn_dispersions(state: PairState, result: Comparison, is_learned: BoolArr
     gains = np.minimum(precisions / (state.dispersion_precisions + 1), 0.5)
     dispersions = state.dispersions + gains * result.scatters
     # Only the sum of a payer's and a payee's matters, so the two directions could drift apart.
-    medians = np.median(dispersions[state.reported_slots > 0], axis=0)
+    reported = dispersions[state.reported_slots > 0]
+    medians = np.median(reported, axis=0) if len(reported) else np.zeros(2)
     # A lower value would not change `Pairs.dispersions`, so no scatter would raise it again.
     minima = (MIN_DISPERSION / 3 - 0.15 * state.mismatches).clip(-0.05)
     state.dispersions[:] = (dispersions - medians + medians.mean()).clip(minima, 3)

@@ -125,6 +125,15 @@ class PairState:
     flagged_days: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
     """`reported_days` when the bank was last flagged, or `accepted_days` by an operator."""
     accepted_days: Int64Array = _declare_array((MEMBERS,), np.int64, NEVER)
+    has_early_day: BoolArray = _declare_array((MEMBERS,), np.bool_)
+    """The bank has only dates, and sent its last day before half of the banks had completed it."""
+
+    # By [bank, sign], in the order of `FaultSigns`.
+    fault_signs: BoolArray = _declare_array((MEMBERS, 2), np.bool_)
+    """Those of the open incident. `accepted_signs` has those of the last accepted one."""
+    accepted_signs: BoolArray = _declare_array((MEMBERS, 2), np.bool_, True)
+    explained_days: Int64Array = _declare_array((MEMBERS, 2), np.int64, NEVER)
+    """The last day whose difference of that sign has had an incident of its own."""
 
     # The latest slots.
     effects: Float32Array = _declare_array((2, WINDOW_RING_LENGTH, MEMBERS, 2), np.float32)
@@ -203,12 +212,31 @@ class PairState:
         """By bank: the end of its slots that half of the banks have reported."""
         return np.minimum(self.reported_slots, self.current_slot)
 
-    def accept_bank(self, bank: int) -> None:
-        """Make the present disagreement of `bank` its normal."""
-        self.accepted_days[bank] = self.reported_days[bank]
-        self.accepted_effects[bank] += self.daily_faults[bank]
+    def accept_bank(self, bank: int, signs: BoolArray) -> None:
+        """Make the present disagreement of `bank` its normal, as far as it has one of `signs`."""
+        self.accepted_days[bank], self.accepted_signs[bank] = self.reported_days[bank], signs
+        self.explained_days[bank, signs] = self.reported_days[bank] + 1
+        self.accept_effects(bank, self.accepted_effects[bank] + self.daily_faults[bank])
         self.normal_effects[bank], self.daily_faults[bank] = np.nan, 0
         self.clear_baseline(bank)
+
+    def accept_effects(self, bank: int, effects: Float32Array) -> None:
+        """Store `effects` as those accepted of `bank`. They grow only by its `accepted_signs`."""
+        previous, (is_missing, is_extra) = self.accepted_effects[bank], self.accepted_signs[bank]
+        self.accepted_effects[bank] = effects.clip(
+            -np.inf if is_missing else previous.clip(max=0),
+            np.inf if is_extra else previous.clip(0),
+        )
+
+    def change_codes(self, bank: int) -> None:
+        """Forget what the counterparties counted under the former bank codes of `bank`."""
+        self.slots.counts[..., bank] = self.days.counts[..., bank] = np.nan
+        self.daily_sums[:, :, bank], self.normal_effects[bank] = 0, np.nan
+        # A baseline that is learned during a fault would close its incident, and flag its fix.
+        if not (self.fault_signs[bank].any() or self.is_suspected[bank]):
+            first_slot, self.daily_faults[bank] = self.first_slots[bank], 0
+            self.clear_baseline(bank)
+            self.first_slots[bank] = first_slot  # The next totals count earlier slots again.
 
     def clear_baseline(self, bank: int) -> None:
         """Make `bank` learn its normal ratios again, from the slots that follow."""
@@ -252,7 +280,11 @@ def reindex_state(state: PairState, member_keys: Mapping[ClientId, int]) -> Pair
     if dict(zip(state.client_ids, state.member_keys.tolist(), strict=True)) == member_keys:
         return state
     result = create_state(member_keys)
-    _, sources, targets = np.intersect1d(state.member_keys, result.member_keys, return_indices=True)
+    _, sources, targets = np.intersect1d(
+        np.array(state.client_ids, np.str_),
+        np.array(result.client_ids, np.str_),
+        return_indices=True,
+    )
 
     def copy_array(source: NDArray[Any], target: NDArray[Any], shape: tuple[int, ...]) -> None:
         def build_index(members: Int64Array) -> tuple[Any, ...]:
@@ -267,4 +299,7 @@ def reindex_state(state: PairState, member_keys: Mapping[ClientId, int]) -> Pair
         target.periods, length = source.periods, len(source.periods)
         copy_array(source.is_reported, target.is_reported, (length, MEMBERS))
         copy_array(source.counts, target.counts, (length, MEMBERS, 2, MEMBERS))
+    result.member_keys[:] = [*member_keys.values()]
+    for bank in targets[state.member_keys[sources] != result.member_keys[targets]].tolist():
+        result.change_codes(bank)
     return result

@@ -40,6 +40,8 @@ class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The window has rows of a fault that time slots have shown, and whose end they decide."""
     is_outdated: bool = False
     """Release 0.1, which misreads some files, has reported `latest`."""
+    released_volume: float | None = None
+    """The `volume` of the baseline in the state of release 0.1, if that had flagged the bank."""
 
     @property
     def is_appending(self) -> bool:
@@ -55,8 +57,10 @@ def has_new_window(record: WindowRecord, contribution: Contribution) -> bool:
 def add_window(record: WindowRecord, contribution: Contribution, version: int) -> WindowRecord:
     """Return `record` with the window of `contribution`, first counted in `version`."""
     scores, history = contribution.scores, record.history
-    if record.is_outdated and contribution.release:
-        history = ()  # The upgraded bank has read its files again, possibly with other values.
+    if record.is_outdated and contribution.release and not record.previous_kind:
+        # The upgraded bank has read its files again, possibly with other values. During an alarm,
+        # the history is the only record of the healthy windows.
+        history = ()
     delivery: Delivery = "exports"
     has_appends = contribution.evidence.keys() & {STREAM_SOURCE, APPEND_SOURCE}
     # Release 0.1 never reports `VOLUME`. A stream has no evidence until its baseline is fitted.

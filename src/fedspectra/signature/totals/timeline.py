@@ -22,6 +22,8 @@ MAX_WAIT_SLOTS = 48
 MIN_ELAPSED_SHARE = 0.4
 MAX_ROUNDED_SHARE = 0.9
 """If more timestamps are multiples of a slot, their resolution is too coarse for slots."""
+MAX_VALUE_DATE_SHARE = 0.1
+"""A part's last date with less than this share of the previous one's rows lies in the future."""
 MAX_TIME = 3 * 10**9
 """A timestamp after 2065 is a placeholder."""
 
@@ -143,8 +145,17 @@ def _sample_times(graph: Graph, part: TransferPart) -> NDArray[np.float64]:
             (times >= lower - 8 * (inner_lower - lower) - DAY_SECONDS)
             & (times <= upper + 8 * (upper - inner_upper) + slack)
         ]
+        if graph.time_kind == "date":
+            times = _remove_value_dates(times)
         times = times[np.linspace(0, len(times) - 1, min(len(times), SAMPLE_SIZE)).astype(int)]
     return times
+
+
+def _remove_value_dates(times: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the sorted dates `times` without the last one, if it has too few rows to be today."""
+    _, counts = np.unique(times, return_counts=True)
+    is_value_date = len(counts) > 1 and counts[-1] < MAX_VALUE_DATE_SHARE * counts[-2]
+    return times[: -counts[-1]] if is_value_date else times
 
 
 def _find_reported_slots(

@@ -17,6 +17,7 @@ class Clock:
     has_delivered: bool = False
     offset: int | None = None
     is_shifted: bool = False
+    is_waiting: bool = False
     shift_counted_at: int | None = None
 
     def observe_feed(
@@ -53,9 +54,20 @@ class Clock:
         }
 
     def read_time(self) -> int | None:
-        if self.is_shifted or None in (self.feed.get("latest_time"), self.offset):
+        if None in (self.feed.get("latest_time"), self.offset):
             return None
         return self.feed["latest_time"] - self.offset
+
+    def has_jumped_ahead(self, now: int) -> bool:
+        lead, jump = self.read_time() - now, self.feed.get("clock_jump", 0)
+        is_new = jump != self.previous_feed.get("clock_jump", 0)
+        if len(self.pauses) >= 4 and lead > 86_400 + 2 * self.longest_pause:
+            return True
+        return lead >= 2700 and (self.is_shifted or (is_new and abs(lead - jump) < lead / 3))
+
+    def is_live(self, now: int) -> bool:
+        has_advanced = self.previous_feed.get("latest_time") not in (None, self.feed["latest_time"])
+        return not self.is_shifted and (has_advanced or now - self.delivered_at <= 3600)
 
     def align_offset(self, now: int) -> None:
         if self.has_delivered and (pause := now - self.delivered_at) > 0:
@@ -71,5 +83,17 @@ class Clock:
         has_jumped = jump != self.previous_feed.get("clock_jump", 0) and len(self.pauses) >= 4
         is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
         self.is_shifted = abs(shift) >= 2700 and (self.is_shifted or is_explained)
-        if not self.is_shifted and abs(shift) > 900:
+        if self.is_shifted:
+            return
+        is_far = len(self.pauses) >= 4 and shift > 86_400 + 2 * self.longest_pause
+        self.is_waiting = is_far and not self.is_waiting
+        if not self.is_waiting and abs(shift) > 900:
             self.offset += max(shift, -60)
+
+
+def list_counted_times(clocks: list[Clock], now: int) -> list[int]:
+    """Return the times whose upper median the consortium's time rises to."""
+    clocks = [clock for clock in clocks if clock.read_time() is not None]
+    others = [clock for clock in clocks if not clock.has_jumped_ahead(now)]
+    is_common = len(clocks) - len(others) > sum(clock.is_live(now) for clock in others)
+    return [each.read_time() for each in (clocks if is_common else others) if not each.is_shifted]

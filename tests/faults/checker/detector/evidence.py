@@ -7,6 +7,12 @@ from typing import NamedTuple
 from tests.faults.checker.detector.specification import STATISTICS
 
 KINDS = "swapped amount_scale time_shift duplicate phantom drop stale features labels"
+ACCOUNT_KINDS = {"features", "labels"}
+SUBSTITUTED_SOURCES = {
+    "stream": "append",
+    "append": "stream",
+    "daily_reconciliation": "reconciliation",
+}
 
 
 class Finding(NamedTuple):
@@ -108,6 +114,25 @@ class EvidenceRecord:
         ended_at = interval.get("end_time") if ended_at is None else ended_at
         self.update_incident(self.list_findings(current) + others, ended_at)
 
+    def add_substitute(self, source: str, interval: dict, current: Round, others: list) -> None:
+        """Count `interval` of `source` for the accumulators of the source that it replaces."""
+        stopped, scores = SUBSTITUTED_SOURCES[source], {}
+        items = [(k, v) for k, v in self.accumulators.items() if STATISTICS[k].source == stopped]
+        for name, each in items:
+            deviations = [
+                score[0]
+                for other, score in interval.get("scores", {}).items()
+                if other in STATISTICS and STATISTICS[other].kind == STATISTICS[name].kind
+            ]
+            is_early = (interval.get("start_time") or 0) < (each.started_at or 0)
+            if deviations and each.is_alarmed and not (stopped == "reconciliation" and is_early):
+                scores[name] = [max(deviations), 0, each.rate]
+        weight = interval.get("weight", 1)
+        weight = {"append": weight * (1 / 3), "stream": weight, "reconciliation": 10}[stopped]
+        if items:
+            changes = {"scores": scores, "weight": weight}
+            self.add_interval(stopped, interval | changes, current, others)
+
     def _delete_recovered(self) -> int | None:
         """Return the latest `recovered_at` of the deleted accumulators."""
         items, times = sorted(self.accumulators.items()), set()
@@ -166,26 +191,45 @@ class EvidenceRecord:
     def update_incident(self, findings: list[Finding], ended_at: int | None) -> None:
         alarms = [finding for finding in findings if finding.is_alarmed]
         was_flagged, self.is_flagged = self.is_flagged, bool(alarms)
+        ranks = [(alarm.kind == "stale") + 2 * (alarm.kind in ACCOUNT_KINDS) for alarm in alarms]
+        leading = [alarm for alarm, rank in zip(alarms, ranks, strict=True) if rank == min(ranks)]
+        causes = [each for each in leading if all(each.rate >= 0.4 * o.rate for o in leading)]
+        cause = min(causes, key=lambda each: (KINDS.index(each.kind), -each.rate), default=None)
+        if was_flagged and _has_ended(incident := self.incidents[-1], alarms, cause):
+            incident.ended_at, was_flagged = ended_at, False
+            if None not in (ended_at, incident.started_at):
+                incident.ended_at = max(ended_at, incident.started_at)
         if not alarms:
-            if was_flagged:
-                self.incidents[-1].ended_at = ended_at
             return
-        largest_rate = max(alarm.rate for alarm in alarms)
-        causes = [alarm for alarm in alarms if alarm.rate >= 0.4 * largest_rate]
-        cause = min(causes, key=lambda alarm: (KINDS.index(alarm.kind), -alarm.rate))
         if not was_flagged:
             names = {alarm.name for alarm in alarms}
             opened = Incident(cause.kind, cause.rate, names, cause.started_at)
             self.incidents = [*self.incidents, opened][-16:]
             return
         incident = self.incidents[-1]
-        if (
-            new_names := {alarm.name for alarm in alarms if not alarm.is_recovering}
-            - incident.names
-        ):
-            incident.kind, incident.names = cause.kind, incident.names | new_names
+        if incident.kind in ACCOUNT_KINDS and cause.kind not in ACCOUNT_KINDS:
+            incident.kind, incident.rate = cause.kind, cause.rate
+            if incident.started_at is None:
+                incident.started_at = cause.started_at
+        if {alarm.name for alarm in leading if not alarm.is_recovering} - incident.names:
+            incident.kind = cause.kind
+        incident.names |= {alarm.name for alarm in alarms if not alarm.is_recovering}
         if cause.kind == incident.kind and not cause.is_recovering:
             incident.rate = cause.rate
+
+
+def _has_ended(incident: Incident, alarms: list[Finding], cause: Finding | None) -> bool:
+    if incident.kind in {alarm.kind for alarm in alarms}:
+        return False
+    if cause is None or cause.kind in ACCOUNT_KINDS:
+        return True
+    return (
+        incident.kind not in ACCOUNT_KINDS
+        and cause.name in incident.names
+        and cause.started_at is not None
+        and not cause.is_recovering
+        and (incident.kind == "amount_scale" or cause.kind not in ("phantom", "drop", "stale"))
+    )
 
 
 def _find_by_time(intervals: list[dict], time: int | None) -> int:

@@ -3,8 +3,13 @@
 import statistics
 from dataclasses import dataclass, field, replace
 
-from tests.faults.checker.detector.clocks import Clock
-from tests.faults.checker.detector.evidence import EvidenceRecord, Round, clip_value
+from tests.faults.checker.detector.clocks import Clock, list_counted_times
+from tests.faults.checker.detector.evidence import (
+    SUBSTITUTED_SOURCES,
+    EvidenceRecord,
+    Round,
+    clip_value,
+)
 from tests.faults.checker.detector.reference import (
     APPENDING,
     Reference,
@@ -15,6 +20,7 @@ from tests.faults.checker.detector.specification import STATISTICS
 from tests.faults.checker.detector.windows import ACCOUNT_KINDS, Accounts, Window
 
 SOURCES = sorted({statistic.source for statistic in STATISTICS.values()})
+ROW_SOURCES = ("append", "stream")
 
 
 @dataclass
@@ -22,6 +28,8 @@ class Bank(EvidenceRecord):
     window: Window = field(default_factory=Window)
     accounts: Accounts = field(default_factory=Accounts)
     clock: Clock | None = None
+    scored_version: int = 0
+    accepted_version: int = 0
 
 
 class Detector:
@@ -29,13 +37,15 @@ class Detector:
 
     def __init__(self) -> None:
         self._banks: dict[str, Bank] = {}
+        self._revoked_banks: dict[str, Bank] = {}
         self._time = 0
 
     def assess_round(self, manifest: dict) -> list[dict[str, float]]:
         """Return each contributor's `suspicion`, `flagged` and `trust`."""
         settings, entries = manifest["policy"]["weighting"], manifest["contributors"]
         for client in manifest["revoked_clients"]:
-            self._banks.pop(client, None)
+            if bank := self._banks.pop(client, None):
+                self._revoked_banks[client] = Bank(window=bank.window, accounts=bank.accounts)
         parent = [*self._banks.values()] or [_create_stand_in(each, manifest) for each in entries]
         reference = Reference([bank.window for bank in parent])
         account_references = {}
@@ -44,17 +54,17 @@ class Detector:
             account_references[name] = compute_center(values), compute_spread(values)
         current = Round(settings["false_incident_rate"] ** -0.25, _compute_common_modes(parent))
 
-        banks = [self._banks.setdefault(entry["client_id"], Bank()) for entry in entries]
+        version, clients = manifest["version"], [entry["client_id"] for entry in entries]
+        banks = [self._banks.setdefault(c, self._revoked_banks.pop(c, Bank())) for c in clients]
         for client in self._banks.keys() & manifest["accepted_baselines"]:
-            _accept_bank(self._banks[client], reference)
+            _accept_bank(self._banks[client], reference, version)
+        for bank, entry in zip(banks, entries, strict=True):
+            _transfer_alarms(bank, entry)
         results = []
         window_findings = _assess_windows(banks, manifest, reference, current.factor)
         for bank, entry, finding in zip(banks, entries, window_findings, strict=True):
             findings = [finding, *bank.accounts.assess_scores(entry["scores"], account_references)]
-            evidence = dict(entry.get("evidence", {}))
-            if entry["client_id"] in manifest["accepted_baselines"]:
-                evidence.pop("daily_reconciliation", None)
-            self._add_evidence(bank, entry | {"evidence": evidence}, current, findings)
+            self._add_evidence(bank, entry, version, current, findings)
             findings = bank.list_findings(current) + findings
             bank.update_incident(findings, bank.data_time)
             unrepaired = _compute_unrepaired_share(bank, entry, reference, current.factor)
@@ -63,21 +73,34 @@ class Detector:
             results.append({"suspicion": suspicion, "flagged": bank.is_flagged, "trust": trust})
 
         clocks = [bank.clock for bank in banks if bank.clock]
-        if times := [time for clock in clocks if (time := clock.read_time()) is not None]:
+        if times := list_counted_times(clocks, self._time):
             self._time = max(self._time, statistics.median_high(times))
         for clock in clocks:
             clock.align_offset(self._time)
         return results
 
-    def _add_evidence(self, bank: Bank, entry: dict, current: Round, findings: list) -> None:
+    def _add_evidence(
+        self, bank: Bank, entry: dict, version: int, current: Round, findings: list
+    ) -> None:
         start_time, has_delivered = bank.data_time, False
+        evidence = {k: v for k, v in entry.get("evidence", {}).items() if v.get("intervals")}
         for source in SOURCES:
-            if entry["evidence"].get(source, {}).get("intervals"):
-                for interval in bank.count_intervals(source, entry["evidence"][source]):
+            if source in evidence:
+                for interval in bank.count_intervals(source, evidence[source]):
+                    known_version = entry["base_version"] if source in ROW_SOURCES else version - 1
+                    if known_version < bank.accepted_version:
+                        interval = interval | {"scores": {}}
+                    if source in ROW_SOURCES:
+                        bank.scored_version = version
                     has_delivered |= source == "stream"
                     if source == "stream" or "stream" not in bank.cursors:
                         bank.data_time = interval.get("end_time") or bank.data_time
                     bank.add_interval(source, interval, current, findings)
+                    can_substitute = source in ROW_SOURCES or (
+                        source == "daily_reconciliation" and bank.window.delivery == "exports"
+                    )
+                    if can_substitute and SUBSTITUTED_SOURCES[source] not in evidence:
+                        bank.add_substitute(source, interval, current, findings)
         if feed := entry.get("feed"):
             bank.clock = bank.clock or Clock(self._time, self._time)
             times = {"start_time": start_time, "end_time": bank.data_time}
@@ -102,12 +125,34 @@ def _compute_common_modes(parent: list[Bank]) -> dict[str, float]:
     return modes
 
 
-def _accept_bank(bank: Bank, reference: Reference) -> None:
+def _transfer_alarms(bank: Bank, entry: dict) -> None:
+    window, scores = bank.window, entry["scores"]
+    is_new = "accounts" in scores and entry["snapshot_id"] != window.snapshot_id
+    is_export = "relative_volume" in scores or not entry.get("release")
+    has_uncounted_rows = any(
+        EvidenceRecord(dict(bank.cursors)).count_intervals(source, each)
+        for source, each in entry.get("evidence", {}).items()
+        if source in ROW_SOURCES and each.get("intervals")
+    )
+    is_scored = has_uncounted_rows or bank.scored_version >= window.arrival
+    if is_scored or not (is_new and is_export and window.delivery == "exports"):
+        return
+    for name, each in sorted(bank.accumulators.items()):
+        kind, source = STATISTICS[name][:2]
+        is_tested = kind in ("duplicate", "phantom", "drop")
+        if source in ROW_SOURCES and (is_tested or not each.is_alarmed):
+            del bank.accumulators[name]
+            if each.is_alarmed:
+                window.previous_kind, window.is_superseded = kind, False
+
+
+def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
     bank.accumulators, bank.clock = {}, None
     bank.window.accept_latest(reference.shift)
     bank.accounts.accept_alarms()
     if bank.is_flagged:
         bank.incidents[-1].is_accepted, bank.is_flagged = True, False
+        bank.accepted_version = version
 
 
 def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, factor: float):

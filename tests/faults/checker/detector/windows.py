@@ -49,7 +49,7 @@ class Window:
 
     def record_entry(self, entry: dict, version: int) -> None:
         scores, old = entry["scores"], self.latest
-        if entry.get("release") and self.release is None:
+        if entry.get("release") and self.release is None and not self.previous_kind:
             self.history = []
         self.release = entry.get("release")
         sources = {"stream", "append"} & {*entry.get("evidence", ())}
