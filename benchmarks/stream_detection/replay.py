@@ -9,7 +9,7 @@ import polars as pl
 
 from benchmarks.stream_detection.feeds import Feed
 from benchmarks.stream_detection.signatures import iter_signature_fields
-from benchmarks.stream_detection.totals import count_feed_totals, list_members
+from benchmarks.stream_detection.totals import count_feed_totals, list_members, select_totals
 from benchmarks.stream_detection.volume_monitor import score_volume_monitor
 from fedspectra.detection.accumulation import RoundContext, add_evidence
 from fedspectra.detection.detector import Detector
@@ -86,13 +86,16 @@ def read_and_report(
 
 def decide_consortium(runs: list[BankRun], policy: WeightingPolicy) -> None:
     """Run one round per step, and record the decisions in `runs`."""
-    state, reconciler = DetectorState(), Reconciler()
+    state, reconciler, requests = DetectorState(), Reconciler(), [False] * len(runs)
     member_keys = compute_member_keys(list_members([run.feed.bank_id for run in runs]))
     for step, contributions in enumerate(zip(*(run.contributions for run in runs), strict=True)):
         totals = {
-            run.feed.bank_id: BankTotals(step + 1, run.totals[step]) for run in runs if run.totals
+            run.feed.bank_id: BankTotals(step + 1, select_totals(run.totals, step, needs_days))
+            for run, needs_days in zip(runs, requests, strict=True)
+            if run.totals
         }
         scored = reconciler.add_scores(contributions, totals)
+        requests = [each.needs_days for each in scored]
         detector = Detector(state, policy, step)
         banks = {}
         for run, decision in zip(runs, detector.decide_contributions(scored), strict=True):

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from fedspectra.detection.incidents import Finding, compute_faulty_share, get_open_incident
 from fedspectra.detection.state import BankState
 from fedspectra.protocol.manifest import Contribution
@@ -24,8 +26,15 @@ def compute_trust(
     else:
         share = 0.0
         if contribution.feed and bank.data_time:
-            window_start = contribution.feed.window_start
-            share = compute_faulty_share(bank.incidents, window_start, bank.data_time)
+            feed = contribution.feed
+            shares = {(c.started_at, c.ended_at): c.remaining_share for c in feed.corrections}
+            incidents = [
+                replace(
+                    each, rate=each.rate * shares.get((each.started_at or 0, each.ended_at or 0), 1)
+                )
+                for each in bank.incidents
+            ]
+            share = compute_faulty_share(incidents, feed.window_start, bank.data_time)
         trust = max(1 - share / DISTRUSTED_SHARE, policy.flagged_trust)
         max_trust = min((finding.trust for finding in findings), default=1.0)
     repaired_share = 1 - min(max(unrepaired_share, 0.0), 1.0)

@@ -9,6 +9,7 @@ from fedspectra.protocol.base import Message
 SLOT_SECONDS = 300
 """The unit of accumulation, in the data's own time."""
 SLOTS_PER_DAY = 86_400 // SLOT_SECONDS
+MAX_CORRECTION_COUNT = 16
 MAX_INTERVAL_COUNT = 24
 MAX_DATA_TIME = 10**12
 
@@ -65,6 +66,15 @@ class Cursor(Message, frozen=True, array_like=True):
     """Counting resumes after this time if the source no longer knows `token`."""
 
 
+class Correction(Message, frozen=True, array_like=True):
+    """A closed incident, named by its times, whose rows the bank has replaced or completed."""
+
+    started_at: DataTime
+    ended_at: DataTime
+    remaining_share: Annotated[float, Meta(ge=0, le=1)]
+    """The share of its faulty rows that is left."""
+
+
 class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The extent and the schedule of a stream of part files, at one graph version."""
 
@@ -79,3 +89,4 @@ class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     following its appends, as after a full export."""
     has_baseline: bool = True
     """False while the history is too short for the statistics that need a baseline."""
+    corrections: Annotated[tuple[Correction, ...], Meta(max_length=MAX_CORRECTION_COUNT)] = ()

@@ -37,6 +37,8 @@ class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     part_digests: tuple[str, ...] = ()
     """The last scored parts that have rows. Unlike row numbers, they survive a rebuild."""
     incidents: tuple[Incident, ...] = ()
+    has_changed_rows: bool = False
+    """Earlier rows may have changed since the feed's corrections were measured."""
     report: StreamReport = StreamReport()
     state: MonitorState | None = None
     history_digest: str = ""

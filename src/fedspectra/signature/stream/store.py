@@ -8,10 +8,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from fedspectra.detection.incidents import get_open_incident
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.evidence import Cursor, Interval
+from fedspectra.protocol.evidence import Correction, Cursor, Interval
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.changes import (
     MAX_REWRITE_PERIOD,
@@ -20,6 +21,11 @@ from fedspectra.signature.stream.changes import (
     list_parts,
     remove_moved_rows,
     starts_stream,
+)
+from fedspectra.signature.stream.corrections import (
+    has_changed_earlier_rows,
+    list_correctable_incidents,
+    measure_corrections,
 )
 from fedspectra.signature.stream.files import LogFiles, StreamLog
 from fedspectra.signature.stream.monitor import StreamMonitor
@@ -109,9 +115,9 @@ class StreamStore:
         log, monitor, window_start = self._log, self._monitor, float(np.quantile(times, 0.005))
         assert log is not None
         intervals, is_export = self._add_new_rows(monitor, snapshot, incidents)
-        report = replace(
-            log.report.add_intervals(intervals), feed=monitor.describe_feed(window_start)
-        )
+        log, corrections = _update_corrections(log, snapshot, incidents, window_start)
+        feed = replace(monitor.describe_feed(window_start), corrections=corrections)
+        report = replace(log.report.add_intervals(intervals), feed=feed)
         was_export = log.report.feed is not None and log.report.feed.max_pause is None
         if is_export or (was_export and not intervals):
             report = _suspend_feed(report)
@@ -260,6 +266,25 @@ class StreamStore:
         except StorageError as error:
             logger.warning("Learning the baseline again from the graph: %s", error)
             return StreamLog()
+
+
+def _update_corrections(
+    log: StreamLog, snapshot: Graph, incidents: Sequence[Incident], window_start: float
+) -> tuple[StreamLog, tuple[Correction, ...]]:
+    """Return `log` and the feed's corrections after `snapshot`.
+
+    Rows that change during an incident are measured once it has closed.
+    """
+    has_changed = log.has_changed_rows or (
+        log.snapshot_id != snapshot.snapshot_id and has_changed_earlier_rows(snapshot, incidents)
+    )
+    is_open = get_open_incident(incidents) is not None
+    corrections = log.report.feed.corrections if log.report.feed else ()
+    if not list_correctable_incidents(incidents, window_start):
+        corrections = ()
+    elif has_changed and not is_open:
+        corrections = measure_corrections(snapshot, incidents, window_start)
+    return replace(log, has_changed_rows=has_changed and is_open), corrections
 
 
 def _suspend_feed(report: StreamReport) -> StreamReport:

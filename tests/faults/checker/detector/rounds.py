@@ -207,6 +207,8 @@ def _compute_trust(bank: Bank, entry: dict, findings: list, unrepaired, settings
         for each in bank.incidents:
             if each.ended_at is not None and not each.is_accepted and each.kind != "stale":
                 seconds = max(each.ended_at - max(each.started_at or each.ended_at, start), 0)
+                shares = {(a, b): share for a, b, share in entry["feed"].get("corrections", ())}
+                seconds *= shares.get((each.started_at, each.ended_at), 1)
                 faulty_share += each.rate * seconds / (bank.data_time - start)
     trust = max(0 if bank.is_flagged else 1 - 10 * faulty_share, settings["flagged_trust"])
     trust += (1 - float(unrepaired)) * max(settings["repaired_trust"] - trust, 0)

@@ -1,0 +1,20 @@
+# Replaced parts kept the minimum trust
+
+`detection/replaced_parts_keep_minimum_trust`. Found by a model testing detection. **Fixed in part.**
+
+**Symptom.** A bank that had replaced every faulty part kept trust 0.01 until their period left the window.
+
+**Cause.** Trust came from the closed incident's rate and times, and no report said that its rows had changed.
+
+**Fix.** After a full read, or an append into a closed incident's period, the bank scores its window again. It reports the
+mean deviation of the incident's statistics over their value at the time as the feed's `corrections`, and trust uses that
+share. Taking any rewrite as a correction was rejected, because moved or merged parts are still faulty. A first version
+missed drops, whose tests keep the earlier level only while the incident is open.
+
+**Open.** Time shifts, weak faults (a mean deviation under 1.5), and faults that only reconciliation, the window or the silence
+of accounts, shards or banks showed are not measured again. Their trust returns as the period expires.
+
+**Cost.** Such an ingest reads the window's sample once more, and fits it once per closed incident in the window. It
+needs an upgraded client. One optional field of the feed.
+
+**Test.** `tests/signature/stream/test_corrections.py`; its last test is expected to fail.

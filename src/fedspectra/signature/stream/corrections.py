@@ -1,0 +1,93 @@
+"""Measures how much of a closed incident's fault is left after the bank has corrected its rows."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedspectra.arrays import Float64Array
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, Correction
+from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.reader import ReadPlan, RowReader, probe_times
+from fedspectra.signature.stream.state import MonitorState
+from fedspectra.signature.stream.summaries import STATISTIC_INDICES
+
+_MEASURED_NAMES = {
+    "duplicate": ("repeated_ids", "identical_rows", "near_copies"),
+    "phantom": ("new_pairs", "dormant_pairs"),
+    "drop": ("id_gaps", "thinning", "silent_channels", "time_gaps"),
+    "swapped": ("reversed_roles", "reversed_pairs"),
+    "amount_scale": ("scaled_amounts",),
+}
+"""By kind: the statistics that show a fault in stored rows, and not only as the rows arrive."""
+_MAX_DEVIATION = 6.0
+_HEALTHY_DEVIATION = 0.3
+"""Healthy slots have a mean deviation below this."""
+_MIN_FAULTY_DEVIATION = 1.5
+_MAX_REMAINING_SHARE = 0.6
+"""Unchanged rows can measure lower than at their arrival, so a larger share is no correction."""
+
+
+def list_correctable_incidents(
+    incidents: Sequence[Incident], window_start: float
+) -> list[Incident]:
+    """Return the closed `incidents` that lower trust, and whose fault can be measured again."""
+    correctable = [
+        each
+        for each in incidents
+        if each.started_at is not None
+        and (each.ended_at or window_start) > window_start
+        and not each.is_accepted
+        and each.evidence.keys() & _MEASURED_NAMES.get(each.kind, ())
+    ]
+    return correctable[-MAX_CORRECTION_COUNT:]
+
+
+def has_changed_earlier_rows(snapshot: Graph, incidents: Sequence[Incident]) -> bool:
+    """Return whether `snapshot` was read whole, or appends to one of the closed `incidents`."""
+    if not snapshot.new_row_start:
+        return True
+    periods = [(each.started_at, each.ended_at) for each in incidents if not each.is_open]
+    if not periods:
+        return False
+    times = probe_times(snapshot, snapshot.new_row_start, snapshot.row_count)
+    return any(((times > start) & (times < end)).any() for start, end in periods if start and end)
+
+
+def measure_corrections(
+    graph: Graph, incidents: Sequence[Incident], window_start: float
+) -> tuple[Correction, ...]:
+    """Score the window again, and return the `incidents` whose rows are less faulty than before."""
+    plan = ReadPlan.create(graph, 0, graph.row_count)
+    if (history := RowReader(plan, graph).read_history(graph, 0, graph.row_count)) is None:
+        return ()
+    corrections = []
+    for incident in list_correctable_incidents(incidents, window_start):
+        start, end = incident.started_at, incident.ended_at
+        assert start is not None and end is not None
+        # While an incident is open, the tests of drops compare with the rows before its onset.
+        others = [each for each in incidents if each is not incident]
+        reopened = [*others, replace(incident, closed_version=None)]
+        state, summaries = MonitorState.fit(plan, history, graph.account_count, reopened)
+        deviations = state.baseline.standardize(summaries, state.stratum_means).values
+        is_affected = (summaries["end"] > start) & (summaries["start"] < end)
+        share = _estimate_remaining_share(incident, deviations[is_affected])
+        if share <= _MAX_REMAINING_SHARE:
+            corrections.append(Correction(start, end, round(share, 2)))
+    return tuple(corrections)
+
+
+def _estimate_remaining_share(incident: Incident, deviations: Float64Array) -> float:
+    """Return the mean of `deviations` [slot, statistic] over its value during `incident`.
+
+    The statistic with the largest share counts. A slot without a score counts as still faulty.
+    """
+    shares = []
+    for name in _MEASURED_NAMES[incident.kind] if len(deviations) else ():
+        earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
+        if earlier >= _MIN_FAULTY_DEVIATION:
+            values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
+            mean = np.nan_to_num(values, nan=earlier).mean()
+            shares.append(max(mean - _HEALTHY_DEVIATION, 0.0) / (earlier - _HEALTHY_DEVIATION))
+    return float(max(shares, default=1.0))

@@ -1,0 +1,66 @@
+"""After an incident, trust follows the faulty rows that are left in the window."""
+
+import pytest
+
+from tests.signature.stream.running_bank import RunningBank
+
+FAULTY_STEPS = range(5, 29)
+
+
+def run_fault(directory, fault, **settings):
+    bank = RunningBank(directory, **settings)
+    bank.run_steps(FAULTY_STEPS.start - 1)
+    assert bank.run_steps(len(FAULTY_STEPS), fault)[-1].flagged
+    return bank
+
+
+def replace_parts(bank, steps):
+    for step in steps:
+        bank.write_part(f"part-{step}", bank.get_rows(step))
+    bank.poll()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "amount_scale",
+        "duplicate",
+        "swapped",
+        "wrong_mapping",
+        "random_drop",
+        "lost_inbound",
+        "truncation",
+    ],
+)
+def test_trust_returns_with_the_true_rows_and_not_with_moved_ones(tmp_path, fault):
+    bank = run_fault(tmp_path, fault)
+    before = bank.run_steps(20)[-1]
+    assert not before.flagged and before.trust < 0.95
+    (bank.parts / "part-10.parquet").rename(bank.parts / "moved.parquet")
+    bank.poll()
+    assert bank.run_steps(1)[-1].trust < before.trust + 0.01
+    (bank.parts / "moved.parquet").unlink()
+    replace_parts(bank, FAULTY_STEPS)
+    assert bank.run_steps(2)[-1].trust > 0.98
+
+
+def test_parts_that_are_replaced_during_the_incident_count_after_a_restart(tmp_path):
+    bank = run_fault(tmp_path, "amount_scale")
+    replace_parts(bank, FAULTY_STEPS[:16])
+    bank.run_steps(1)
+    bank.restart()
+    entry = bank.run_steps(20)[-1]
+    (correction,) = entry.feed.corrections
+    assert correction.remaining_share == pytest.approx(1 / 3, abs=0.1)
+    assert 0.8 < entry.trust < 0.95
+
+
+@pytest.mark.xfail(
+    reason="detection/replaced_parts_keep_minimum_trust: stored rows do not show a time shift",
+    strict=True,
+)
+def test_trust_returns_with_the_true_rows_of_a_time_shift(tmp_path):
+    bank = run_fault(tmp_path, "shift_behind")
+    assert not bank.run_steps(20)[-1].flagged
+    replace_parts(bank, FAULTY_STEPS)
+    assert bank.run_steps(2)[-1].trust > 0.98
