@@ -47,6 +47,7 @@ class Feed(Schema):
     clock_jump: int = 0
     max_pause: int | None = None
     has_baseline: bool = True
+    corrections: Annotated[tuple[tuple[int, int, float], ...], Meta(max_length=16)] = ()
 
 
 class Report(Schema):
