@@ -8,4 +8,4 @@
 - **Fix.** A withheld statistic is missing, not 0, and one of the open incident's evidence is never withheld.
   The freeze follows the evidence, not the kind.
 - **Cost.** The incident keeps the name of the later fault.
-- **Test.** `test_burst_of_another_fault_does_not_close_a_lasting_wrong_mapping`.
+- **Test.** `test_burst_of_another_fault_does_not_close_a_lasting_wrong_join`.

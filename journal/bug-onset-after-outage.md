@@ -8,4 +8,5 @@ K47, found by a model reading the history of the tests.
 - **Fix.** The most similar neighbors are merged first, and slots without a score do not count as healthy
   ones. The limit is 2,700 s again.
 - **Cost.** Merging a day of intervals takes some tens of milliseconds.
-- **Test.** `test_fault_during_a_day_without_coordinators_is_still_an_incident`.
+- **Test.** `test_fault_during_a_day_without_coordinators_is_still_an_incident`;
+  `test_merged_intervals_keep_the_onset_and_the_end_of_a_fault`.

@@ -64,12 +64,15 @@ def test_restart_after_a_large_part_without_timestamps(tmp_path, has_dates):
 
 
 @pytest.mark.parametrize("burst", ["duplicate", "swapped", "lost_inbound"])
-def test_burst_of_another_fault_does_not_close_a_lasting_wrong_mapping(tmp_path, burst):
+def test_burst_of_another_fault_does_not_close_a_lasting_wrong_join(tmp_path, burst):
+    def join_wrongly(rows):
+        return rows.with_columns(DST.reverse().over(DST < 10_000))
+
     bank = RunningBank(tmp_path, history_days=2)
     bank.run_steps(4)
-    bank.run_steps(40, "wrong_mapping")
-    bank.run_steps(2, lambda rows: FAULTS[burst](FAULTS["wrong_mapping"](rows)))
-    assert all(entry.flagged for entry in bank.run_steps(40, "wrong_mapping"))
+    assert bank.run_steps(40, join_wrongly)[-1].flagged
+    bank.run_steps(2, lambda rows: FAULTS[burst](join_wrongly(rows)))
+    assert all(entry.flagged for entry in bank.run_steps(30, join_wrongly))
 
 
 @pytest.mark.parametrize("earlier", ["duplicate", "lost_inbound", "swapped"])
@@ -150,6 +153,13 @@ def test_version_without_an_entry_repeats_only_the_evidence_after_the_last_known
 def test_copies_do_not_shorten_the_lookback(tmp_path):
     bank = RunningBank(tmp_path, history_days=2)
     bank.run_steps(4)
-    bank.run_steps(12, lambda rows: pl.concat([rows] * 30))
-    scores = [entry.evidence["stream"].intervals[-1].scores for entry in bank.run_steps(12)]
+    bank.run_steps(12, lambda rows: pl.concat([rows] * 30), has_rounds=False)
+    monitor, graph = bank.stream._monitor, bank.graphs.get_latest()
+    for step in range(17, 29):
+        bank.write_part(step, bank.get_rows(step))
+    snapshot = bank.graphs.ingest(bank.source)
+    # Without an incident, as after an acceptance, nothing discounts the pairs.
+    scores = [
+        each.scores for each in monitor.add_rows(snapshot, graph.row_count, snapshot.row_count, ())
+    ]
     assert np.mean([each["new_pairs"].deviation for each in scores]) < 0.85

@@ -43,3 +43,22 @@ def test_fault_during_a_day_without_coordinators_is_still_an_incident():
 def test_largest_evidence_leaves_room_for_the_rest_of_an_update():
     evidence = create_report(np.full(MAX_INTERVAL_COUNT, 7.75)).select_evidence(None)
     assert len(msgspec.json.encode(evidence)) < MAX_METADATA_BYTES - 8000
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_merged_intervals_keep_the_onset_and_the_end_of_a_fault(seed):
+    rng = np.random.default_rng(seed)
+    values, start, length = (
+        rng.normal(-1, 0.3, 400),
+        int(rng.integers(300)),
+        int(rng.integers(4, 60)),
+    )
+    values[start : start + length] += 8
+    add_evidence(
+        bank := BankState(),
+        {"stream": create_report(values).select_evidence(None)},
+        RoundContext(1),
+    )
+    (incident,) = bank.incidents
+    assert incident.started_at == HISTORY_END + 300 * start
+    assert incident.ended_at == HISTORY_END + 300 * (start + length)
