@@ -25,6 +25,7 @@ _MAX_SLICE_COUNT = 4096
 _MIN_ROW_COUNT = 30
 _MIN_ROWS_PER_SLOT = 0.02
 _MAX_REVERSE_SHARE = 0.15
+_MIN_CHANCE_SHARE = 0.2
 _TABLE_SIZE = 4 * _MAX_SLICE_COUNT
 
 
@@ -43,8 +44,11 @@ class Panel(msgspec.Struct, frozen=True):
     rows_per_slot: float
 
     @classmethod
-    def fit(cls, history: Rows, is_healthy: BoolArray) -> Self:
-        """Select the slices from the rows of `history` that `is_healthy` selects."""
+    def fit(cls, history: Rows, is_healthy: BoolArray) -> tuple[Self, Float64Array]:
+        """Select the slices from the rows of `history` that `is_healthy` selects.
+
+        Return the panel, and each slice's `_estimate_rate_factors`.
+        """
         used_rows = np.flatnonzero(is_healthy & history.is_routine)
         min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)
         all_keys, candidates = list_slice_keys(history), []
@@ -57,8 +61,11 @@ class Panel(msgspec.Struct, frozen=True):
                 column_groups = (SHARDS, CHANNELS, BANKS)[column - len(OWN_ACCOUNTS)]
             for group, mask in zip(column_groups, (is_first, ~is_first), strict=True):
                 keys, counts = np.unique_counts(all_keys[used_rows[mask], column])
-                candidates.append((keys, counts, np.full(len(keys), group, np.uint8)))
-        keys, counts, groups = (np.concatenate(each) for each in zip(*candidates, strict=True))
+                factors = _estimate_rate_factors(counts) ** (group < SHARDS[0])
+                candidates.append((keys, counts, np.full(len(keys), group, np.uint8), factors))
+        keys, counts, groups, factors = (
+            np.concatenate(each) for each in zip(*candidates, strict=True)
+        )
         selected = np.flatnonzero(counts >= min_count)
         selected = selected[np.argsort(-counts[selected], kind="stable")[:_MAX_SLICE_COUNT]]
         table = _build_table(keys[selected])
@@ -71,7 +78,8 @@ class Panel(msgspec.Struct, frozen=True):
         older_counts = np.bincount(older_slices + 1, minlength=len(selected) + 1)[1:]
         shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (len(used_rows) + 1), 0)
         rows_per_slot = len(history.times) / history.slots.count
-        return cls(*table, groups[selected], shares, np.append(is_one_way, False), rows_per_slot)
+        panel = cls(*table, groups[selected], shares, np.append(is_one_way, False), rows_per_slot)
+        return panel, factors[selected]
 
     def remove_absent_accounts(self, graph: Graph) -> Self:
         """Return the panel without the keys of the accounts that are not in `graph`."""
@@ -89,6 +97,18 @@ class Panel(msgspec.Struct, frozen=True):
     def find_slices(self, keys: NDArray[np.uint64]) -> NDArray[np.int16]:
         """Return the slice index of each of `keys`, or -1, in the shape of `keys`."""
         return _find_slices(self.table_keys, self.table_slices, keys.ravel()).reshape(keys.shape)
+
+
+def _estimate_rate_factors(counts: NDArray[np.intp]) -> Float64Array:
+    """Return, for each of a group's row `counts`, its expected future rate over its past one.
+
+    Where accounts are alike, the busiest ones of a history were so by chance, and would then seem
+    to fall silent. The share of the variance that chance explains is shrunk to the mean.
+    """
+    chance_share = min(counts.mean() / (counts.var() + 1e-9), 1.0) if len(counts) else 0.0
+    if chance_share < _MIN_CHANCE_SHARE:
+        return np.ones(len(counts))
+    return np.asarray(1 - chance_share * np.maximum(1 - counts.mean() / counts, 0))
 
 
 def list_slice_keys(rows: Rows) -> NDArray[np.uint64]:

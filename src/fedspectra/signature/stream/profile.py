@@ -77,7 +77,7 @@ class Profile(msgspec.Struct, kw_only=True):
         median_row_count = float(np.median(counts))
         calendar = None if is_date_only else Calendar.fit(history, is_healthy_slot)
         _, exposure = _measure_exposure(history, calendar, median_row_count, create_volume_state())
-        panel = Panel.fit(history, is_healthy)
+        panel, rate_factors = Panel.fit(history, is_healthy)
         presence = find_presence(history, panel, panel.find_slices(list_slice_keys(history)))
         novelty = NoveltyModel.fit(history, is_healthy)
         directions = count_directions(history, novelty.split_strata(history)[0])
@@ -86,6 +86,7 @@ class Profile(msgspec.Struct, kw_only=True):
         # The rows of a surge make slices present too, so they must count for the rates.
         exposures[0] = measure_exposures(directions, direction_shares, counts * is_healthy_slot)[0]
         silence = Silence.fit(panel, presence, exposures)
+        silence.rates[:] *= rate_factors
         # A channel's share varies with the hour. With dates only, the history's slots have equal
         # row counts, which also hides the short runs of quiet hours.
         silence.rates[np.isin(panel.groups, CHANNELS)] /= 12 if is_date_only else 3

@@ -1,0 +1,30 @@
+import numpy as np
+import polars as pl
+import pytest
+
+from fedspectra.graph.build import build_graph
+from fedspectra.signature.stream.monitor import StreamMonitor
+from tests.signature.stream.feeds import HISTORY_END
+
+
+def measure_silence(seed, is_kept):
+    """Return the `silent_accounts` deviations of a day at a bank whose accounts are all alike."""
+    rng, count = np.random.default_rng(seed), 150 * 4 * 288
+    senders = rng.integers(3000, size=count)
+    times = np.sort(rng.integers(-3 * 86_400, 86_400, count))
+    columns = {"src": senders, "dst": (7 * senders + rng.integers(1, 6, count)) % 3000}
+    rows = pl.DataFrame(columns | {"amount": rng.random(count), "timestamp": HISTORY_END + times})
+    rows = rows.filter((pl.col("timestamp") < HISTORY_END) | is_kept)
+    graph = build_graph(pl.DataFrame({"account_id": range(3000)}), rows)
+    stop = int(times.searchsorted(0))
+    intervals = StreamMonitor.fit(graph, stop, ())[0].add_rows(graph, stop, len(rows), ())
+    return [each.scores["silent_accounts"].deviation for each in intervals if each.scores]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_accounts_that_were_busiest_by_chance_do_not_seem_to_fall_silent(seed):
+    assert max(measure_silence(seed, pl.lit(True))) <= 3.5
+
+
+def test_lost_accounts_still_fall_silent_where_all_are_alike():
+    assert max(measure_silence(0, pl.col("src").hash() % 4 > 0)) >= 5
