@@ -1,19 +1,19 @@
 """The files that a restored version needs."""
 
 import logging
+import sys
 from collections.abc import Sequence
+from itertools import islice
 from pathlib import Path
 
+from fedspectra.coordinator.restore.candidates import iterate_headers, read_backup_blob
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
 from fedspectra.coordinator.storage.totals import decode_previous_name, read_totals_file
-from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.base import Digest
+from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.manifest import Manifest
-from fedspectra.protocol.operator import (
-    BACKUP_BLOB_DIRECTORY,
-    BACKUP_TOTALS_DIRECTORY,
-    RestorePoint,
-)
+from fedspectra.protocol.operator import BACKUP_TOTALS_DIRECTORY, RestorePoint
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)
@@ -25,16 +25,21 @@ class _IncompleteVersionError(BlobNotFoundError):
             f"blob {digest} is missing or damaged. Copy the blobs and packs directories of "
             "another replica or a backup into this replica's data directory."
         )
+        self.digest = digest
         self.version = version
         """Neither this version nor a later one can be restored."""
 
 
 def select_complete_point(
-    candidates: Sequence[RestorePoint], backup_directory: Path | None, disk: DiskStore
+    candidates: Sequence[RestorePoint],
+    backup_directory: Path | None,
+    disk: DiskStore,
+    discard_later_data: bool,
 ) -> RestorePoint:
     """Return the first of `candidates` whose blobs exist, after copying its files to `disk`.
 
     A version commits once a majority has its blobs, so one replica's etcd can be ahead of its disk.
+    Without `discard_later_data`, only the versions of such an unfinished copy are dropped.
     """
     errors: list[_IncompleteVersionError] = []
     for candidate in candidates:
@@ -45,6 +50,8 @@ def select_complete_point(
         except _IncompleteVersionError as error:
             errors.append(error)
             continue
+        if errors and not discard_later_data:
+            _check_fallback(candidate, candidates, errors, disk)
         if errors:
             logger.warning(
                 "versions %d to %d are dropped, because this replica lacks some of their files",
@@ -55,6 +62,64 @@ def select_complete_point(
             disk.record_loss(name)
         return candidate
     raise errors[0]
+
+
+def lacks_backup_blob(disk: DiskStore, point: RestorePoint, backup_directory: Path) -> bool:
+    """Return whether the backup that ends at `point` has an intact blob that `disk` lacks."""
+    digests = [point.header_digest]
+    for header in iterate_headers(disk, point.header_digest, backup_directory):
+        digests += filter(None, (*header.blob_digests, header.parent_header_digest))
+    return any(
+        disk.read_blob(digest) is None and read_backup_blob(backup_directory, digest) is not None
+        for digest in digests
+    )
+
+
+def _check_fallback(
+    fallback: RestorePoint,
+    candidates: Sequence[RestorePoint],
+    errors: Sequence[_IncompleteVersionError],
+    disk: DiskStore,
+) -> None:
+    """Raise InputError if damage or an old gap separates `fallback` from an intact version.
+
+    An unfinished copy has no damaged file. It may have some of the latest versions, but no pack of
+    them and not all that a replica needs to serve one.
+    """
+    is_damaged = bool(
+        {error.digest for error in errors}.intersection(disk.list_blobs(sys.maxsize))
+        or {path.name for path in disk.packs.path.iterdir()} - disk.packs.intact_names
+    )
+    for point in candidates:
+        if point.version <= fallback.version or not _has_versions(disk, point, 1):
+            continue
+        if (
+            is_damaged
+            or point.header_digest in disk.packs.intact_names
+            or _has_recent_versions(disk, point)
+        ):
+            raise InputError(
+                f"blob {errors[-1].digest} is missing or damaged, so the newest complete version "
+                f"is {fallback.version}. Restoring it would drop version {point.version}, whose "
+                "files are intact. Pass --backup with a backup that has the blob, copy the blobs "
+                "and packs directories of another replica into this replica's data directory, or "
+                "pass --discard-later-data."
+            )
+
+
+def _has_versions(disk: DiskStore, point: RestorePoint, version_count: int) -> bool:
+    """Return whether `disk` has every blob of the `version_count` versions that end at `point`."""
+    headers = list(islice(iterate_headers(disk, point.header_digest), version_count))
+    return len(headers) == version_count and all(
+        disk.read_blob(digest) is not None for header in headers for digest in header.blob_digests
+    )
+
+
+def _has_recent_versions(disk: DiskStore, point: RestorePoint) -> bool:
+    """Return whether `disk` has the versions within the staleness limit of the intact `point`."""
+    header = next(iterate_headers(disk, point.header_digest))
+    policy = decode_message(disk.read_blob(header.manifest_digest) or b"", Manifest).policy
+    return _has_versions(disk, point, policy.rounds.staleness_limit + 1)
 
 
 def _collect_blobs(
@@ -69,11 +134,9 @@ def _collect_blobs(
     def collect_blob(digest: Digest, version: int) -> bytes:
         if (content := disk.read_blob(digest)) is not None:
             return content
-        if backup_directory is not None:
-            path = backup_directory / BACKUP_BLOB_DIRECTORY / digest
-            if path.exists() and compute_digest(copy := path.read_bytes()) == digest:
-                disk.write_blob(digest, [copy])
-                return copy
+        if (content := read_backup_blob(backup_directory, digest)) is not None:
+            disk.write_blob(digest, [content])
+            return content
         raise _IncompleteVersionError(version, digest)
 
     head = decode_message(collect_blob(point.header_digest, point.version), VersionHeader)

@@ -2,13 +2,14 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.disk import DiskStore, read_file
 from fedspectra.coordinator.storage.state_files import read_restore_points
-from fedspectra.protocol.base import Digest
-from fedspectra.protocol.operator import RestorePoint
+from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, RestorePoint
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 _MAX_HEADER_BYTES = 4096
@@ -24,7 +25,7 @@ def list_restore_points(disk: DiskStore, etcd_points: Sequence[RestorePoint]) ->
         if (
             not etcd_points
             or point.version < etcd_points[0].version
-            or is_descendant(disk, point, etcd_points[0])
+            or includes_version(disk, point, etcd_points[0])
         ):
             points.setdefault(point.header_digest, point)
     return sorted(points.values(), key=lambda point: point.version, reverse=True)
@@ -49,23 +50,41 @@ def add_scanned_points(disk: DiskStore, points: Sequence[RestorePoint]) -> list[
     return sorted(merged, key=lambda point: point.version, reverse=True)
 
 
-def read_header(disk: DiskStore, digest: Digest) -> VersionHeader | None:
-    """Return the header with `digest`, or None if it is missing or damaged."""
-    return decode_message(content, VersionHeader) if (content := disk.read_blob(digest)) else None
+def read_backup_blob(backup_directory: Path | None, digest: Digest) -> bytes | None:
+    """Return the backup's blob, or None if there is no backup or no intact copy in it."""
+    if backup_directory is None:
+        return None
+    content = read_file(backup_directory / BACKUP_BLOB_DIRECTORY / digest)
+    return content if content is not None and compute_digest(content) == digest else None
 
 
-def iterate_headers(disk: DiskStore, digest: Digest | None) -> Iterator[VersionHeader]:
+def read_header(
+    disk: DiskStore, digest: Digest, backup_directory: Path | None = None
+) -> VersionHeader | None:
+    """Return the header with `digest`, or None if neither `disk` nor the backup has it intact."""
+    content = disk.read_blob(digest) or read_backup_blob(backup_directory, digest)
+    return decode_message(content, VersionHeader) if content else None
+
+
+def iterate_headers(
+    disk: DiskStore, digest: Digest | None, backup_directory: Path | None = None
+) -> Iterator[VersionHeader]:
     """Yield the header with `digest` and its ancestors, newest first, as far as they are intact."""
-    while digest and (header := read_header(disk, digest)):
+    while digest and (header := read_header(disk, digest, backup_directory)):
         yield header
         digest = header.parent_header_digest
 
 
-def is_descendant(disk: DiskStore, point: RestorePoint, ancestor: RestorePoint) -> bool:
-    """Return whether the intact headers on `disk` lead from `point` to the earlier `ancestor`."""
-    for header in iterate_headers(disk, point.header_digest):
+def includes_version(
+    disk: DiskStore,
+    point: RestorePoint,
+    ancestor: RestorePoint,
+    backup_directory: Path | None = None,
+) -> bool:
+    """Return whether `point` is `ancestor`, or intact headers lead from `point` to `ancestor`."""
+    for header in iterate_headers(disk, point.header_digest, backup_directory):
         if header.version <= ancestor.version:
             break
         if header.parent_header_digest == ancestor.header_digest:
             return True
-    return False
+    return point.header_digest == ancestor.header_digest

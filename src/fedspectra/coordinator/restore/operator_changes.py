@@ -32,6 +32,7 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
             if enrollment.change_count > enrollments.setdefault(client_id, enrollment).change_count:
                 enrollments[client_id] = enrollment
     audit_log += list_lost_revocations(config.data_directory, config.name, audit_log)
+    audit_log += _list_cancelled_revocations(states, audit_log)
     revoked_keys = find_revoked_keys(audit_log)
     return OperatorState(
         enrollments={key: apply_revocations(revoked_keys, e) for key, e in enrollments.items()},
@@ -39,6 +40,30 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
         operation_ids=tuple(sorted({each for state in states for each in state.operation_ids})),
         notification_cursors=dict(ChainMap(*(state.notification_cursors for state in states))),
     )
+
+
+def _list_cancelled_revocations(
+    states: Sequence[OperatorState], merged_log: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Return the `revoke` records that only the order of `merged_log` has ended, one per key.
+
+    An `enroll` record ends a revocation only if one of `states` has both, in that order.
+    """
+    ended_records: set[AuditRecord] = set()
+    for state in states:
+        ended_records.update(_list_ended_revocations(state.audit_log))
+    records = {
+        record.detail: record
+        for record in _list_ended_revocations(merged_log)
+        if record not in ended_records
+    }
+    return list(records.values())
+
+
+def _list_ended_revocations(audit_log: Sequence[AuditRecord]) -> list[AuditRecord]:
+    """Return the `revoke` records of the keys that `audit_log` enrolls again."""
+    revoked_keys = find_revoked_keys(audit_log).keys()
+    return [record for record in audit_log if find_revoked_keys([record]).keys() - revoked_keys]
 
 
 def find_amendments(

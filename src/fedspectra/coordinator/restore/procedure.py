@@ -16,10 +16,10 @@ from fedspectra.coordinator.etcd.storage import (
     open_member_storage,
     open_scratch_storage,
 )
-from fedspectra.coordinator.restore.blobs import select_complete_point
+from fedspectra.coordinator.restore.blobs import lacks_backup_blob, select_complete_point
 from fedspectra.coordinator.restore.candidates import (
     add_scanned_points,
-    is_descendant,
+    includes_version,
     list_restore_points,
     read_header,
 )
@@ -100,17 +100,17 @@ async def restore_replica(
         local_points = list_restore_points(disk, local.points)
         states = [each for each in (local.operator_state, saved_state) if each]
         _check_version_floor(version_floor, local_points)
-        if backup:
-            candidates = [_select_backup_point(config, backup, local_points, discard_later_data)]
-            if not local_points and not discard_later_data:
-                candidates[:0] = _list_unnamed_successors(disk, candidates[0])
+        if backup and backup_directory:
+            candidates = _list_backup_candidates(
+                disk, backup, backup_directory, local_points, discard_later_data
+            )
             _check_version_floor(version_floor, candidates)
             states.append(backup.extract_part(OperatorState))
         elif local_points and states:
             candidates = add_scanned_points(disk, local_points)
         else:
             raise InputError(f"{config.data_directory} names no committed version. Pass --backup.")
-        point = select_complete_point(candidates, backup_directory, disk)
+        point = select_complete_point(candidates, backup_directory, disk, discard_later_data)
         if version_floor is None:
             version_floor = compute_version_floor(disk, [point, *local_points])
         elif version_floor > (limit := point.version + MAX_SKIPPED_VERSION_COUNT):
@@ -128,7 +128,7 @@ async def restore_replica(
             data,
             # The time orders restores on replicas with empty disks, which know no earlier epoch.
             max(data.state.epoch + 1, time.time_ns()),
-            is_complete=local.has_whole_log and point.version >= local.points[0].version,
+            is_complete=local.has_whole_log and includes_version(disk, point, local.points[0]),
             discard_later_data=discard_later_data,
         )
         config.configuration.write_file()
@@ -165,27 +165,41 @@ def _load_backup(config: ReplicaConfig, backup_path: Path) -> Backup:
     return backup
 
 
-def _select_backup_point(
-    config: ReplicaConfig,
+def _list_backup_candidates(
+    disk: DiskStore,
     backup: Backup,
+    backup_directory: Path,
     local_points: list[RestorePoint],
     discard_later_data: bool,
-) -> RestorePoint:
-    """Return the version of `backup`, preferring the replica's record, which format 2 lacks."""
-    if local_points and local_points[0].version > backup.version and not discard_later_data:
-        raise InputError(
-            f"the backup ends at version {backup.version}, but {config.data_directory} has "
-            f"version {local_points[0].version}. Omit --backup to keep the later versions, or pass "
-            "--discard-later-data."
-        )
+) -> list[RestorePoint]:
+    """Return the version of `backup`, after the later ones on `disk` that need its files.
+
+    Without `discard_later_data`, raise InputError unless one of the two heads includes the other.
+    """
+    # The replica's record of the version has fields that a backup of format 2 lacks.
     matches = (point for point in local_points if point.header_digest == backup.header_digest)
-    return next(matches, backup.extract_part(RestorePoint))
-
-
-def _list_unnamed_successors(disk: DiskStore, point: RestorePoint) -> list[RestorePoint]:
-    """Return the versions after `point` in a directory without etcd and `heads/`, newest first."""
-    later_points = [each for each in add_scanned_points(disk, []) if each.version > point.version]
-    return later_points if later_points and is_descendant(disk, later_points[0], point) else []
+    backup_point = next(matches, backup.extract_part(RestorePoint))
+    if discard_later_data:
+        return [backup_point]
+    points = add_scanned_points(disk, local_points)
+    if not points or includes_version(disk, backup_point, points[0], backup_directory):
+        return [backup_point]
+    summary = (
+        f"the backup ends at version {backup.version}, but the data directory has "
+        f"version {points[0].version}"
+    )
+    advice = "Omit --backup to keep the data directory's versions, or pass --discard-later-data."
+    # The headers of the latest versions are missing on a replica that was catching up.
+    head = next((each for each in points if read_header(disk, each.header_digest)), points[0])
+    if head.version < backup.version and includes_version(
+        disk, backup_point, head, backup_directory
+    ):
+        raise InputError(f"{summary}, whose files it lacks. Pass --discard-later-data.")
+    if not includes_version(disk, head, backup_point, backup_directory):
+        raise InputError(f"{summary}, and no intact headers join them into one history. {advice}")
+    if local_points and not lacks_backup_blob(disk, backup_point, backup_directory):
+        raise InputError(f"{summary}. {advice}")
+    return [*(each for each in points if each.version > backup.version), backup_point]
 
 
 def _check_version_floor(version_floor: int | None, points: list[RestorePoint]) -> None:

@@ -1,0 +1,126 @@
+"""Without `discard_later_data`, neither damage nor another branch's backup drops held versions."""
+
+import shutil
+
+import pytest
+
+from fedspectra.coordinator.restore import restore_replica
+from fedspectra.coordinator.storage import packing
+from fedspectra.protocol.errors import InputError
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
+from tests.polling import wait_until
+
+BACKUP_VERSION = 7
+LAST_VERSION = 9
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    """One stopped replica with two backups. Versions 0 to 2 and 3 to 5 are in a pack each."""
+    monkeypatch.setattr(packing, "MAX_PACK_VERSION_COUNT", 3)
+    monkeypatch.setattr(packing, "UNPACKED_VERSION_COUNT", 2)
+    monkeypatch.setattr(packing, "_INTERVAL", 0.05)
+    async with run_cluster(tmp_path, {"a": 1}, staleness_limit=1) as cluster:
+        replica, cluster.data_directory = cluster.replicas[0], cluster.get_data_directory(0)
+        for version in range(LAST_VERSION):
+            if version in (1, BACKUP_VERSION):
+                await back_up(cluster, "first" if version == 1 else "backup")
+            await cluster.run_round(version, "a")
+        cluster.headers = [await replica.read_header(each) for each in range(LAST_VERSION + 1)]
+        digests = [replica.chain.get_header_digest(index) for index in range(6)]
+        blob_directory = cluster.data_directory / "blobs"
+        await wait_until(lambda: not any((blob_directory / each).exists() for each in digests))
+        cluster.pack_path = cluster.data_directory / "packs" / digests[5]
+        await stop_cluster(cluster)
+        yield cluster
+
+
+def damage_file(path):
+    path.write_bytes(bytes(path.stat().st_size))
+
+
+def delete_head_records(cluster):
+    """Leave the files of an earlier release's data directory whose `etcd/` was moved away."""
+    for name in ("etcd", "heads"):
+        shutil.rmtree(cluster.data_directory / name)
+    (cluster.data_directory / "operator-state").unlink()
+
+
+async def assert_has_every_version(cluster):
+    replica = cluster.replicas[0]
+    for expected in cluster.headers:
+        assert await replica.read_header(expected.version) == expected
+        for digest in expected.blob_digests:
+            assert replica.store.disk.read_blob(digest)
+
+
+@pytest.mark.parametrize("fault", ["damaged pack", "deleted pack"])
+async def test_gap_below_intact_versions_is_refused_and_filled_from_the_backup(cluster, fault):
+    if fault == "damaged pack":
+        damage_file(cluster.pack_path)
+    else:
+        cluster.pack_path.unlink()
+    with pytest.raises(InputError, match=r"would drop version 9, .* Pass --backup"):
+        await restore_replica(cluster.load_config(0), 100, None)
+    assert (await restore_cluster(cluster, 100, "backup")).version == LAST_VERSION
+    await assert_has_every_version(cluster)
+
+
+async def test_gap_that_the_backup_lacks_needs_the_discard_option(cluster):
+    damage_file(cluster.pack_path)
+    with pytest.raises(InputError, match="--discard-later-data"):
+        await restore_replica(cluster.load_config(0), 100, cluster.directory / "first")
+    assert (await restore_cluster(cluster, 100, discard_later_data=True)).version == 2
+
+
+async def test_damaged_recent_file_drops_no_later_version(cluster):
+    damage_file(cluster.data_directory / "blobs" / cluster.headers[8].manifest_digest)
+    with pytest.raises(InputError, match="would drop version 9"):
+        await restore_replica(cluster.load_config(0), 100, None)
+
+
+async def test_backup_supplies_an_old_file_of_a_later_survivor(cluster):
+    damage_file(cluster.data_directory / "blobs" / cluster.headers[6].manifest_digest)
+    assert (await restore_cluster(cluster, 100, "backup")).version == LAST_VERSION
+    await assert_has_every_version(cluster)
+
+
+async def test_gap_in_bare_files_does_not_hide_the_versions_after_the_backup(cluster):
+    delete_head_records(cluster)
+    damage_file(cluster.pack_path)
+    with pytest.raises(InputError, match="--discard-later-data"):
+        await restore_replica(cluster.load_config(0), 100, cluster.directory / "first")
+    assert (await restore_cluster(cluster, 100, "backup")).version == LAST_VERSION - 1
+
+
+@pytest.mark.parametrize(
+    ("version_floor", "has_head_records"),
+    [(4, True), (LAST_VERSION - 1, True), (1000, True), (1000, False)],
+)
+async def test_backup_of_another_branch_needs_the_discard_option(
+    cluster, version_floor, has_head_records
+):
+    original_directory = cluster.data_directory.rename(cluster.directory / "original")
+    await restore_cluster(cluster, version_floor, "first")
+    await back_up(cluster, "branch")
+    await stop_cluster(cluster, 0)
+    original_directory.rename(cluster.data_directory)
+    if not has_head_records:
+        delete_head_records(cluster)
+    with pytest.raises(InputError, match=r"one history.* --discard-later-data"):
+        await restore_replica(cluster.load_config(0), 2000, cluster.directory / "branch")
+    result = await restore_cluster(cluster, 2000, "branch", discard_later_data=True)
+    assert result.version == version_floor + 1
+
+
+async def test_backup_that_descends_from_an_outdated_disk_is_restored(cluster):
+    copy_directory = cluster.directory / "copy"
+    shutil.copytree(cluster.data_directory, copy_directory, ignore=shutil.ignore_patterns("*sock*"))
+    await restore_cluster(cluster, 100)
+    await cluster.run_round(101, "a")
+    await back_up(cluster, "later")
+    await stop_cluster(cluster, 0)
+    copy_directory.rename(cluster.data_directory)
+    assert (await restore_cluster(cluster, 200, "later")).version == 102
+    await assert_has_every_version(cluster)
