@@ -41,7 +41,7 @@ OPERATOR_STEPS = {
 CLIENT_STEPS = {
     "save_update": "fedspectra.client.outbox:Outbox.save",
     "send_update": "fedspectra.client.participant:Participant._send_update",
-    "download_version": "fedspectra.client.downloads:VersionClient.download_after_round",
+    "download_version": "fedspectra.client.downloads:VersionClient._download_next",
 }
 
 
