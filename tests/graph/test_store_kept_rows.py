@@ -6,6 +6,7 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.protocol.errors import InputError
 from tests.graph.banks import describe_graph
 
 
@@ -124,3 +125,14 @@ def test_loss_of_half_the_rows_within_any_hour_is_held(bank, monkeypatch, steps,
         rewrite_part(list_parts(bank, "transfers")[0])
         bank.ingest()
     assert bank.store.get_latest().transfer_count == 300 * expected_count
+
+
+def test_new_export_with_an_invalid_part_is_not_mixed_with_the_stored_one(bank):
+    expected = describe_graph(bank.ingest())
+    invalid_path, *paths = list_parts(bank, "transfers")
+    invalid_path.write_text("damaged")
+    for path in paths:
+        pl.read_parquet(path).reverse().write_parquet(path)
+    with pytest.raises(InputError, match=invalid_path.name):
+        bank.ingest()
+    assert describe_graph(bank.store.get_latest()) == expected

@@ -137,3 +137,10 @@ def test_future_modification_times_wait_for_one_settle_period_in_all(tmp_path, m
     monkeypatch.setattr("time.sleep", lambda seconds: delays.append(seconds) or sleep(seconds))
     assert sum(map(len, iter_transfers(tmp_path, TableOptions(settle_seconds=0.5)))) == 20
     assert sum(delays) <= 0.5
+
+
+def test_numbered_file_of_equal_size_and_time_is_a_part(tmp_path):
+    write_files(tmp_path, {"a.csv": CONTENT, "a (2).csv": "src,dst\n3,4\n"})
+    for path in tmp_path.iterdir():
+        os.utime(path, (10**9, 10**9))
+    assert len(list_names(tmp_path)) == 2

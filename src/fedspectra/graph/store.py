@@ -116,7 +116,7 @@ class GraphStore:
             plan.unordered_tables = {
                 table
                 for table, history in self._open_histories(source).items()
-                if not history.exists()
+                if not history.exists() or history.has_vanished_file(plan.list_new_paths(table))
             }
             while True:
                 with suppress(PlanChangedError):

@@ -32,7 +32,8 @@ def find_copied_names(directory: str, names: Collection[str]) -> set[str]:
         for original, is_named_copy in _list_originals(name):
             with suppress(OSError):  # The reader reports a file that cannot be read.
                 if original in names and (
-                    is_named_copy or filecmp.cmp(Path(directory, name), Path(directory, original))
+                    is_named_copy
+                    or filecmp.cmp(Path(directory, name), Path(directory, original), shallow=False)
                 ):
                     copied_names.add(name)
     return copied_names

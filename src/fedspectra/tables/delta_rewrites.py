@@ -10,25 +10,25 @@ import msgspec
 
 
 def find_rewritten_files(paths: Sequence[str]) -> list[str]:
-    """Return those of the absolute `paths` that are in a Delta table, and no append has added.
+    """Return those of the absolute `paths` that their Delta table's log shows as rewritten.
 
     DELETE, UPDATE, MERGE and OPTIMIZE remove files in the commit that adds their replacements.
     """
     is_table = cache(lambda directory: (directory / "_delta_log").is_dir())
-    list_appended_files = cache(_list_appended_files)
+    list_rewritten_files = cache(_list_rewritten_files)
     return [
         path
         for path in paths
         if (table := next(filter(is_table, Path(path).parents), None))
-        and Path(path) not in list_appended_files(table)
+        and Path(path) in list_rewritten_files(table)
     ]
 
 
-def _list_appended_files(table: Path) -> set[Path]:
-    """Return the files of the commits that remove none. The log may lack the oldest commits."""
+def _list_rewritten_files(table: Path) -> set[Path]:
+    """Return the files of the commits that remove others. The log may lack the oldest commits."""
     paths: set[Path] = set()
     for commit_path in (table / "_delta_log").glob(f"{'[0-9]' * 20}.json"):
         actions = msgspec.json.Decoder(dict[str, Any]).decode_lines(commit_path.read_bytes())
-        if not any(action.get("remove") for action in actions):
+        if any(action.get("remove") for action in actions):
             paths |= {table / unquote(each["add"]["path"]) for each in actions if each.get("add")}
     return paths

@@ -11,6 +11,8 @@ from fedspectra.graph.ingest.changes import (
     TableChange,
     TableName,
     compare_table,
+    count_rows,
+    get_absolute_name,
     is_merged,
     list_table,
 )
@@ -61,6 +63,10 @@ class IngestPlan:
 
     def list_problems(self) -> list[InputProblem]:
         return [*self.held_tables.values(), *self.invalid_parts.values()]
+
+    def list_new_paths(self, table: TableName) -> list[str]:
+        """Return the absolute names of the files of `table` that are neither stored nor invalid."""
+        return [get_absolute_name(part) for part in self._compare_table(table).added_files]
 
     def set_aside(self, table: TableName, part: Part, error: InputError) -> None:
         if self.source.is_final:
@@ -123,6 +129,8 @@ class IngestPlan:
         if invalid and change.copied and not change.is_continued and is_merged(self.source, table):
             # The stored rows of the invalid part cannot be separated from those that are replaced.
             return replace(self.invalid_parts[invalid[0]], path=None)
+        if invalid and table == "transfers" and _mixes_exports(change):
+            return replace(self.invalid_parts[invalid[0]], path=None)
         return None
 
     def _compare_table(self, table: TableName) -> TableChange:
@@ -160,3 +168,17 @@ class IngestPlan:
             held = previous.held_tables.get(table)
             if held and held.cause == "shrunken" and is_unchanged:
                 self.held_tables[table] = held
+
+
+def _mixes_exports(change: TableChange) -> bool:
+    """Return whether `change` copies stored rows although it replaces most of the other rows.
+
+    The parts of two exports of a sliding window overlap, which would look like duplicates.
+    """
+    if not change.copied or change.is_continued:
+        return False
+    files = {get_absolute_name(part): part for part in change.added_files}
+    copied_paths = {old.path for old in change.copied.values()}
+    others = [old for old in change.expired if old.path not in copied_paths]
+    unchanged = [old for old in others if old.path in files and old.is_same_file(files[old.path])]
+    return 2 * count_rows(unchanged) < count_rows(others)

@@ -6,6 +6,8 @@ compacting a file changes that file's time, so the times of the rows are kept in
     TABLE.npz                       the rows of the latest full read in order, and a generation
     TABLE-GENERATION-SNAPSHOT.npz   the rows that a later snapshot appended
 
+The first also has the rows of files that have just become empty or vanished, as during a rewrite.
+
 A row is identified by a hash of its id and values. Nothing else in the graph store refers to these
 files, so they can outlive it.
 """
@@ -13,6 +15,7 @@ files, so they can outlive it.
 import io
 import logging
 import secrets
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -33,8 +36,10 @@ from fedspectra.tables.keys import mix_codes
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
-_COLUMNS = ("row_hash", "path_hash", "modified_ns")
-_TYPES = (pl.UInt64, pl.UInt64, pl.Int64)
+_COLUMNS = ("row_hash", "path_hash", "modified_ns", "vanished_at")
+_TYPES = (pl.UInt64, pl.UInt64, pl.Int64, pl.UInt32)
+"""`vanished_at` is the Unix time from which the row's file has had no rows, or else 0."""
+_VANISHED_SECONDS = 3600
 
 
 class RowHistory:
@@ -49,6 +54,15 @@ class RowHistory:
 
     def exists(self) -> bool:
         return self._path.exists()
+
+    def has_vanished_file(self, paths: Sequence[str]) -> bool:
+        """Return whether one of the absolute `paths` has recently lost all of its rows."""
+        if not paths or not self.exists():
+            return False
+        arrays = _read_arrays(self._path, ("vanished_paths", "last_vanished_at"))
+        if not arrays or arrays["last_vanished_at"] < time.time() - _VANISHED_SECONDS:
+            return False
+        return not set(arrays["vanished_paths"].tolist()).isdisjoint(map(_hash_text, paths))
 
     def add_batch(self, batch: LabelBatch) -> None:
         """Record the next rows that are read."""
@@ -69,11 +83,14 @@ class RowHistory:
         rows, earlier = self._list_rows((), parts).with_row_index("row"), self._load_rows()
         if earlier is None:
             _check_known_order(rows, parts)
+            self._rows = rows.select(_COLUMNS)
         else:
+            earlier = earlier.with_row_index("position")
             rows = rows.join(_match_rows(rows, earlier), "row", "left", maintain_order="left")
             rows = rows.with_columns(modified_ns=pl.min_horizontal("modified_ns", "earlier_ns"))
-            rows = rows.sort("modified_ns", "position", "row", nulls_last=True)
-        self._rows = rows.select(_COLUMNS)
+            merged = pl.concat([rows, _select_vanished(rows, earlier)], how="diagonal")
+            merged = merged.sort("modified_ns", "position", "row", nulls_last=True)
+            self._rows, rows = merged.select(_COLUMNS), merged.drop_nulls("row")
         return None if rows["row"].is_sorted() else rows["row"].arg_sort().cast(int).to_numpy()
 
     def save_rows(self, snapshot: int) -> None:
@@ -83,6 +100,8 @@ class RowHistory:
         arrays = {name: self._rows[name].to_numpy() for name in _COLUMNS}
         if not self._is_append:
             create_directory(self._directory, 0o700)
+            arrays["vanished_paths"] = np.unique(arrays["path_hash"][arrays["vanished_at"] > 0])
+            arrays["last_vanished_at"] = np.array(arrays["vanished_at"].max(initial=0))
             _write_arrays(self._path, arrays | {"generation": np.array(secrets.token_hex(8))})
             self._delete_files(f"{self._table}-*")
         elif base := _read_arrays(self._path, ("generation",)):
@@ -107,7 +126,9 @@ class RowHistory:
         hashes = np.array([_hash_text(part.path) for part in added], np.uint64)
         counts = [part.row_count for part in added]
         return pl.concat(self._batches).with_columns(
-            path_hash=hashes.repeat(counts), modified_ns=times.repeat(counts)
+            path_hash=hashes.repeat(counts),
+            modified_ns=times.repeat(counts),
+            vanished_at=pl.lit(0, pl.UInt32),
         )
 
     def _load_rows(self) -> pl.DataFrame | None:
@@ -116,7 +137,10 @@ class RowHistory:
             return None
         paths = sorted(self._directory.glob(f"{self._table}-{base.pop('generation')}-*.npz"))
         groups = [base, *(_read_arrays(path, _COLUMNS) for path in paths)]
-        return pl.concat(map(pl.DataFrame, groups)) if all(groups) else None
+        if not all(groups):
+            return None
+        is_expired = pl.col("vanished_at").is_between(1, time.time() - _VANISHED_SECONDS)
+        return pl.concat(map(pl.DataFrame, groups)).filter(~is_expired)
 
 
 def _hash_rows(batch: LabelBatch) -> UInt64Array:
@@ -140,15 +164,38 @@ def _match_rows(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
     An earlier row has at most one match, if possible in its own file. So a value that a new part
     repeats is a new row, unless its earlier row has left its file.
     """
-    earlier = earlier.rename({"modified_ns": "earlier_ns"}).with_row_index("position").reverse()
-    rows, matches = rows.select("row", "row_hash", "path_hash"), []
-    for names in (["row_hash", "path_hash"], ["row_hash"]):
-        left, right = (_number_repeats(each, names) for each in (rows, earlier))
-        found = left.join(right, [*names, "repeat"]).select("row", "position", "earlier_ns")
-        matches.append(found)
-        rows = rows.join(found, "row", "anti", maintain_order="left")
-        earlier = earlier.join(found, "position", "anti", maintain_order="left")
-    return pl.concat(matches)
+    earlier = earlier.rename({"modified_ns": "earlier_ns"}).reverse()
+    rows = rows.select("row", "key", "row_hash", "path_hash")
+    own = _join_repeats(rows, earlier, ["row_hash", "path_hash"]).sort("row")
+    rows = rows.join(own, "row", "anti", maintain_order="left")
+    earlier = earlier.filter(vanished_at=0).join(own, "position", "anti", maintain_order="left")
+    moved = _join_repeats(
+        rows.with_columns(target_count=pl.len().over("path_hash")),
+        earlier.with_columns(source_count=pl.len().over("path_hash")),
+        ["row_hash"],
+    )
+    # A compaction moves most of a file. A few equal rows in a new part are a repeated decision.
+    moved = moved.filter(
+        (2 * pl.len().over("path_hash") > pl.col("target_count"))
+        | (2 * pl.len().over("path_hash_right") > pl.col("source_count"))
+    )
+    # Only the file orders those of an id's rows that arrived in it together.
+    is_repeated = own["key"].is_duplicated()
+    position = pl.col("position").sort().over("key", "path_hash", "earlier_ns")
+    matches = [own.filter(~is_repeated), own.filter(is_repeated).with_columns(position), moved]
+    return pl.concat(each.select("row", "position", "earlier_ns") for each in matches)
+
+
+def _join_repeats(rows: pl.DataFrame, earlier: pl.DataFrame, names: list[str]) -> pl.DataFrame:
+    left, right = (_number_repeats(each, names) for each in (rows, earlier))
+    return left.join(right, [*names, "repeat"])
+
+
+def _select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
+    """Return the `earlier` rows that match none of `rows`, and whose files now have no rows."""
+    vanished = earlier.join(rows, "path_hash", "anti").join(rows, "position", "anti")
+    now = pl.lit(int(time.time()), pl.UInt32)
+    return vanished.with_columns(pl.col("vanished_at").replace(0, now))
 
 
 def _number_repeats(rows: pl.DataFrame, names: list[str]) -> pl.DataFrame:
