@@ -8,6 +8,7 @@ W1. Found by a model running simulations, and again by a model fixing restores.
 own scores had the same defect, until it had seen that version.
 
 **Fix.** No interval of that round has scores, nor has one of the bank's from an older base version. Cursors still advance.
+A coordinator test with a drop that reconciliation flags reproduced it, and passes now; the original simulation was not repeated.
 
 **Cost.** A new fault in those intervals is found one report later.
 

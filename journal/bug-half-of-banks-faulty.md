@@ -8,7 +8,7 @@ W2. Found by a model running simulations.
 passed as healthy and became references. With 5 banks flagged, no bank had references, so no incident could close.
 
 **Fix.** Banks whose incident changes counts do not set the limits. A flagged bank without two references is compared with
-the half of its counterparties that agree best. A replay of that simulation's reports and totals flags exactly the 3 corrupted banks from round 9 to 20.
+the half of its counterparties that agree best. The same simulation now flags exactly the 3 corrupted banks from round 9 to 20.
 
 **Cost.** See [the measurements](incident-fixes.md).
 
