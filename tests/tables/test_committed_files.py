@@ -79,7 +79,7 @@ def test_table_whose_log_is_not_read_is_refused(tmp_path, names, location):
 
 def test_unfinished_downloads_are_skipped_and_similar_names_are_not(tmp_path):
     skipped = ["a.csv.6eFa1b2C", "a.parquet.1a2b3c4d", "000000_0.6eFa1b2C", "a.csv_.gstmp"]
-    kept = ["a.csv.20250101", "base_20250101/a", "delta_20250101_20250102/a"]
+    kept = ["a.csv.20250101", "base_20250101/a", "delta_20250101_20250102/a", "run.3fA9c2d1/a"]
     write_files(tmp_path, dict.fromkeys(skipped + kept, CONTENT))
     assert list_names(tmp_path) == kept
 

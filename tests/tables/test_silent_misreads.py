@@ -144,7 +144,10 @@ def test_postgresql_labels_without_a_true_value_are_legitimate(tmp_path):
     ("name", "is_converted"),
     [
         *((name, False) for name in ("valeur", "montant_debiteur", "database_amount")),
-        *((name, True) for name in ("amount_usd", "AmountEUR", "amounteur", "Amount (EUR)")),
+        *(
+            (name, True)
+            for name in ("amount_usd", "AmountEUR", "amounteur", "Amount (EUR)", "USDEQUIVALENT")
+        ),
     ],
 )
 def test_only_a_whole_word_marks_amounts_as_converted(tmp_path, name, is_converted):
@@ -175,8 +178,10 @@ def test_total_row_is_refused_in_any_position_and_language(tmp_path, caption, ha
 
 
 def test_cash_and_names_that_resemble_totals_are_transfers(tmp_path):
-    rows = "A1,Total,1,5\nA2,A3,2,5\nA4,,3,5\nalice,,4,6\nA5,,1,\nA6,A7,1,7\n"
-    assert len(read_parts(tmp_path, f"src,dst,amount,timestamp\n{rows}")) == 6
+    rows = (
+        "A1,Total,1,5\nA2,A3,2,5\nA4,,3,5\nalice,,4,6\nA5,,1,\nTOTAL ENERGIES 01,,9,6\nA6,A7,1,7\n"
+    )
+    assert len(read_parts(tmp_path, f"src,dst,amount,timestamp\n{rows}")) == 7
 
 
 def test_total_row_between_concatenated_accounts_is_refused(tmp_path):

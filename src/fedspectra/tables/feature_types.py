@@ -33,7 +33,7 @@ def infer_feature_names(table: Table) -> tuple[str, ...] | None:
         values = {name: _concatenate(batches[:batch_count]) for name, batches in samples.items()}
         return tuple(f.name for f in plan_features(opened.header, columns, values, table.options))
 
-    with suppress(InputError):  # The table's reader reports it.
+    with suppress(InputError, pl.exceptions.PolarsError):  # The table's reader reports it.
         if len(table.parts) > 1 or plan_names(None) != plan_names(1):
             return plan_names(None)
     return None

@@ -20,9 +20,6 @@ _SKIPPED_NAME = re.compile(
     r"(\.|~\$).*|#.*#|_[^=]*|lost\+found|\$recycle\.bin|system volume information|.*(~|_\$folder\$)"
     r"|.*\.(tmp|temp|part|partial|filepart|inprogress|crdownload|_copying_|swp)"
     r"|.*\.(gstmp|s3tmp|opdownload|aria2)"
-    # The AWS CLI and boto3 append 8 random hexadecimal digits. Decimal ones can be a date.
-    r"|.*\.(csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)[0-9a-f]{8}"
-    r"|.*\.(?-i:(?=.*[a-f])(?=.*[A-F]))[0-9a-f]{8}"
     r"|.*\.(in[-_]progress|download|uploading|incomplete|te?mp[._-]?[0-9a-f-]+)"
     r"|.*\.(bak|bkp|backup|old|orig|save)([._-]?\d[\d._-]*)?(\.gz)?|.*\.bak\.(csv|parquet)",
     re.IGNORECASE,
@@ -30,6 +27,9 @@ _SKIPPED_NAME = re.compile(
 _AUXILIARY_FILE_NAME = re.compile(
     r"(readme|license|manifest|(sha\d+|md5)sums)(\..*)?|success|done|thumbs\.db|desktop\.ini"
     r"|schema\.(ini|json)|.*\.(sig|avsc)"
+    # The AWS CLI and boto3 append 8 random hexadecimal digits. Decimal ones can be a date.
+    r"|.*\.(csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)[0-9a-f]{8}"
+    r"|.*\.(?-i:(?=.*[a-f])(?=.*[A-F]))[0-9a-f]{8}"
     r"|.*\.(md|md5|sha\d+|crc|done|ok|ready|success|complete|trg|ctl|lock|log|manifest)",
     re.IGNORECASE,
 )

@@ -21,14 +21,17 @@ Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
 
 _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
 _DELETION_WORDS = r"d|-[ud]|update_?(preimage|before)|deleted?|remove"
-_GENERIC_NAME = r"(is)?deleted(flag|at)?|action|event(name|type)|operation(type|code|flag)?"
+_GENERIC_NAME = (
+    r"(is)?deleted(flag|at)?|action|event(name|type)|operation|op(eration)?(type|code|flag)"
+)
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
 MARK_WORD = f"{_DEBIT}|{_CREDIT}"
 _AMOUNT_WORD = r"amount|amt|value|betrag|montant|importe|importo|bedrag|ccy|currency"
 _CONVERTED_AMOUNT_NAME = re.compile(
     rf"(^|[^a-z]|{_AMOUNT_WORD})(in)?"
-    r"(usd|eur|euros?|gbp|chf|lcy|base|local|home|report(ing)?|converted|equiv(alent)?|normali[sz]ed)"
+    r"(usd|eur|euros?|gbp|chf|lcy|base|local|home|report(ed|ing)?|convert(ed)?|equiv(alent)?"
+    r"|normali[sz]ed)+"
     rf"($|[^a-z]|{_AMOUNT_WORD})"
 )
 """Whole words only, because "valeur" and "debiteur" name no currency."""

@@ -53,7 +53,9 @@ def reject_total_transfers(
         return
     text = values.cast(pl.String)
     is_total = (is_other_empty | lacks_time) & text.str.contains(_TOTAL_CELL)
-    is_total |= is_other_empty & text.str.contains(_SUBTOTAL_CELL)
+    is_subtotal = (is_other_empty & text.str.contains(_SUBTOTAL_CELL)).fill_null(False)
+    if is_subtotal.any():  # An account's name can contain such a word.
+        is_total |= is_subtotal & (lacks_time | _match_sums(transfers, is_subtotal))
     is_caption = (is_other_empty & ~text.str.contains(r"\d")).fill_null(False)
     if is_caption.any() and _has_numbered_ids(text.filter(~is_other_empty)):
         is_total |= is_caption & (lacks_time | _match_sums(transfers, is_caption))
