@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import secrets
 import time
 from collections.abc import Collection
 
@@ -32,6 +33,7 @@ from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
 from fedspectra.coordinator.etcd.restore_rule import has_lost_second_voter
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
+from fedspectra.coordinator.etcd.start_rule import select_cluster_token
 from fedspectra.coordinator.etcd.status import (
     MemberData,
     MemberState,
@@ -41,7 +43,6 @@ from fedspectra.coordinator.etcd.status import (
 from fedspectra.coordinator.etcd.storage import MemberStorage
 from fedspectra.coordinator.etcd.wal import list_voter_counts
 from fedspectra.coordinator.markers import has_start_record
-from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import KIT_FILE
 
@@ -117,21 +118,23 @@ class MemberAdmission:
             self.is_active = True
             for name in blocking_names:
                 await self._peers.call_peer(name, "stop", type(None))
-            decision, _ = await self._decide_start(data, statuses.keys())
+            decision, statuses = await self._decide_start(data, statuses.keys())
         self._unblocked_at = time.monotonic()
         match decision:
             case Follow():
                 return await self._start_through_peer(decision, data)
             case Bootstrap():
+                name = self._config.name
+                own_status = describe_member(data, self.failures, is_active=False, has_leader=False)
+                token = select_cluster_token(
+                    name, {**statuses, name: own_status}, secrets.token_hex(16)
+                )
+                if token is None:
+                    raise EtcdUnavailableError(f"waiting for {min(statuses)} to create the cluster")
                 logger.info("creating the etcd cluster")
-                await self._replace_data(MemberState())
+                await self._replace_data(MemberState(cluster_token=token))
                 peer_urls = {replica.name: replica.peer_url for replica in self._config.replicas}
-                flags = create_cluster_flags(peer_urls, "new")
-                # etcd derives its ids from the URLs and the token. Earlier releases pass no token.
-                if all(status.full_quorum_position is not None for status in statuses.values()):
-                    token = read_authority_digest(self._config.kit_directory)
-                    flags.append(f"--initial-cluster-token={token}")
-                return flags
+                return [*create_cluster_flags(peer_urls, "new"), f"--initial-cluster-token={token}"]
             case Resume(is_last_founder):
                 if is_last_founder and has_lost_second_voter(
                     await asyncio.to_thread(list_voter_counts, self._storage.wal_directory)

@@ -17,6 +17,7 @@ from fedspectra.coordinator.etcd.restore_rule import (
     select_epoch,
 )
 from fedspectra.coordinator.etcd.start_rule import (
+    BOOTSTRAP_TERM,
     can_bootstrap,
     can_start,
     find_blocking_sets,
@@ -82,19 +83,38 @@ def decide_start(
     `statuses` has the replicas that answered, `name` included. With `awaits_silent_replicas`, the
     member is not the first to vote unless all answered, and allows for a member of release 0.1
     that is still deciding on a status from before this process started. A replica of another
-    history counts as silent.
+    history counts as silent, and prevents a start while its etcd could replicate into this one.
     """
-    own_id = statuses[name].history_id
-    other_names = [n for n, s in statuses.items() if own_id and s.history_id not in (None, own_id)]
+    own = statuses[name]
+    other_names = [other for other, status in statuses.items() if _is_other_history(own, status)]
+    can_be_overwritten = any(
+        statuses[other].is_voting and not _has_other_cluster_id(own, statuses[other])
+        for other in other_names
+    )
     statuses = {other: status for other, status in statuses.items() if other not in other_names}
     decision = _decide_within_history(name, statuses, configuration, awaits_silent_replicas)
-    if other_names and isinstance(decision, Wait):
+    if can_be_overwritten or (other_names and isinstance(decision, Wait)):
         return Wait(
             f"the etcd data of {', '.join(sorted(other_names))} is of another history than this "
             "replica's, as after a start on empty disks. Start each replica on its real data "
             "directory; if that is lost, the consortium needs `fedspectra restore`"
         )
     return decision
+
+
+def _is_other_history(own: MemberStatus, other: MemberStatus) -> bool:
+    """Return whether `own` has data of another cluster of epoch 0 than `other`.
+
+    Data that only releases before 0.3 have used has a `cluster_id`, but no `history_id`.
+    """
+    if own.history_id and other.history_id not in (None, own.history_id):
+        return True
+    may_hold_writes = own.is_damaged or own.position.term > BOOTSTRAP_TERM
+    return may_hold_writes and own.epoch == other.epoch == 0 and _has_other_cluster_id(own, other)
+
+
+def _has_other_cluster_id(own: MemberStatus, other: MemberStatus) -> bool:
+    return bool(own.cluster_id) and other.cluster_id not in (0, own.cluster_id)
 
 
 def _decide_within_history(

@@ -22,6 +22,7 @@ from fedspectra.coordinator.etcd.process import create_session, run_etcd
 from fedspectra.coordinator.etcd.status import MemberData, MemberStatus, describe_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import MemberVerifier
+from fedspectra.coordinator.etcd.wal import LogSummary
 from fedspectra.coordinator.markers import (
     has_start_record,
     write_consortium_marker,
@@ -60,6 +61,7 @@ class EtcdMember:
         self._process_lock = asyncio.Lock()
         self._served_epoch: int | None = None
         self._revision = 0
+        self._cluster_id = 0
         self.handle_peer_request = create_peer_handler(config, self._unverified_gateway, self)
 
     @property
@@ -102,7 +104,9 @@ class EtcdMember:
         """Return the member's status. Raise OSError if its directory cannot be read."""
         await self._storage_opened.wait()
         if has_leader := self.has_leader:
-            data = MemberData(self._storage.read_state())
+            data = MemberData(
+                self._storage.read_state(), LogSummary(0, cluster_id=self._cluster_id)
+            )
         else:
             data = await asyncio.to_thread(self._storage.read_data)
         failures, is_active = self._admission.failures, self._admission.is_active
@@ -238,6 +242,7 @@ class EtcdMember:
                 self.gateway.abort_requests()
                 self._unverified_gateway.abort_requests()
             leader = status.get("leader")
+            self._cluster_id = int(status["header"]["cluster_id"])
             self.has_leader = leader is not None and not status.get("isLearner")
             self.is_leader = leader == status["header"]["member_id"]
             # An unverified member may have a damaged revision.

@@ -22,6 +22,8 @@ from fedspectra.protocol.configuration import Configuration
 
 # etcd writes the initial membership in term 1; the first leader's entries have a higher term.
 BOOTSTRAP_TERM = 1
+DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
+"""etcd's default for `--initial-cluster-token`, which releases before 0.3 do not pass."""
 
 
 def can_bootstrap(statuses: Mapping[str, MemberStatus], replica_names: Sequence[str]) -> bool:
@@ -30,6 +32,21 @@ def can_bootstrap(statuses: Mapping[str, MemberStatus], replica_names: Sequence[
         s.epoch or s.has_served or s.has_leader or s.is_damaged or s.position.term > BOOTSTRAP_TERM
         for s in statuses.values()
     )
+
+
+def select_cluster_token(
+    name: str, statuses: Mapping[str, MemberStatus], random_token: str
+) -> str | None:
+    """Return the token with which `name` bootstraps, or None until another replica has chosen it.
+
+    etcd derives its ids from the URLs and the token, and rejects messages with another cluster id.
+    So with a random token, the members of two histories cannot replicate into each other.
+    """
+    if tokens := [status.cluster_token for status in statuses.values() if status.cluster_token]:
+        return min(tokens)
+    if any(s.has_log or s.full_quorum_position is None for s in statuses.values()):
+        return DEFAULT_CLUSTER_TOKEN
+    return random_token if name == min(statuses) else None
 
 
 def is_outdated(epoch: int, position: LogPosition, configuration: Configuration) -> bool:

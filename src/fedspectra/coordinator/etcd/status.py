@@ -52,6 +52,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     NO_LOG until the member has applied such an entry."""
     fourth_voter_sequence: int = 0
     """The configuration, which adds a fourth replica, under which the member applied its vote."""
+    cluster_token: str | None = None
+    """The `--initial-cluster-token` with which this member took part in a bootstrap."""
     history_id: str | None = None
     """Tells apart the clusters of epoch 0 that the same kits have created. None until verified."""
     replica_name: str | None = None
@@ -81,9 +83,12 @@ class MemberStatus(
     discard_limit: EpochPosition | None = None
     earlier_discard_limits: tuple[EpochPosition, ...] = ()
     fourth_voter_sequence: int = 0
+    cluster_token: str | None = None
     history_id: str | None = None
     full_quorum_position: LogPosition | None = None
     """These are the fields of `MemberState`. Releases before 0.3 send None for the last."""
+    cluster_id: int = 0
+    """etcd's id of the member's cluster. 0 if unknown."""
     has_served: bool = False
     """Whether the replica's kit records that it has been a verified member, on any disk."""
     is_voting: bool = False
@@ -128,7 +133,7 @@ def describe_member(
     """Return the status of a member.
 
     `is_active` says that etcd runs or is about to start. `has_leader` says that it is a voter that
-    knows a leader, in which case `data.log` is not needed.
+    knows a leader, in which case `data.log` needs only its `cluster_id`.
     """
     state = data.state
     log = LogSummary(0) if has_leader or state.is_joining or not data.log else data.log
@@ -146,7 +151,9 @@ def describe_member(
         earlier_discard_limits=state.earlier_discard_limits,
         full_quorum_position=state.full_quorum_position,
         fourth_voter_sequence=state.fourth_voter_sequence,
+        cluster_token=state.cluster_token,
         history_id=state.history_id,
+        cluster_id=data.log.cluster_id if data.log and not state.is_joining else 0,
         has_served=has_served,
         is_voting=has_leader or (is_active and position != NO_LOG),
         has_leader=has_leader,

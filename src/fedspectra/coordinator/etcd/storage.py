@@ -23,6 +23,7 @@ _EXTENSION_FIELDS = (
     "earlier_discard_limits",
     "full_quorum_position",
     "fourth_voter_sequence",
+    "cluster_token",
     "history_id",
     "replica_name",
 )

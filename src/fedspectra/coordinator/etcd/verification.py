@@ -55,7 +55,7 @@ class EpochConflictError(EtcdUnavailableError):
 
 
 class ForeignMemberError(EtcdUnavailableError):
-    """The member has the id of another replica's member."""
+    """The member has the id of another replica's member, or the data of another history."""
 
 
 class MemberVerifier:
@@ -93,8 +93,7 @@ class MemberVerifier:
                 majority = get_lasting_majority(current) if is_resumed else self._config.majority
                 if await self._is_state_confirmed(majority) and await self._confirm_epoch(majority):
                     if not self._storage.read_state().epoch:
-                        history_id = await ensure_history_id(self._gateway)
-                        self._storage.update_state(history_id=history_id)
+                        await self._record_history_id()
                     return
             except (EpochConflictError, ForeignMemberError):
                 raise
@@ -195,6 +194,16 @@ class MemberVerifier:
         if owner := next((p.name for p in self._config.peers if p.peer_url in urls), None):
             self._storage.update_state(replica_name=owner)
             raise ForeignMemberError(f"etcd runs on the data of {owner}")
+
+    async def _record_history_id(self) -> None:
+        """Raise ForeignMemberError if the state already has another id than the cluster."""
+        history_id = await ensure_history_id(self._gateway)
+        if (recorded_id := self._storage.read_state().history_id) not in (None, history_id):
+            raise ForeignMemberError(
+                f"etcd holds the history {history_id} instead of {recorded_id}, so the consortium "
+                "needs `fedspectra restore`"
+            )
+        self._storage.update_state(history_id=history_id)
 
     async def _finish_join(self) -> int:
         """Return the member's id once it is a voter."""

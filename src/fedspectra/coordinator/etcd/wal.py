@@ -54,6 +54,7 @@ class LogSummary(NamedTuple):
     """The term of the entry at `commit_index`, or 0 if the last segment lacks that entry."""
     latest_change_time: int = 0
     """The Unix time of the latest version or operator's change in the last segment, or 0."""
+    cluster_id: int = 0
 
 
 class DamagedLogError(Exception):
@@ -164,8 +165,10 @@ def _summarize_log(segment: Segment, earlier_paths: Sequence[Path]) -> LogSummar
     latest_change = _find_latest_change(segment, position)
     commit_term = _find_entry_term(segment, commit_index)
     change_time = max(map(segment.read_last_number, _TIME_PREFIXES))
-    member_id = metadata.fields.get(1, 0)
-    return LogSummary(member_id, position, commit_index, latest_change, commit_term, change_time)
+    member_id, cluster_id = metadata.fields.get(1, 0), metadata.fields.get(2, 0)
+    return LogSummary(
+        member_id, position, commit_index, latest_change, commit_term, change_time, cluster_id
+    )
 
 
 def _find_entry_term(segment: Segment, log_index: int) -> int:
