@@ -69,7 +69,8 @@ class CompactedPeers:
 async def compare_state(cluster, peers):
     storage = MemberStorage(cluster.configs[0].data_directory / "etcd", descriptor=-1)
     verifier = MemberVerifier(cluster.configs[0], cluster.members[0].gateway, storage, peers, None)
-    return await cluster.retry_request(verifier._is_state_confirmed)
+    majority = cluster.configs[0].majority
+    return await cluster.retry_request(lambda: verifier._is_state_confirmed(majority))
 
 
 async def test_compaction_during_a_comparison_does_not_invalidate_the_member(cluster):

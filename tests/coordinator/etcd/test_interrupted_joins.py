@@ -31,7 +31,7 @@ async def test_restore_continues_after_its_second_voter_lost_its_disk(tmp_path, 
         async with run_standalone_member(config, storage) as gateway:
             await gateway.transact(success=[Put("key", b"restored")])
 
-    async def never_confirm(_):
+    async def never_confirm(_verifier, _majority):
         return False
 
     try:
