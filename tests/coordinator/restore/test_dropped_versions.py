@@ -124,3 +124,11 @@ async def test_backup_that_descends_from_an_outdated_disk_is_restored(cluster):
     copy_directory.rename(cluster.data_directory)
     assert (await restore_cluster(cluster, 200, "later")).version == 102
     await assert_has_every_version(cluster)
+
+
+async def test_fallback_does_not_return_to_a_discarded_version(cluster):
+    await restore_cluster(cluster, 100, "first", discard_later_data=True)
+    header = await cluster.replicas[0].read_header(101)
+    await stop_cluster(cluster)
+    (cluster.data_directory / "blobs" / header.manifest_digest).unlink()
+    assert (await restore_replica(cluster.load_config(0), 200, None)).version == 1

@@ -35,7 +35,7 @@ def add_scanned_points(disk: DiskStore, points: Sequence[RestorePoint]) -> list[
     """Return `points` and the versions below the first that the files prove, newest first.
 
     A header is committed if it ends a pack or is another header's parent. One without a child may
-    be a proposal that lost, so it never counts.
+    be a proposal that lost, so it never counts. Neither does a version that a restore discarded.
     """
     digests = set(disk.packs.intact_names)
     for content in filter(None, map(disk.read_blob, disk.list_blobs(_MAX_HEADER_BYTES))):
@@ -47,7 +47,24 @@ def add_scanned_points(disk: DiskStore, points: Sequence[RestorePoint]) -> list[
         header = read_header(disk, digest)
         if header and (not points or header.version < points[0].version):
             merged.append(RestorePoint(version=header.version, header_digest=digest))
-    return sorted(merged, key=lambda point: point.version, reverse=True)
+    merged.sort(key=lambda point: point.version, reverse=True)
+    return _remove_discarded_points(disk, merged)
+
+
+def _remove_discarded_points(disk: DiskStore, points: list[RestorePoint]) -> list[RestorePoint]:
+    """Return `points`, which are newest first, without those that a later one's headers skip."""
+    kept_points: list[RestorePoint] = []
+    ancestor_digests: set[Digest | None] = set()
+    oldest_version = None
+    for point in points:
+        if oldest_version is None or point.version < oldest_version:
+            for header in iterate_headers(disk, point.header_digest):
+                ancestor_digests.add(header.parent_header_digest)
+                oldest_version = header.version
+            kept_points.append(point)
+        elif point.header_digest in ancestor_digests:
+            kept_points.append(point)
+    return kept_points
 
 
 def read_backup_blob(backup_directory: Path | None, digest: Digest) -> bytes | None:
