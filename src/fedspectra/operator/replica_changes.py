@@ -22,7 +22,11 @@ from fedspectra.operator.change_waits import (
     write_change_kit,
 )
 from fedspectra.operator.client import OperatorClient
-from fedspectra.operator.replica_kits import find_replica_keys, revoke_replica_keys
+from fedspectra.operator.replica_kits import (
+    find_replica_keys,
+    list_retained_names,
+    revoke_replica_keys,
+)
 from fedspectra.pki.keys import encode_public_key
 from fedspectra.protocol.addresses import validate_addresses
 from fedspectra.protocol.configuration import Configuration, ReplicaAction, ReplicaChange
@@ -68,9 +72,8 @@ async def move_replica(
     replicas = tuple(address if each.name == name else each for each in current.replicas)
     await _plan_change(operator, current, "move-replica", name, replicas)
     new_key = encode_public_key(read_request(request_path))
-    keys = await revoke_replica_keys(
-        operator, current.keys, name, set(current.names) - {name}, new_key
-    )
+    other_names = await list_retained_names(operator, current.keys, name, current.names)
+    keys = await revoke_replica_keys(operator, current.keys, name, other_names, new_key)
     keys = await write_change_kit(operator, current, keys, address, request_path, output_directory)
     await wait_for_process(operator, address, request_path)
     current = await _begin_leaving(operator, current, "move-replica", name, replicas)
@@ -87,7 +90,8 @@ async def remove_replica(operator: OperatorClient, name: str) -> None:
     removed_names = [each.subject for each in records if each.action == "remove-replica"]
     if name in current.names or name not in removed_names:
         replicas = tuple(each for each in current.replicas if each.name != name)
-        keys = await revoke_replica_keys(operator, current.keys, name, set(current.names) - {name})
+        other_names = await list_retained_names(operator, current.keys, name, current.names)
+        keys = await revoke_replica_keys(operator, current.keys, name, other_names)
         current = await _begin_leaving(operator, current, "remove-replica", name, replicas)
         await _complete_change(operator, replace(current, replicas=replicas, keys=keys))
 

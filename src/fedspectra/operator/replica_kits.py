@@ -1,5 +1,6 @@
 """The operator's answer to a replica's certificate request, and the replicas' keys."""
 
+import logging
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -17,6 +18,8 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
 from fedspectra.system.files import create_directory
+
+logger = logging.getLogger(__name__)
 
 
 async def write_replica_kit(
@@ -55,7 +58,7 @@ async def write_replica_kit(
             f"{output_directory} holds the kit of replica {other.name!r}. Pass another --output."
         )
     other_names = [each.name for each in kit.replicas if each.name != kit.name]
-    replica_keys = await find_replica_keys(operator, keys, other_names)
+    replica_keys = await _find_admitted_keys(operator, keys, other_names)
     [address] = [each for each in kit.replicas if each.name == kit.name]
     certificate = Authority.load(operator.kit_directory).issue_certificate(
         public_key,
@@ -89,7 +92,7 @@ async def revoke_replica_keys(
     `other_names` are all other replicas, whose keys are then the only other ones admitted. That
     also excludes a key of `name` that was never registered, and so has no known digest.
     """
-    replica_keys = await find_replica_keys(operator, keys, other_names)
+    replica_keys = await _find_admitted_keys(operator, keys, other_names)
     revoked_digests = {
         compute_key_digest(load_pem_public_key(key))
         for owner, key in await _list_replica_keys(operator, keys)
@@ -105,6 +108,34 @@ async def revoke_replica_keys(
             if digest not in revoked_digests
         },
     )
+
+
+async def list_retained_names(
+    operator: OperatorClient, keys: KeySet, name: str, names: Iterable[str]
+) -> set[str]:
+    """Return the replicas `names` whose keys stay admitted when `name` is moved or removed.
+
+    Of two replicas that are down with unknown keys, neither can be changed before the other. So
+    the other one is omitted, and must be moved or removed afterwards.
+    """
+    other_names, named_keys = set(names) - {name}, dict(await _list_replica_keys(operator, keys))
+    if name in named_keys or not (unknown_names := other_names - named_keys.keys()):
+        return other_names
+    omitted_names = unknown_names.difference(await operator.list_ready_replicas())
+    for omitted_name in sorted(omitted_names):
+        logger.warning(
+            "The key of %s is unknown, so this change excludes it. Move or remove it afterwards.",
+            omitted_name,
+        )
+    return other_names - omitted_names
+
+
+async def _find_admitted_keys(
+    operator: OperatorClient, keys: KeySet, names: Iterable[str]
+) -> dict[str, bytes]:
+    """Like `find_replica_keys`, but omit each replica that the pinned `keys` already exclude."""
+    admitted_names = [name for name in names if name in keys.replica_keys or not keys.replica_keys]
+    return await find_replica_keys(operator, keys, admitted_names)
 
 
 async def find_replica_keys(

@@ -1,0 +1,50 @@
+"""Changes of two dead replicas that have not registered their keys since a restore or upgrade."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.coordinator.certificates import _REPLICA_PREFIX
+from fedspectra.coordinator.consortium import allocate_local_addresses
+from fedspectra.coordinator.etcd.operations import Delete
+from fedspectra.operator.replica_changes import move_replica, remove_replica
+from fedspectra.protocol.errors import InputError
+from tests.operator.test_changes_beside_failures import (
+    create_kit,
+    run_task,
+    wait_for_kit,
+    wait_until_ready,
+)
+from tests.operator.test_replica_changes import run_consortium
+from tests.polling import TIMEOUT
+
+
+async def keep_registered_keys(cluster, *indices):
+    """Delete the certificates, as a restore does, and register those of the replicas `indices`."""
+    await cluster.replicas[0].member.gateway.transact(success=[Delete(_REPLICA_PREFIX, True)])
+    for index in indices:
+        await cluster.replicas[index].certificates.register_replica()
+
+
+async def test_two_dead_replicas_with_unknown_keys_can_be_removed_and_moved(tmp_path):
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        await keep_registered_keys(cluster, 0, 1, 2)
+        with pytest.raises(InputError, match="key of replica 'replica-4' is unknown"):
+            await remove_replica(operator, "replica-5")  # replica-4 is ready.
+        await cluster.stop_replicas(3, 4)
+        await wait_until_ready(operator, 3)
+        await asyncio.wait_for(remove_replica(operator, "replica-5"), TIMEOUT)
+        configuration = await operator.get_configuration()
+        assert sorted(configuration.keys.replica_keys) == ["replica-1", "replica-2", "replica-3"]
+        await wait_until_ready(operator, 3)
+        address = replace(allocate_local_addresses(1)[0], name="replica-4")
+        cluster.addresses = (*cluster.addresses[:3], address)
+        request_path, kit_directory = create_kit(cluster, "replica-4")
+        shutil.rmtree(cluster.get_data_directory(3))
+        async with run_task(move_replica(operator, address, request_path, kit_directory)) as move:
+            await wait_for_kit(move, kit_directory)
+            await cluster.start_replicas(3)
+            await asyncio.wait_for(move, TIMEOUT)
+        await wait_until_ready(operator, 4)
