@@ -14,3 +14,5 @@
 operator.
 
 **Test:** `tests/client/test_participant_recovery.py::test_configuration_outlives_the_state_directory`.
+
+**Still open,** expected to fail: the read-only kit, in `tests/client/test_read_only_kit.py`.

@@ -18,3 +18,6 @@ that were tried.
 **Cost:** None.
 
 **Test:** `tests/learning/test_label_limits.py`, expected to fail.
+
+So is `tests/learning/test_validation_bias.py`, on a first snapshot with the benchmark's first three seeds. The
+validation's errors for its five seeds were +0.03, -0.19, -0.11, -0.15 and -0.29.

@@ -20,3 +20,6 @@ store format 3.
 
 **Test:** `tests/graph/test_row_order.py::test_only_new_parts_and_changed_values_change_an_account` and
 `test_delta_delete_keeps_corrections_or_is_refused_without_their_history`.
+
+**Still open,** expected to fail:
+`tests/graph/test_known_limits.py::test_correction_survives_a_copy_without_modification_times_and_state`.

@@ -7,3 +7,5 @@
   table read whole. A file that a poll sees half written still loses the positions of its other half.
 - **Cost.** 4 more bytes per row.
 - **Test.** `tests/graph/test_row_order.py::test_part_that_is_briefly_without_rows_keeps_its_position`
+- **Still open,** expected to fail:
+  `tests/graph/test_known_limits.py::test_correction_survives_a_poll_of_a_partially_written_part`

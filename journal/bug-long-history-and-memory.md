@@ -29,3 +29,9 @@ Three replicas and three banks ran 1,800 rounds in one process, without the allo
 
 The growth is free heap, and it slows down: fragmentation, as [the leak check](leak-check.md) concluded, and no leak in
 this workload. It had no faults and a tiny model. The client's one object per append was not examined.
+
+A later run of 120 appends, each with an ingest and an update, did examine it. From the 40th on, each append added two
+tracked objects, both in LRU caches: a `_classify_name` entry, and an empty list, probably of `_list_originals`.
+Each of those caches holds at most 131,072 file names.
+
+Neither bug has a test, because neither was reproduced as a defect.

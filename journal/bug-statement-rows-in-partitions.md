@@ -9,3 +9,5 @@
   debits is noticed only at the next full read.
 - **Cost.** A table that is partitioned by direction reads up to 4 more parts for each.
 - **Test.** `tests/tables/test_layout_independence.py::test_statement_rows_are_refused_in_every_layout`
+- **Still open,** expected to fail:
+  `tests/graph/test_known_limits.py::test_signed_statement_rows_do_not_double_the_transfers[2]`

@@ -16,3 +16,4 @@
   Measured in [stream-rules-3.md](stream-rules-3.md). The first export whose second file is over 25 minutes
   late by its timestamps, such as half of an hourly export, can still open an incident; later ones wait.
 - **Test.** `tests/signature/stream/test_deliveries.py`: 13 ways to deliver one stream, healthy and faulty.
+- **Still open** (K15), expected to fail: the first long export, in `tests/signature/stream/test_long_exports.py`.

@@ -8,3 +8,5 @@ K48, found by a model reviewing the code.
   the way back run for both releases.
 - **Cost.** About 4 more minutes of one test worker.
 - **Tests.** `tests/upgrade/`.
+- **Still open,** expected to fail: the checker accepts altered reconciliation scores, and altered suspicions after
+  an upgrade (`tests/faults/test_checker_limits.py`). No test shows that local crashes keep the page cache.

@@ -37,3 +37,5 @@ held update. A round without any trained update waits until the deadline for a p
 Batches have a new field, and there is a new round record, both under head format 4.
 
 **Test.** `tests/coordinator/test_untrained_updates.py`
+
+The case that needs the operator is `tests/coordinator/test_unlabelled_race.py`, expected to fail.
