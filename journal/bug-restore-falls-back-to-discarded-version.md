@@ -9,3 +9,5 @@ Found by a model reading the restore's candidates, and shown in one process only
   they show nothing, and the discarded versions remain candidates.
 - **Cost.** A restore reads the headers once more.
 - **Test.** `tests/coordinator/restore/test_dropped_versions.py`, `test_fallback_does_not_return_to_a_discarded_version`.
+- **Still open** (`restore_falls_back_to_discarded_version`), expected to fail:
+  `tests/coordinator/restore/test_known_limits.py::test_deleted_header_restores_no_discarded_version`.

@@ -13,3 +13,4 @@ K28, found by a model reviewing privacy.
 - **Cost.** Under the `fedsdr` baseline, which is defined on all nodes, a bank still publishes the exact
   score; it costs one pass over the rows in each round.
 - **Test.** `tests/signature/test_small_groups.py`.
+- **Still open,** expected to fail: the score under `fedsdr`, in `tests/client/test_hub_privacy.py`.
