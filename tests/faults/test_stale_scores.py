@@ -97,11 +97,16 @@ class RacingBank:
 
 
 def compute_degree_laplacian(graph):
-    """Return d'Ld / d'd from the graph's rows, without the product's kernels."""
+    """Return d'Ld / d'd from the graph's rows, without the product's kernels.
+
+    As docs/windows.md defines it, both sums omit the nodes above the 20th largest degree.
+    """
     chunks = list(graph.iter_transfers())
     src, dst = (np.concatenate([getattr(c, end) for c in chunks]) for end in ("src", "dst"))
     degrees = np.bincount(np.concatenate([src, dst])).astype(float)
-    return np.square(degrees[src] - degrees[dst]).sum() / np.square(degrees).sum()
+    is_kept = degrees <= np.sort(degrees)[-20]
+    differences = (degrees[src] - degrees[dst])[is_kept[src] & is_kept[dst]]
+    return np.square(differences).sum() / np.square(degrees[is_kept]).sum()
 
 
 async def test_every_counted_score_describes_the_graph_that_was_trained_on(tmp_path, monkeypatch):
