@@ -1,8 +1,11 @@
-"""Open bugs of the stream detector. Each `reason` names one."""
+"""Rewrites and clock shifts in the stream detector. Each xfail `reason` names an open bug."""
 
 import polars as pl
 import pytest
 
+from fedspectra.signature.compute import create_volume_origin
+from fedspectra.signature.report import create_snapshot_report
+from tests.signature.stream import running_bank
 from tests.signature.stream.running_bank import DAY, DST, FAULTS, TIME, RunningBank, sample_share
 
 
@@ -19,11 +22,6 @@ def deliver_periodically(step_count):
     return deliver
 
 
-@pytest.mark.xfail(
-    reason="detector3/repeated_full_export_flagged_as_stale: one short period starts a stream",
-    raises=AssertionError,
-    strict=True,
-)
 def test_daily_full_export_that_is_repeated_after_an_hour_is_no_incident(tmp_path):
     bank = RunningBank(tmp_path, prepare_history=lambda rows: rows, history_days=2)
     bank.run_steps(12, deliver=lambda *_: None)
@@ -32,11 +30,6 @@ def test_daily_full_export_that_is_repeated_after_an_hour_is_no_incident(tmp_pat
     assert bank.describe_incidents() == []
 
 
-@pytest.mark.xfail(
-    reason="detector3/revised_timestamps_flagged_as_duplicates: a row repeats its former version",
-    raises=AssertionError,
-    strict=True,
-)
 def test_rewritten_part_with_revised_timestamps_is_no_incident(tmp_path):
     bank, booked_rows = RunningBank(tmp_path, history_days=2), []
 
@@ -63,11 +56,6 @@ def test_future_dated_phantom_rows_are_an_incident(tmp_path):
     assert any(entry.flagged for entry in bank.run_steps(16, add_phantom_rows))
 
 
-@pytest.mark.xfail(
-    reason="detector3/backward_shift_of_long_exports_missed: only one delivery is late",
-    raises=AssertionError,
-    strict=True,
-)
 def test_backward_shift_of_two_export_periods_is_a_time_shift(tmp_path):
     bank, deliver = RunningBank(tmp_path, history_days=2), deliver_periodically(6)
     bank.run_steps(36, deliver=deliver)
@@ -75,11 +63,6 @@ def test_backward_shift_of_two_export_periods_is_a_time_shift(tmp_path):
     assert ("time_shift", True) in bank.describe_incidents()
 
 
-@pytest.mark.xfail(
-    reason="detector3/backward_shift_at_small_bank_missed: no delivery has 5 rows",
-    raises=AssertionError,
-    strict=True,
-)
 def test_backward_shift_at_a_small_bank_is_a_time_shift(tmp_path):
     bank = RunningBank(tmp_path, history_days=2, rows_per_slot=2)
     bank.run_steps(12)
@@ -87,14 +70,58 @@ def test_backward_shift_at_a_small_bank_is_a_time_shift(tmp_path):
     assert ("time_shift", True) in bank.describe_incidents()
 
 
-@pytest.mark.xfail(
-    reason="detector3/duplicated_window_closes_incident: clean new slots end the incident",
+def report_window_scores(bank, monkeypatch):
+    """Add the statistics of its window to each further contribution of `bank`."""
+    create_contribution, reports = running_bank.create_contribution, [None]
+    origin = create_volume_origin(bank.graphs.get_latest())
+
+    def add_window_scores(client_id, **fields):
+        if client_id == "0":
+            snapshot = bank.graphs.get_latest()
+            reports.append(create_snapshot_report(snapshot, None, reports[-1], origin, None, False))
+            fields |= {"scores": reports[-1].scores, "snapshot_id": snapshot.snapshot_id}
+        return create_contribution(client_id, **fields)
+
+    monkeypatch.setattr(running_bank, "create_contribution", add_window_scores)
+
+
+def add_transfer_ids(rows):
+    return rows.with_columns(
+        transfer_id=pl.struct("src", "dst", "amount", "timestamp").hash(2) // 4
+    )
+
+
+WITHOUT_IDS = pytest.mark.xfail(
+    reason="detector3/duplicated_window_closes_incident: copies without ids at a bank that appends",
     raises=AssertionError,
     strict=True,
 )
-def test_trust_stays_low_while_the_window_has_duplicated_history(tmp_path):
-    bank = RunningBank(tmp_path, history_days=2)
-    bank.run_steps(6)
+
+
+@pytest.mark.parametrize(
+    "prepare_rows",
+    [add_transfer_ids, pytest.param(FAULTS["healthy"], marks=WITHOUT_IDS, id="without_ids")],
+)
+def test_trust_stays_low_while_the_window_has_duplicated_history(
+    tmp_path, monkeypatch, prepare_rows
+):
+    bank = RunningBank(tmp_path, prepare_history=prepare_rows, history_days=2)
+    report_window_scores(bank, monkeypatch)
+    bank.run_steps(6, prepare_rows)
     for path in bank.parts.iterdir():
         FAULTS["duplicate"](pl.read_parquet(path)).write_parquet(path)
-    assert bank.run_steps(14)[-1].trust <= 0.5
+    assert bank.run_steps(14, prepare_rows)[-1].trust <= 0.5
+
+
+def test_incident_stays_open_while_full_exports_have_duplicated_history(tmp_path, monkeypatch):
+    bank = RunningBank(tmp_path, prepare_history=FAULTS["healthy"], history_days=2)
+    report_window_scores(bank, monkeypatch)
+    source_rows = [bank.get_rows(0)]
+
+    def export_window(bank, rows):
+        source_rows.append(rows)
+        bank.append_part("history", pl.concat(source_rows))
+
+    bank.run_steps(6, deliver=export_window)
+    source_rows[:] = [FAULTS["duplicate"](pl.concat(source_rows))]
+    assert all(entry.flagged for entry in bank.run_steps(14, deliver=export_window))

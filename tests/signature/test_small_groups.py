@@ -48,7 +48,7 @@ def test_estimate_without_hubs_is_close_to_the_exact_value(monkeypatch):
     exact = degrees.compute_degree_laplacian(graph)
     monkeypatch.setattr(degrees, "EXACT_ROW_COUNT", 0)
     monkeypatch.setattr(degrees, "SPACED_ROW_COUNT", 20_000)
-    assert degrees.compute_degree_laplacian(graph) == pytest.approx(exact, rel=0.05)
+    assert degrees.compute_degree_laplacian(graph) == pytest.approx(exact, rel=0.03)
 
 
 @pytest.mark.parametrize(("row_count", "copy_count"), [(1, 1), (3, 1), (1, 6)])

@@ -150,6 +150,12 @@ class Arrivals(msgspec.Struct, kw_only=True):
 
     def _record_jump(self, times: Float64Array, unscored_times: Float64Array, end: float) -> None:
         """Record the discontinuity, if any, of a delivery of `times` that advances to `end`."""
+        if self._continues_late_deliveries(times):
+            if end - self.end < SLOT_SECONDS:
+                self.late_count, self.late_end, self.latest_time = _MIN_SHIFTED_COUNT, end, end
+                return
+            if self._is_jump(gap := self.late_start - self.end):
+                self.jump = gap
         if self.late_count >= _MIN_SHIFTED_COUNT:
             self.backfill_end, self.backfill_until = self.late_end, end + HOUR_SECONDS
         self.late_count, self.latest_time = 0, end
@@ -162,6 +168,17 @@ class Arrivals(msgspec.Struct, kw_only=True):
             self.jump, self.gap = gap, (gap_end - gap, gap_end)
         elif self._is_jump(gap := _estimate_start(times) - self.end):
             self.jump = gap
+
+    def _continues_late_deliveries(self, times: Float64Array) -> bool:
+        """Return whether `times` follow at most `_MIN_SHIFTED_COUNT` late deliveries without a gap.
+
+        Long exports reach `end` that soon after a jump back.
+        """
+        return (
+            0 < self.late_count <= _MIN_SHIFTED_COUNT
+            and len(times) >= _MIN_CLOCK_ROW_COUNT
+            and abs(_estimate_start(times) - self.late_end) < 2 * SLOT_SECONDS
+        )
 
     def _advance_end(self, end: float, row_count: int, unscored_times: Float64Array) -> None:
         batch, last = Batch(end, row_count), self.batches[-1] if self.batches else None
@@ -191,8 +208,11 @@ class Arrivals(msgspec.Struct, kw_only=True):
             self.late_count, self.late_start = int(is_late), start
         elif end > self.late_end + (not is_late) * SLOT_SECONDS / 2:
             self.late_count += 1
-        self.late_end, has_rows = end, len(times) >= _MIN_CLOCK_ROW_COUNT
-        if has_rows and (is_return or self.late_count >= _MIN_SHIFTED_COUNT):
+        # Each of the consecutive late deliveries has had at least one row.
+        self.late_end, has_rows = end, max(len(times), self.late_count) >= _MIN_CLOCK_ROW_COUNT
+        # The coordinators ignore a jump unless `latest_time` changes in the same report.
+        has_moved = abs(end - self.latest_time) >= SLOT_SECONDS or self.latest_time < self.end
+        if has_rows and (is_return or (self.late_count >= _MIN_SHIFTED_COUNT and has_moved)):
             self.latest_time = end
             if self._is_jump(gap := self.late_start - self.end):
                 self.jump = gap

@@ -13,7 +13,7 @@ from fedspectra.signature.stream.slots import HOUR_SECONDS
 from fedspectra.tables.keys import mix_codes
 
 _MIN_CONFIRMED_ROW_COUNT = 3
-"""Fewer copies are not worth reading all rows of their senders, which may be hubs."""
+"""Fewer appended copies are not worth reading all rows of their senders, which may be hubs."""
 
 
 def hash_columns(keys: UInt64Array, *columns: NDArray[Any] | None) -> UInt64Array:
@@ -40,7 +40,7 @@ def confirm_copies(
     hour with `has_repeated_id`.
     """
     is_confirmed = is_doubtful.copy()
-    if np.count_nonzero(is_doubtful) < _MIN_CONFIRMED_ROW_COUNT:
+    if np.count_nonzero(is_doubtful) < (_MIN_CONFIRMED_ROW_COUNT if graph.new_row_start else 1):
         return is_confirmed
     doubtful = batch.select_rows(is_doubtful)
     rows = graph.gather_transfers(np.unique(doubtful.src), "outgoing").transfers

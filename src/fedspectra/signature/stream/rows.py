@@ -138,7 +138,9 @@ class RowIndex:
             has_repeated_id = (delays <= HOUR_SECONDS) & (transfers.transfer_key != 0)
         if self._saved_counts is not None:
             is_repeated = (copy_delays <= SLOT_SECONDS) | has_repeated_id
-            is_doubtful = is_repeated & is_timed & (times <= slots.edges[0])
+            # After a rewrite, any row can repeat its former version with another timestamp.
+            is_rewritten = not graph.new_row_start
+            is_doubtful = is_repeated & is_timed & (is_rewritten | (times <= slots.edges[0]))
             is_moved = is_doubtful & ~confirm_copies(graph, transfers, is_doubtful, has_repeated_id)
             copy_delays[is_moved], has_repeated_id[is_moved] = np.inf, False
 

@@ -20,6 +20,7 @@ from fedspectra.signature.stream.changes import (
     has_only_grown,
     list_parts,
     remove_moved_rows,
+    remove_reloaded_rows,
     starts_stream,
 )
 from fedspectra.signature.stream.corrections import (
@@ -190,12 +191,18 @@ class StreamStore:
                 ), False
         else:
             sample = find_rewritten_rows(previous, self._stop, snapshot, stride)
-        earlier_time = monitor.state.clock.time
+        assert self._log is not None
+        earlier_time, feed = monitor.state.clock.time, self._log.report.feed
+        was_export = feed is None or feed.max_pause is None
         released = monitor.release_dated_rows(previous, incidents)
         monitor.follow_rewrite(snapshot, sample)
+        if not shared_count and (arrivals := monitor.state.arrivals):
+            sample = remove_reloaded_rows(snapshot, sample, arrivals.end, stride, was_export)
         intervals = [*released, *monitor.add_sample(snapshot, sample, None, incidents)]
         is_slow = monitor.state.clock.time - earlier_time > MAX_REWRITE_PERIOD
-        return intervals, is_slow and not shared_count and not has_only_grown(previous, snapshot)
+        # A short period between two full exports does not imply that the next one is due as soon.
+        is_export = is_slow or was_export
+        return intervals, is_export and not shared_count and not has_only_grown(previous, snapshot)
 
     def _report_during_scan(self, snapshot: Graph) -> StreamReport:
         """Return the last report. Its feed stays live if `snapshot` has no rows that wait."""
