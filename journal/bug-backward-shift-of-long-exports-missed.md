@@ -8,3 +8,6 @@
   `latest_time` moves, because the coordinators ignore it otherwise.
 - **Cost.** The jump is reported with the third shifted part. No format changes.
 - **Test.** In `tests/detection/test_open_regressions.py`: `test_backward_shift_of_two_export_periods_is_a_time_shift`.
+- **Open.** In the first run with real processes, the incident closed after 3 of the 6 shifted hours; in one run of 0.2
+  it stayed open, as it does in the test. The cause is unconfirmed: `align_clock` ends a shift at one report under 45
+  minutes, and a bank that reports a round before the others appears one export period less behind.
