@@ -11,3 +11,4 @@
 - **Open.** In the first run with real processes, the incident closed after 3 of the 6 shifted hours; in one run of 0.2
   it stayed open, as it does in the test. The cause is unconfirmed: `align_clock` ends a shift at one report under 45
   minutes, and a bank that reports a round before the others appears one export period less behind.
+  In the second run it opened 3 hours after the shift, and stayed open.
