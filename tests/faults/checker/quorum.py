@@ -39,6 +39,7 @@ class Enrollments:
 
 def check_quorum(record: Record) -> Iterator[str]:
     enrollments = Enrollments(record)
+    volume_origins: dict[str, float | None] = {}
     for manifest in record.iter_manifests():
         version, enrolled = manifest["version"], manifest["enrolled_account_count"]
         entries = [e for e in manifest["contributors"] if e["update_digest"] in record.submissions]
@@ -62,6 +63,9 @@ def check_quorum(record: Record) -> Iterator[str]:
                 yield f"{entry['update_id']} has {entry['account_count']} accounts, not {counts}"
             payload = record.read_payload(entry["update_digest"])
             yield from _check_scores(entry, payload, manifest.get("weighting_rules", 1))
+            if manifest.get("weighting_rules", 1) == 1 and entry["flagged"]:
+                volume_origins[entry["client_id"]] = None
+            yield from _check_relative_volume(entry, payload.metadata["report"], volume_origins)
         totals, possible_counts = {reported}, []
         for client in enrollments.changes.keys() - {entry["client_id"] for entry in entries}:
             counts = enrollments.get_possible_counts(client, earliest_seal, latest_seal)
@@ -77,6 +81,24 @@ def check_quorum(record: Record) -> Iterator[str]:
         for client in manifest["revoked_clients"]:
             if 0 not in enrollments.get_possible_counts(client, -math.inf, latest_seal):
                 yield f"version {version} lists {client} as revoked, which the operator never did"
+
+
+def _check_relative_volume(
+    entry: dict, report: dict, origins: dict[str, float | None]
+) -> Iterator[str]:
+    """Only a 0.1 bank in `origins`, which 0.1 had flagged, gains one, always from one origin."""
+    if "release" in report or not (
+        "volume" in report["scores"] and "relative_volume" in entry["scores"]
+    ):
+        return
+    client, origin = (
+        entry["client_id"],
+        report["scores"]["volume"] - entry["scores"]["relative_volume"],
+    )
+    if origins.get(client, 0) is None:
+        origins[client] = origin
+    if abs(origins.get(client, math.inf) - origin) > 0.002:  # Each value has three decimals.
+        yield f"{entry['update_id']} has a relative_volume that does not follow from its volume"
 
 
 def _check_scores(entry: dict, payload: Payload, rules: int) -> Iterator[str]:
