@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from fedspectra.detection.incident_reports import create_reports, format_report
 from fedspectra.operator import OperatorClient
 from fedspectra.protocol.incident import Incident
+from fedspectra.transport import Transport
 from tests.browser import open_page
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.dashboard.test_browser import run_dashboard, run_in_loop  # noqa: F401
@@ -19,6 +20,26 @@ async def acknowledge_incident(directory):
     async with OperatorClient(directory / "operator") as operator:
         (report,) = await operator.get_incidents()
         await operator.acknowledge_incident(report.incident_id, "ticket 7")
+
+
+async def copy_all_versions(replica):
+    """A commit needs its files on a majority only, and the others copy them afterwards."""
+    for version in list(replica.chain.versions):
+        for digest in (await replica.read_header(version)).blob_digests:
+            await replica.store.read_blob(digest, must_store=True)
+
+
+@pytest.mark.xfail(reason="dashboard_needs_latest_files: the page reads the detector state")
+async def test_replica_that_lacks_the_latest_state_answers_without_a_majority(tmp_path):
+    async with run_cluster(tmp_path, BANKS, replica_count=3) as cluster:
+        await run_round(cluster, 0, is_faulty=True)
+        await cluster.replicas[2].synchronize()
+        await copy_all_versions(cluster.replicas[2])
+        digest = cluster.replicas[2].chain.latest.header.detector_state_digest
+        await cluster.stop_replicas(0, 1)
+        (cluster.get_data_directory(2) / "blobs" / digest).unlink()
+        async with Transport(tmp_path / "operator") as transport:
+            assert (await transport.request("GET", "/dashboard/", timeout=10)).status == 200
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
@@ -38,6 +59,7 @@ async def test_incident_keeps_its_state_without_a_majority(tmp_path, is_revoked)
             await cluster.run_round(1, "b")
         await cluster.replicas[2].synchronize()
         await cluster.replicas[2].read_incidents()
+        await copy_all_versions(cluster.replicas[2])
         await cluster.stop_replicas(0, 1)
         await asyncio.to_thread(check_page)
 
