@@ -1,5 +1,6 @@
 import json
 import struct
+from collections import defaultdict
 
 import numpy as np
 import polars as pl
@@ -102,14 +103,19 @@ async def test_bank_data_reaches_neither_the_wire_nor_a_coordinator_disk(tmp_pat
 
     record = cluster.record
     assert find_planted_values(read_traffic(record)) == set()
-    sizes = {
-        each.client: len(record.read_content(body)) for body, each in record.submissions.items()
-    }
-    bodies = map(record.read_content, record.submissions)
-    assert all(decode_update_suffix(body[get_encoded_length(body) :])[1] for body in bodies)
-    assert sizes.keys() == {"small", "large"}
-    # The graphs differ by a factor of 50. The scores' decimal digits differ a little.
-    assert sizes["large"] == pytest.approx(sizes["small"], abs=256)
+    # A bank's entry in its last version decides which series its totals have.
+    sizes_by_series = defaultdict(list)
+    for digest, submission in record.submissions.items():
+        body = record.read_content(digest)
+        totals = decode_update_suffix(body[get_encoded_length(body) :])[1]
+        assert totals.slots
+        series = bool(totals.half_hours), bool(totals.days)
+        sizes_by_series[series].append((submission.client, len(body)))
+    assert {client for client, _ in sizes_by_series[True, True]} == {"small", "large"}
+    for entries in sizes_by_series.values():
+        sizes = [size for _, size in entries]
+        # The graphs differ by a factor of 50. The scores' decimal digits differ a little.
+        assert max(sizes) - min(sizes) <= 256
 
 
 async def test_search_finds_a_value_that_a_faulty_client_leaks(tmp_path):
