@@ -56,6 +56,11 @@ class DailyFault(NamedTuple):
     first_day: int
     last_day: int
 
+    @property
+    def sign_index(self) -> int:
+        """The index in `FaultSigns`: 0 for missing rows, and 1 for extra ones."""
+        return int(self.effects.sum() > 0)
+
 
 def fit_limits(state: PairState) -> None:
     """Compute what is healthy in this consortium, from `state.daily_sums`."""
@@ -119,7 +124,10 @@ def find_fault(state: PairState, bank: int, daily: DailySums) -> DailyFault:
         changes = get_shared_effect(np.stack([remove_accepted(later), later - earlier], axis=-1))
         levels = np.abs(get_shared_effect(changes / errors)) / CHANGE_DEVIATION
         onset = int(levels.argmax())
-        candidates.append((levels[onset], (later - earlier)[onset], onset + 1))
+        # The day of the onset is partly healthy, so the later days alone can show a larger effect.
+        estimates = later[max(onset - 1, 0) : onset + 1] - earlier[onset]
+        effects = estimates[(np.sign(estimates[-1].sum()) * estimates.sum(axis=1)).argmax()]
+        candidates.append((levels[onset], effects, onset + 1))
     level, effects, span = max(candidates, key=lambda candidate: candidate[0])
     return DailyFault(float(level), effects, int(daily.days[span - 1]), int(daily.days[0]))
 

@@ -75,9 +75,23 @@ def assess_days(state: PairState, report: Report) -> DailyFault | None:
     if not (daily := _select_stored_days(state, bank)):
         return None
     fault = find_fault(state, bank, daily)
-    # A fault that has had an incident of its own must not open a second one, nor hide a later one.
-    while is_stream and fault.level >= CLOSING_LEVEL:
-        explained_day = state.explained_days[bank, int(fault.effects.sum() > 0)]
+    if not is_stream or fault.level < CLOSING_LEVEL:
+        return fault
+    if unexplained := _find_unexplained_fault(state, bank, daily, fault):
+        return unexplained
+    # A level of 1 neither opens nor ends an alarm, and updates the rate of an open one.
+    return fault._replace(level=1.0) if state.fault_signs[bank, fault.sign_index] else None
+
+
+def _find_unexplained_fault(
+    state: PairState, bank: int, daily: DailySums, fault: DailyFault
+) -> DailyFault | None:
+    """Return the result of `daily` without the faults that incidents explain, if days remain.
+
+    A `fault` that has had an incident of its own must not open a second one, nor hide a later one.
+    """
+    while fault.level >= CLOSING_LEVEL:
+        explained_day = state.explained_days[bank, fault.sign_index]
         if fault.first_day > explained_day:
             break
         is_kept = (daily.days < fault.first_day) | (daily.days > explained_day)
