@@ -43,16 +43,3 @@ def test_distinct_text_ids_have_distinct_codes():
     first, second = np.flatnonzero(((tails > 32) & (tails < 127)).all(axis=1))[:2]
     ids = [(words[row].tobytes() + tails[row].tobytes()).decode() for row in (first, second)]
     assert len(set(encode_ids(pl.Series(ids)))) == 2
-
-
-@pytest.mark.xfail(reason="bank3/upgrade_respells_qualified_ids: no migration of keys", strict=True)
-def test_bank_qualified_id_keeps_the_key_of_its_stored_examples():
-    account_id, roles = (
-        "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11",
-        ("account_bank", "src_bank", "dst_bank"),
-    )
-    frame = pl.DataFrame({"account_id": [account_id], "account_bank": "12"})
-    ids = convert_accounts(frame, TableOptions(columns={role: role for role in roles}))[
-        "account_id"
-    ]
-    assert encode_ids(ids) == encode_ids(pl.Series([f"12/{account_id}"]))

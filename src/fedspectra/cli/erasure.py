@@ -13,10 +13,9 @@ def erase_accounts(
     account_ids: Annotated[list[str], typer.Argument(help="Ids as in the accounts table.")],
 ) -> None:
     """Delete the stored training examples that show any of these accounts."""
-    import numpy as np
     import polars as pl
 
-    from fedspectra.client.account_keys import compute_requested_keys
+    from fedspectra.client.account_keys import compute_erased_keys
     from fedspectra.client.config import load_client_config
     from fedspectra.client.examples import open_example_store
     from fedspectra.learning.examples import Examples
@@ -26,11 +25,12 @@ def erase_accounts(
     client_config = load_client_config(config)
     store = open_example_store(client_config.state_directory)
     ids = pl.Series(account_ids, dtype=pl.String).unique(maintain_order=True)
-    keys = np.concatenate(compute_requested_keys(ids, client_config.source))
+    requested = compute_erased_keys(ids, client_config.source)
+    keys = requested["key"].to_numpy()
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
         is_stored = (store.load_examples() or Examples()).find_stored_keys(keys)
         count = store.erase_accounts(keys)
     print(f"Erased {count:,} training examples from {store.directory}.")
-    for account_id in ids.gather(np.flatnonzero(is_stored.reshape(-1, len(ids)).sum(axis=0) == 0)):
+    for account_id in ids.filter(~ids.is_in(requested["account_id"].filter(is_stored).implode())):
         print(f"No label or example has the id {account_id!r}.")
     print("An account that is still in the input files can be captured again.")

@@ -5,7 +5,7 @@ import polars as pl
 from fedspectra.arrays import UInt64Array
 from fedspectra.tables import TableOptions
 from fedspectra.tables.keys import compute_node_keys
-from fedspectra.tables.routing import normalize_id_arguments
+from fedspectra.tables.routing import list_written_ids, normalize_id_arguments
 
 
 def compute_requested_keys(
@@ -17,3 +17,13 @@ def compute_requested_keys(
     """
     normalized = normalize_id_arguments(ids, options or TableOptions()).cast(pl.String)
     return compute_node_keys(ids.str.strip_chars()), compute_node_keys(normalized.fill_null(ids))
+
+
+def compute_erased_keys(ids: pl.Series, options: TableOptions) -> pl.DataFrame:
+    """Return each `key` under which examples of any release can have the `account_id` in `ids`."""
+    written = pl.Series([list_written_ids(each, options) for each in ids], dtype=pl.List(pl.String))
+    spellings = pl.DataFrame({"account_id": ids, "key": written}).explode("key").drop_nulls()
+    frames = [spellings.with_columns(key=compute_node_keys(spellings["key"]))]
+    for keys in compute_requested_keys(ids, options):
+        frames.append(pl.DataFrame({"account_id": ids, "key": keys}))
+    return pl.concat(frames)

@@ -10,6 +10,7 @@ import msgspec
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings, ExampleStore, advance_examples
 from fedspectra.learning.examples.eviction import Interval
+from fedspectra.learning.examples.migration import migrate_keys
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.update import ModelVersion
 
@@ -56,7 +57,8 @@ def record_examples(
             )
         if stored and stored.origin and stored.origin.previous_snapshot_id == snapshot.snapshot_id:
             return stored  # A killed process has recorded the next snapshot already.
-        stored = _record_faulty_snapshots(stored or Examples(), model_version)
+        stored = migrate_keys(stored or Examples(), snapshot)
+        stored = _record_faulty_snapshots(stored, model_version)
         examples = _remove_faulty_snapshots(stored, model_version)
         if count := stored.count_examples() - examples.count_examples():
             logger.info("Deleting %d training examples of a closed incident's snapshots", count)

@@ -262,7 +262,7 @@ class GraphStore:
             }
         stored, histories = None, self._open_histories(plan.source)
         if record and any(table.copied for table in change.values()):
-            stored = StoredRows(self._open_latest(record).storage, plan.ingested)
+            stored = StoredRows(self._open_latest(record).storage, plan.ingested, plan.source)
         # A killed process may have left arrays that use the space that this write needs.
         with self._lock_file("delete.lock", fcntl.LOCK_EX):
             self._delete_arrays_unless_compacting()

@@ -101,6 +101,12 @@ class Graph:
         """Return the effective label of each id that is in the labels table but is no account."""
         return self.storage.labels.unmatched
 
+    def read_key_aliases(self) -> list[NDArray[np.uint64]]:
+        """Return the `key_aliases` of the accounts and of the labels table, if they have any."""
+        tables = (self.storage.layout.accounts, self.storage.layout.labels)
+        arrays = (table.aliases for table in tables if table and table.aliases)
+        return [self.storage.arrays[array].reshape(-1, 2) for array in arrays]
+
     @cached_property
     def transfer_parts(self) -> tuple[TransferPart, ...]:
         """The snapshot's part files in row order, including those without rows."""

@@ -18,7 +18,7 @@ from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.labels import convert_labels
 from fedspectra.tables.marker_columns import find_deletion_check, find_marker_check
 from fedspectra.tables.numbers import convert_numbers, learn_decimal_separator
-from fedspectra.tables.routing import convert_channels, qualify_ids
+from fedspectra.tables.routing import convert_channels, qualify_ids, qualify_written_ids
 from fedspectra.tables.row_kinds import reject_double_entries, reject_split_entries
 from fedspectra.tables.source import (
     ACCOUNT_ROLES,
@@ -26,6 +26,7 @@ from fedspectra.tables.source import (
     PARTIAL_ROLES,
     REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
+    WRITTEN_ID_COLUMNS,
     TableOptions,
 )
 from fedspectra.tables.timestamps import convert_timestamps
@@ -117,7 +118,7 @@ class Converter:
             labels = convert_labels(batch[self.roles["label"]], context)
         else:
             labels = pl.repeat(None, batch.height, dtype=pl.Int16, eager=True)
-        ids = self._convert_ids(batch, "account_id", "account_bank", context)
+        ids, *written_ids = self._convert_ids(batch, "account_id", "account_bank", context)
         if ids.has_nulls():
             context.reject_values(raw_ids, ids.is_null(), _EMPTY_ID)
         if ids.dtype == pl.String:
@@ -126,11 +127,11 @@ class Converter:
         if "labelled_at" in self.roles:
             times = convert_timestamps(batch[self.roles["labelled_at"]], context)
             values.append(times.alias("labelled_at"))
-        return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values])
+        return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values, *written_ids])
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
-        src = self._convert_ids(batch, "src", "src_bank", context)
-        dst = self._convert_ids(batch, "dst", "dst_bank", context)
+        src, *written_src = self._convert_ids(batch, "src", "src_bank", context)
+        dst, *written_dst = self._convert_ids(batch, "dst", "dst_bank", context)
         if src.has_nulls():
             context.reject_values(
                 batch[self.roles["src"]], src.is_null() & dst.is_null(), _EMPTY_ID
@@ -148,15 +149,18 @@ class Converter:
         reject_double_entries(transfers, context)
         if "amount" in self.roles:
             reject_split_entries(self.roles["amount"], transfers, context)
-        return transfers
+        return transfers.hstack([*written_src, *written_dst])
 
     def _convert_ids(
         self, batch: pl.DataFrame, role: str, bank_role: str, context: FileContext
-    ) -> pl.Series:
+    ) -> list[pl.Series]:
+        """Return the ids of `role`, and then its column of `WRITTEN_ID_COLUMNS` if that differs."""
         ids = convert_account_ids(batch[self.roles[role]], context)
-        if context.options.columns.get("account_bank"):
-            return qualify_ids(ids, batch[self.roles[bank_role]])
-        return ids
+        if not context.options.columns.get("account_bank"):
+            return [ids]
+        banks = batch[self.roles[bank_role]]
+        ids, written = qualify_ids(ids, banks), qualify_written_ids(ids, banks)
+        return [ids] if written.equals(ids) else [ids, written.alias(WRITTEN_ID_COLUMNS[role])]
 
 
 def _convert_attribute(role: str, values: pl.Series, context: FileContext) -> pl.Series:

@@ -17,6 +17,7 @@ from fedspectra.tables.text_keys import encode_text_range
 
 ZERO_FRACTION = r"\.(0|00|0{4,})"
 """The ends of an id that leave it an integer. Three zeros can be a group of thousands."""
+_MAX_DECIMAL_SCALE = 38
 _IBAN = r"(?i)^[a-z]{2}\d\d[a-z\d]{11,}$"
 _UUID = r"^([\da-f]{8})([\da-f]{4})([\da-f]{4})([\da-f]{4})([\da-f]{12})$"
 
@@ -38,6 +39,15 @@ def canonicalize_ids(ids: pl.Series) -> pl.Series:
         is_equal = spelling.is_not_null() & pl.Series(encode_ids(spelling) == codes)
         text = spelling.zip_with(is_equal, text)
     return text
+
+
+def list_usual_spellings(canonical_id: str) -> list[str]:
+    """Return the usual texts, in case and grouping, that have the code of `canonical_id`."""
+    groups = (canonical_id[start : start + 4] for start in range(0, len(canonical_id), 4))
+    forms = [canonical_id, canonical_id.replace("-", ""), f"{{{canonical_id}}}", " ".join(groups)]
+    forms += (f"{canonical_id}.{'0' * count}" for count in range(1, _MAX_DECIMAL_SCALE + 1))
+    texts = pl.Series([change(form) for form in forms for change in (str.upper, str.lower)])
+    return texts.filter(canonicalize_ids(texts) == canonical_id).unique().to_list()
 
 
 def encode_ids(ids: pl.Series) -> NDArray[np.uint64]:

@@ -21,6 +21,7 @@ from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.source import (
     ACCOUNT_ROLES,
     TRANSFER_ROLES,
+    WRITTEN_ID_COLUMNS,
     BankSource,
     Location,
     TableOptions,
@@ -102,7 +103,7 @@ def _iter_frames(table: Table) -> Iterator[pl.DataFrame]:
             for chunk in chunks.iter_next_stream():
                 if len(chunk.frame):
                     formats.add_file(part.name, chunk.formats)
-                yield chunk.frame
+                yield chunk.frame.drop(WRITTEN_ID_COLUMNS.values(), strict=False)
             check_unchanged(part)
 
 

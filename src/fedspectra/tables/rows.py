@@ -18,6 +18,7 @@ from fedspectra.tables.source import (
     LABEL_ROLES,
     REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
+    WRITTEN_ID_COLUMNS,
 )
 
 
@@ -45,11 +46,14 @@ def extract_account_rows(frame: pl.DataFrame, origin: str) -> Rows:
     roles = [role for role in LABEL_ROLES if role in frame.columns]
     if frame.schema.get("labelled_at") == pl.Float32:
         roles.remove("labelled_at")  # The model has a feature of this name.
-    features = pl.DataFrame([column for column in frame if column.name not in roles])
+    written_name = WRITTEN_ID_COLUMNS["account_id"]
+    features = pl.DataFrame([each for each in frame if each.name not in (*roles, written_name)])
     if set(features.dtypes) != {pl.Float32}:
         features = features.cast(pl.Float32)
-    ids = frame["account_id"]
+    ids = frame.get_column(written_name, default=frame["account_id"])
     columns = {**_encode_id_columns(frame, ["account_id"], origin), "label": labels}
+    if ids.name == written_name:
+        columns[written_name] = encode_ids(ids)
     if "labelled_at" in roles:
         columns["labelled_at"] = _extract_times(frame["labelled_at"])
     return Rows(

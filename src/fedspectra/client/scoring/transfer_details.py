@@ -16,6 +16,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import TableOptions
 from fedspectra.tables.keys import compute_node_keys, recover_codes
+from fedspectra.tables.source import WRITTEN_ID_COLUMNS
 
 AccountId = str | int
 
@@ -87,8 +88,8 @@ def _describe_row(
     transfer = graph.read_transfers(np.array([row]))
     return TransferDetails(
         transfer_id=cells.get("transfer_id"),
-        src=_find_node_id(graph, transfer.src[0], cells.get("src")),
-        dst=_find_node_id(graph, transfer.dst[0], cells.get("dst")),
+        src=_find_node_id(graph, transfer.src[0], _get_written_id(cells, "src")),
+        dst=_find_node_id(graph, transfer.dst[0], _get_written_id(cells, "dst")),
         amount=None if transfer.amount is None else convert_float(transfer.amount[0]),
         timestamp=None
         if transfer.timestamp is None
@@ -96,6 +97,10 @@ def _describe_row(
         part_file=part.name or None if part else None,
         part_row=row - part.start + 1 if part else None,
     )
+
+
+def _get_written_id(cells: dict[str, Any], role: str) -> AccountId | None:
+    return cells.get(WRITTEN_ID_COLUMNS[role]) or cells.get(role)
 
 
 def _find_node_id(graph: Graph, node: int, id_in_file: AccountId | None) -> AccountId | None:

@@ -1,7 +1,7 @@
 """Canonical rows converted to the arrays that are stored. Any thread may convert a batch."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -10,9 +10,11 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedspectra.graph.index.node_table import Lookup, NodeTable
+from fedspectra.graph.key_aliases import create_aliases
 from fedspectra.graph.row_summary import RowSummary, summarize_rows
 from fedspectra.tables.keys import export_values, mix_codes
 from fedspectra.tables.rows import Rows, extract_account_rows, extract_transfer_rows
+from fedspectra.tables.source import WRITTEN_ID_COLUMNS
 
 KEY_COLUMNS = {"transfer_id": "transfer_key", "end_to_end_id": "end_to_end_key"}
 """The roles that are stored under another name."""
@@ -30,6 +32,8 @@ class LabelBatch(Batch):
     keys: NDArray[np.uint64]
     labels: NDArray[np.int16]
     label_times: NDArray[np.float64] | None
+    aliases: NDArray[np.uint64] | None = field(default=None, kw_only=True)
+    """Rows of `Graph.read_key_aliases`, or None if the batch has no respelled id."""
 
     def get_label_times(self) -> NDArray[np.float64]:
         """Return `label_times`, or NaN for each row if the batch has no such column."""
@@ -74,9 +78,10 @@ def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
 
 def _select_labels(rows: Rows, origin: str) -> LabelBatch:
     keys = mix_codes(rows.columns["account_id"])
-    return LabelBatch(
-        origin, len(rows), keys, rows.columns["label"], rows.columns.get("labelled_at")
-    )
+    aliases, times = None, rows.columns.get("labelled_at")
+    if (written_codes := rows.columns.get(WRITTEN_ID_COLUMNS["account_id"])) is not None:
+        aliases = create_aliases(mix_codes(written_codes), keys)
+    return LabelBatch(origin, len(rows), keys, rows.columns["label"], times, aliases=aliases)
 
 
 def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
@@ -92,6 +97,7 @@ def convert_account_batch(frame: pl.DataFrame, origin: str) -> AccountBatch:
         serialize_ids(rows.account_ids),
         rows.feature_names,
         rows.features,
+        aliases=labelled.aliases,
     )
 
 

@@ -120,6 +120,7 @@ class SnapshotBuilder:
         if batch.feature_names != accounts.feature_names:
             order = [*map(batch.feature_names.index, accounts.feature_names)]
             batch = dataclasses.replace(batch, features=batch.features[:, order])
+        accounts = replace(accounts, aliases=self._append_aliases(accounts, batch))
         nodes = self._assign_nodes(batch.keys, batch.origin)
         if self._accepts_updates:
             is_new = (
@@ -152,6 +153,7 @@ class SnapshotBuilder:
             storage.append_values(labels.labels, batch.labels),
             self._append_label_times(labels, batch),
             labels.ranks,
+            self._append_aliases(labels, batch),
         )
 
     def rank_rows(self, table: str, ranks: NDArray[np.int64]) -> None:
@@ -232,6 +234,14 @@ class SnapshotBuilder:
         storage = self._storage
         array = array or storage.save_array("label_times", np.full(table.labels.length, np.nan))
         return storage.append_values(array, batch.get_label_times())
+
+    def _append_aliases(
+        self, table: AccountsLayout | LabelsLayout, batch: LabelBatch
+    ) -> ArrayReference | None:
+        if batch.aliases is None or not len(batch.aliases):
+            return table.aliases
+        array = table.aliases or self._storage.create_array("key_aliases", np.uint64)
+        return self._storage.append_values(array, batch.aliases)
 
     def _assign_bank_indices(self, codes: list[str], origin: str) -> NDArray[np.uint16]:
         known = self._bank_indices

@@ -13,6 +13,7 @@ from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.problems import EndpointError
 from fedspectra.tables.conversion import CASH_PREFIX
 from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.routing import canonicalize_qualified_ids
 from fedspectra.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
 from fedspectra.tables.table import Table
 
@@ -101,7 +102,10 @@ class EndpointChecker:
     @cached_property
     def _templates(self) -> list[str]:
         """Some account ids that differ in their length or punctuation."""
-        ids = [self._split_bank(text)[1] for text in self._account_ids.cast(pl.String)]
+        texts = self._account_ids.cast(pl.String)
+        if self._options.columns.get("account_bank"):
+            texts = canonicalize_qualified_ids(texts)
+        ids = [self._split_bank(text)[1] for text in texts]
         return list({re.sub(r"[^\W_]", "0", text): text for text in ids}.values())[:_SHAPE_LIMIT]
 
 

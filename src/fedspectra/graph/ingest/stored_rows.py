@@ -14,18 +14,32 @@ from fedspectra.graph.ingest.batches import (
     serialize_ids,
 )
 from fedspectra.graph.ingest.changes import IngestedSource, TableName
-from fedspectra.graph.storage.layout import ArrayReference
+from fedspectra.graph.key_aliases import create_aliases, resolve_aliases
+from fedspectra.graph.storage.layout import MIN_CANONICAL_READER_VERSION, ArrayReference
 from fedspectra.graph.storage.snapshot import LoadedSnapshot
-from fedspectra.tables.keys import export_values
+from fedspectra.tables import TableOptions
+from fedspectra.tables.keys import compute_node_keys, export_values
+from fedspectra.tables.routing import canonicalize_qualified_ids
 
 _BATCH_ROW_COUNT = 1 << 20
 
 
 class StoredRows:
-    """Reads `snapshot`, which was built from `source`, part by part."""
+    """Reads `snapshot`, which was built from `source` under `options`, part by part."""
 
-    def __init__(self, snapshot: LoadedSnapshot, source: IngestedSource) -> None:
+    def __init__(
+        self, snapshot: LoadedSnapshot, source: IngestedSource, options: TableOptions
+    ) -> None:
         self._snapshot, self._source = snapshot, source
+        self._aliases = np.empty((0, 2), np.uint64)
+        """Those of the accounts, if `snapshot` has their earlier keys."""
+        is_earlier = snapshot.layout.reader_version < MIN_CANONICAL_READER_VERSION
+        if is_earlier and options.columns.get("account_bank") and len(snapshot.account_nodes):
+            keys = compute_node_keys(
+                canonicalize_qualified_ids(snapshot.account_ids.read_ids(None))
+            )
+            aliases = create_aliases(snapshot.node_keys[snapshot.account_nodes], keys)
+            self._aliases = aliases[aliases[:, 0].argsort()]
 
     def iter_batches(self, table: TableName, path: str, *, is_merged: bool) -> Iterator[Batch]:
         """Yield at least one batch with the rows of the part `path`.
@@ -47,30 +61,35 @@ class StoredRows:
                 yield self._read_transfers(path, rows, index if first == start else None)
             elif labels := self._snapshot.layout.labels:
                 arrays, times = self._snapshot.arrays, self._read_times(labels.label_times, rows)
-                keys = arrays[labels.keys][rows]
+                keys = resolve_aliases(arrays[labels.keys][rows], self._aliases)
                 yield LabelBatch(path, len(keys), keys, arrays[labels.labels][rows], times)
 
     def _read_accounts(self, path: str, rows: slice) -> AccountBatch:
         snapshot, layout = self._snapshot, self._snapshot.layout.accounts
         ids = export_values(snapshot.account_ids.read_ids(np.arange(rows.start, rows.stop)))
+        nodes = snapshot.account_nodes[rows]
         return AccountBatch(
             path,
             len(ids),
-            snapshot.node_keys[snapshot.account_nodes[rows]],
+            keys := self._read_keys(nodes),
             snapshot.arrays[layout.labels][rows],
             self._read_times(layout.label_times, rows),
             ids,
             serialize_ids(ids),
             layout.feature_names,
             snapshot.features[rows],
+            aliases=create_aliases(snapshot.node_keys[nodes], keys),
         )
+
+    def _read_keys(self, nodes: NDArray[np.uint32]) -> NDArray[np.uint64]:
+        return resolve_aliases(self._snapshot.node_keys[nodes], self._aliases)
 
     def _read_transfers(self, path: str, rows: slice, part_index: int | None) -> TransferBatch:
         """The batch has the summary of the whole part `part_index`, if that is not None."""
         snapshot = self._snapshot
         columns = {name: values[rows] for name, values in snapshot.columns.items()}
         src, dst = (
-            Lookup(np.empty_like(nodes), np.arange(len(nodes)), snapshot.node_keys[nodes])
+            Lookup(np.empty_like(nodes), np.arange(len(nodes)), self._read_keys(nodes))
             for nodes in (columns.pop("src"), columns.pop("dst"))
         )
         codes = [*snapshot.layout.bank_codes]

@@ -17,6 +17,8 @@ READER_VERSION = 3
 """Increase it when the same files can give other values. A store then reads its files again."""
 MIN_COPIED_READER_VERSION = 2
 """That read keeps the stored rows of unusable files if their reader's version is at least this."""
+MIN_CANONICAL_READER_VERSION = 3
+"""An earlier reader's key of a bank-qualified id depends on the id's spelling."""
 
 
 class ArrayReference(msgspec.Struct, frozen=True):
@@ -52,6 +54,8 @@ class AccountsLayout(msgspec.Struct, frozen=True):
     """Arrow IPC files, one per ingested batch."""
     id_batch_ends: ArrayReference
     label_times: ArrayReference | None = None
+    aliases: ArrayReference | None = None
+    """The table's rows of `Graph.read_key_aliases`."""
 
 
 class LabelsLayout(msgspec.Struct, frozen=True):
@@ -62,6 +66,8 @@ class LabelsLayout(msgspec.Struct, frozen=True):
     label_times: ArrayReference | None = None
     ranks: ArrayReference | None = None
     """The order of the leading rows, if it is not that of their files. Later rows follow them."""
+    aliases: ArrayReference | None = None
+    """The table's rows of `Graph.read_key_aliases`."""
 
 
 class TransfersLayout(msgspec.Struct, frozen=True):

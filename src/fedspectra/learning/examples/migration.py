@@ -1,0 +1,51 @@
+"""Converts the node keys in the examples that release 0.2 has stored."""
+
+from dataclasses import replace
+from itertools import compress
+
+import numpy as np
+
+from fedspectra.arrays import UInt64Array
+from fedspectra.graph.key_aliases import resolve_aliases, select_aliases
+from fedspectra.graph.version import Graph
+from fedspectra.learning.examples.history import Examples
+from fedspectra.learning.examples.segment import Segment
+
+
+def migrate_keys(examples: Examples, graph: Graph) -> Examples:
+    """Return `examples` with the present key of each id that the tables of `graph` respell.
+
+    An id can return to the tables at any time, as when a deleted account's label is corrected. So
+    this applies to each snapshot, while examples without a `source_time` remain.
+    """
+    segments, entries = examples.segments, examples.log.entries.copy()
+    is_earlier = [not each.examples["source_time"].all() for each in segments]
+    if not (tables := graph.read_key_aliases()) or (examples.origin and not any(is_earlier)):
+        return examples
+    keys = [entries["key"]]
+    for segment in compress(segments, is_earlier):
+        keys += (segment.subgraph.node_keys, segment.evidence["key"])
+    aliases = select_aliases(np.concatenate(tables), np.concatenate(keys))
+    if not len(aliases):
+        return examples
+    entries["key"] = resolve_aliases(entries["key"], aliases)
+    # Of the entries of one id's spellings, the first fraud label remains.
+    entries = entries[np.lexsort((entries["time"], entries["label"] == 0))]
+    entries = entries[np.unique(entries["key"], return_index=True)[1]]
+    segments = tuple(_migrate_segment(each, aliases) for each in segments)
+    return replace(examples, log=replace(examples.log, entries=entries), segments=segments)
+
+
+def _migrate_segment(segment: Segment, aliases: UInt64Array) -> Segment:
+    """Return a new segment with the present keys, or `segment` if it has no key of `aliases`."""
+    examples, evidence, subgraph = (
+        segment.examples.copy(),
+        segment.evidence.copy(),
+        segment.subgraph,
+    )
+    for table in (examples, evidence):
+        table["key"] = resolve_aliases(table["key"], aliases)
+    node_keys = resolve_aliases(subgraph.node_keys, aliases)
+    if np.array_equal(node_keys, subgraph.node_keys) and np.array_equal(evidence, segment.evidence):
+        return segment
+    return Segment(examples, evidence, replace(subgraph, node_keys=node_keys))
