@@ -15,5 +15,4 @@
 - **Cost.** A survivor that stopped late in its catch-up can need `--discard-later-data`. `--backup` on a later
   survivor reads the files once more.
 - **Tests.** `tests/coordinator/restore/test_dropped_versions.py`.
-- **Still open,** expected to fail:
-  `tests/coordinator/restore/test_known_limits.py::test_deleted_recent_file_drops_no_later_version`.
+- The deleted file has [its own fix](bug-restore-deleted-file-drops-versions.md).

@@ -9,5 +9,7 @@ Found by a model reading the restore's candidates, and shown in one process only
   they show nothing, and the discarded versions remain candidates.
 - **Cost.** A restore reads the headers once more.
 - **Test.** `tests/coordinator/restore/test_dropped_versions.py`, `test_fallback_does_not_return_to_a_discarded_version`.
-- **Still open** (`restore_falls_back_to_discarded_version`), expected to fail:
-  `tests/coordinator/restore/test_known_limits.py::test_deleted_header_restores_no_discarded_version`.
+- **Second fix** (`restore_falls_back_to_discarded_version`). The audit log names each restore's source and published
+  version, in every release, on every replica and also outside etcd. The numbers between them are no candidates. The
+  records are read newest first, so a restore that a later one discarded excludes nothing. Tests:
+  `tests/coordinator/restore/test_deleted_files.py`.

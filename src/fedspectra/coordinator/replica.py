@@ -22,7 +22,7 @@ from fedspectra.coordinator.load.links import LoadReport
 from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
-from fedspectra.coordinator.restore import load_genesis
+from fedspectra.coordinator.restore import load_genesis, record_version_floor
 from fedspectra.coordinator.revocations import RevocationMirror
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.status import describe_round
@@ -107,6 +107,7 @@ class Replica:
     async def run(self) -> None:
         """Catch up, then take part in rounds until cancelled or halted."""
         try:
+            await self._recovery.record_start()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(follow_configuration(self.config, lambda: self.is_ready))
                 tasks.create_task(self.member.run())
@@ -119,6 +120,8 @@ class Replica:
                     await _retry_until_done("initializing the cluster", self._initialize_cluster)
                 check = partial(check_kit_replicas, self.config, self.member.gateway, self.metadata)
                 await _retry_until_done("checking its kit", check)
+                save = partial(record_version_floor, self.config.kit_directory, self.member.gateway)
+                await _retry_until_done("recording the version floor", save)
                 revocations = RevocationMirror(self.config, self.member.gateway, self.metadata)
                 await _retry_until_done("checking revocations", revocations.repeat_lost_revocations)
                 tasks.create_task(revocations.run())

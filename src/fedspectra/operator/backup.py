@@ -21,6 +21,7 @@ from fedspectra.protocol.operator import (
     BACKUP_FILE,
     BACKUP_FORMAT_VERSION,
     BACKUP_TOTALS_DIRECTORY,
+    PREVIOUS_BACKUP_FILE,
     Backup,
     read_backup,
 )
@@ -29,7 +30,6 @@ from fedspectra.system.files import create_directory, try_lock_file, write_atomi
 
 logger = logging.getLogger(__name__)
 
-PREVIOUS_BACKUP_FILE = "backup-previous.json"
 EARLIER_RELEASE_BACKUP_FILE = "backup-before-upgrade.json"
 
 
@@ -87,6 +87,8 @@ async def _fetch_backup(operator: OperatorClient) -> Backup:
             "a replica runs an earlier release, which could not restore this release's backup. "
             "Back up with that release until every replica is upgraded."
         ) from error
+    if not backup.is_intact():
+        raise VerificationError(f"the backup of version {backup.version} has another checksum")
     if await _fetch_header_digest(operator, backup.version) != backup.header_digest:
         raise VerificationError(f"version {backup.version}: its signed header has another digest")
     return backup

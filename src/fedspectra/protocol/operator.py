@@ -5,13 +5,14 @@ from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 
-from fedspectra.protocol.base import ClientId, Digest, Message
+from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
 from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.policy import Policy
 
 BACKUP_FILE = "backup.json"
+PREVIOUS_BACKUP_FILE = "backup-previous.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
 BACKUP_TOTALS_DIRECTORY = "totals"
 BACKUP_FORMAT_VERSION: Final = 3
@@ -132,6 +133,18 @@ class Backup(RestorePoint, frozen=True, kw_only=True):
     audit_log: tuple[AuditRecord, ...]
     operation_ids: tuple[OperationId, ...] = ()
     notification_cursors: dict[str, bytes] = msgspec.field(default_factory=dict)
+    checksum: Digest | None = None
+    """The result of `compute_checksum`. Format 3 requires it."""
+
+    def compute_checksum(self) -> Digest:
+        """Return the digest of the compact JSON of this backup with a null `checksum`."""
+        return compute_digest(msgspec.json.encode(msgspec.structs.replace(self, checksum=None)))
+
+    def is_intact(self) -> bool:
+        """Return whether the fields match `checksum`, or the format has none."""
+        if self.checksum is None:
+            return self.format_version == 2
+        return self.checksum == self.compute_checksum()
 
     def extract_part(self, part_type: type[Part]) -> Part:
         """Return the fields that `part_type` has."""
@@ -147,6 +160,12 @@ def read_backup(path: Path) -> Backup:
     """Return the current backup in the directory `path`, or the one in the file `path`."""
     path = locate_backup_file(path)
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Backup)
-    except (FileNotFoundError, msgspec.DecodeError) as error:
+        backup = msgspec.json.decode(path.read_bytes(), type=Backup)
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}. Pass a directory of `fedspectra backup`.") from error
+    if not backup.is_intact():
+        raise InputError(
+            f"{path} does not match its checksum, so it was damaged or edited. Restore from "
+            f"another copy or from {PREVIOUS_BACKUP_FILE}, or back up into a new directory."
+        )
+    return backup

@@ -146,7 +146,7 @@ async def get_backup(context: ApiContext, request: Request) -> Response:
         **msgspec.structs.asdict(state),
         **msgspec.structs.asdict(point),
     )
-    return create_json_response(backup)
+    return create_json_response(msgspec.structs.replace(backup, checksum=backup.compute_checksum()))
 
 
 def create_audit_record(

@@ -6,7 +6,8 @@ operator's version floor, so no version number is used twice. `etcd.restore_rule
 whether it takes effect.
 """
 
+from fedspectra.coordinator.restore.floor import record_version_floor
 from fedspectra.coordinator.restore.procedure import restore_replica
 from fedspectra.coordinator.restore.record import load_genesis
 
-__all__ = ["load_genesis", "restore_replica"]
+__all__ = ["load_genesis", "record_version_floor", "restore_replica"]

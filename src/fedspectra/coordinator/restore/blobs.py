@@ -9,6 +9,7 @@ from pathlib import Path
 from fedspectra.coordinator.restore.candidates import iterate_headers, read_backup_blob
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
+from fedspectra.coordinator.storage.state_files import read_catch_up_marker
 from fedspectra.coordinator.storage.totals import decode_previous_name, read_totals_file
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import InputError
@@ -81,11 +82,13 @@ def _check_fallback(
     errors: Sequence[_IncompleteVersionError],
     disk: DiskStore,
 ) -> None:
-    """Raise InputError if damage or an old gap separates `fallback` from an intact version.
+    """Raise InputError if `fallback` drops an intact version, unless the replica was catching up.
 
-    An unfinished copy has no damaged file. It may have some of the latest versions, but no pack of
-    them and not all that a replica needs to serve one.
+    Such a replica lacks only files from its downtime, and has no damaged one. It may have some of
+    the latest versions, but no pack of them and not all that a replica needs to serve one.
     """
+    first_version = read_catch_up_marker(disk)
+    is_unfinished_copy = first_version is not None and errors[-1].version >= first_version
     is_damaged = bool(
         {error.digest for error in errors}.intersection(disk.list_blobs(sys.maxsize))
         or {path.name for path in disk.packs.path.iterdir()} - disk.packs.intact_names
@@ -94,7 +97,8 @@ def _check_fallback(
         if point.version <= fallback.version or not _has_versions(disk, point, 1):
             continue
         if (
-            is_damaged
+            not is_unfinished_copy
+            or is_damaged
             or point.header_digest in disk.packs.intact_names
             or _has_recent_versions(disk, point)
         ):

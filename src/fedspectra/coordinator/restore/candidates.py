@@ -1,6 +1,7 @@
 """The committed versions that a stopped replica's data directory knows of."""
 
 import contextlib
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import msgspec
 from fedspectra.coordinator.storage.disk import DiskStore, read_file
 from fedspectra.coordinator.storage.state_files import read_restore_points
 from fedspectra.protocol.base import Digest, compute_digest
-from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, RestorePoint
+from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, AuditRecord, RestorePoint
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 _MAX_HEADER_BYTES = 4096
@@ -31,7 +32,9 @@ def list_restore_points(disk: DiskStore, etcd_points: Sequence[RestorePoint]) ->
     return sorted(points.values(), key=lambda point: point.version, reverse=True)
 
 
-def add_scanned_points(disk: DiskStore, points: Sequence[RestorePoint]) -> list[RestorePoint]:
+def add_scanned_points(
+    disk: DiskStore, points: Sequence[RestorePoint], audit_log: Sequence[AuditRecord]
+) -> list[RestorePoint]:
     """Return `points` and the versions below the first that the files prove, newest first.
 
     A header is committed if it ends a pack or is another header's parent. One without a child may
@@ -48,7 +51,33 @@ def add_scanned_points(disk: DiskStore, points: Sequence[RestorePoint]) -> list[
         if header and (not points or header.version < points[0].version):
             merged.append(RestorePoint(version=header.version, header_digest=digest))
     merged.sort(key=lambda point: point.version, reverse=True)
+    if merged:
+        for skipped in _list_skipped_ranges(audit_log, merged[0].version):
+            merged = [point for point in merged if point.version not in skipped]
     return _remove_discarded_points(disk, merged)
+
+
+def parse_audit_version(text: str) -> int:
+    """Return the first version that an audit record's subject or detail names."""
+    match = re.search("version ([0-9]+)", text)
+    assert match, f"the audit text {text!r} names no version"
+    return int(match[1])
+
+
+def _list_skipped_ranges(audit_log: Sequence[AuditRecord], head_version: int) -> list[range]:
+    """Return the numbers that the restores in the history of `head_version` skipped.
+
+    Unlike the headers, `audit_log` shows them also if the version after a restore is lost.
+    """
+    ranges, last_version = [], head_version
+    for record in reversed(audit_log):
+        # A later restore may have discarded the version that this one published.
+        if record.action == "restore" and (
+            (published_version := parse_audit_version(record.subject)) <= last_version
+        ):
+            last_version = parse_audit_version(record.detail)
+            ranges.append(range(last_version + 1, published_version))
+    return ranges
 
 
 def _remove_discarded_points(disk: DiskStore, points: list[RestorePoint]) -> list[RestorePoint]:

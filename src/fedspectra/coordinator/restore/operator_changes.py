@@ -1,12 +1,15 @@
 """The operator's changes that a restore keeps, also if it drops the versions that follow them."""
 
-import re
 from collections import ChainMap
 from collections.abc import Sequence
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.enrollment import find_revoked_keys
-from fedspectra.coordinator.restore.candidates import iterate_headers, read_header
+from fedspectra.coordinator.restore.candidates import (
+    iterate_headers,
+    parse_audit_version,
+    read_header,
+)
 from fedspectra.coordinator.restore.record import Amendment
 from fedspectra.coordinator.revocations import apply_revocations, list_lost_revocations
 from fedspectra.coordinator.storage.disk import DiskStore
@@ -80,7 +83,7 @@ def find_amendments(
         record
         for record in audit_log
         if record.action in ("set-policy", "rollback")
-        and _parse_version(record.subject) > restored.version
+        and parse_audit_version(record.subject) > restored.version
     ]
     amendments, lost_changes = [], []
     rollbacks = [each for each in later_records if each.action == "rollback"]
@@ -90,7 +93,7 @@ def find_amendments(
         else:
             lost_changes.append(f"the rollback to version {source_version}")
     if changes := [each for each in later_records if each.action == "set-policy"]:
-        policy = _find_policy(disk, local_points, _parse_version(changes[-1].subject))
+        policy = _find_policy(disk, local_points, parse_audit_version(changes[-1].subject))
         if policy is None:
             lost_changes.append(f"the policy of {changes[-1].subject}")
         elif policy != _find_policy(disk, [restored], restored.version):
@@ -113,8 +116,8 @@ def _find_rollback_source(rollbacks: Sequence[AuditRecord], restored_version: in
     """Return the restored chain's version from which the model descends after `rollbacks`."""
     source_version = None
     for record in reversed(rollbacks):
-        if source_version is None or _parse_version(record.subject) <= source_version:
-            source_version = _parse_version(record.detail)
+        if source_version is None or parse_audit_version(record.subject) <= source_version:
+            source_version = parse_audit_version(record.detail)
             if source_version <= restored_version:
                 return source_version
     return None  # The model descends from the restored one.
@@ -125,9 +128,3 @@ def _find_model(disk: DiskStore, restored: RestorePoint, version: int) -> Digest
         if header.version == version and disk.read_blob(header.model_digest):
             return header.model_digest
     return None
-
-
-def _parse_version(text: str) -> int:
-    match = re.search("version ([0-9]+)", text)
-    assert match, f"the audit text {text!r} names no version"
-    return int(match[1])

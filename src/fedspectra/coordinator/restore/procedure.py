@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from fedspectra.coordinator.restore.candidates import (
     list_restore_points,
     read_header,
 )
+from fedspectra.coordinator.restore.floor import compute_version_floor
 from fedspectra.coordinator.restore.local_state import (
     LocalStates,
     UnreadableDataError,
@@ -100,19 +102,22 @@ async def restore_replica(
         local_points = list_restore_points(disk, local.points)
         states = [each for each in (local.operator_state, saved_state) if each]
         _check_version_floor(version_floor, local_points)
+        local_audit_log = states[0].audit_log if states else ()
         if backup and backup_directory:
             candidates = _list_backup_candidates(
-                disk, backup, backup_directory, local_points, discard_later_data
+                disk, backup, backup_directory, local_points, local_audit_log, discard_later_data
             )
             _check_version_floor(version_floor, candidates)
             states.append(backup.extract_part(OperatorState))
         elif local_points and states:
-            candidates = add_scanned_points(disk, local_points)
+            candidates = add_scanned_points(disk, local_points, local_audit_log)
         else:
             raise InputError(f"{config.data_directory} names no committed version. Pass --backup.")
         point = select_complete_point(candidates, backup_directory, disk, discard_later_data)
         if version_floor is None:
-            version_floor = compute_version_floor(disk, [point, *local_points])
+            version_floor = compute_version_floor(
+                config.kit_directory, disk, [point, *local_points]
+            )
         elif version_floor > (limit := point.version + MAX_SKIPPED_VERSION_COUNT):
             raise ConfigurationError(f"--version-floor is {version_floor}; use at most {limit}.")
         operator_state = merge_operator_states(config, states)
@@ -140,21 +145,6 @@ async def restore_replica(
     return RestoreResult(point.version, version_floor, audit_record.detail)
 
 
-def compute_version_floor(disk: DiskStore, points: list[RestorePoint]) -> int:
-    """Return a floor above every version that can have followed `points`, restored ones included.
-
-    It is at least the Unix time in milliseconds. No cluster commits a version per millisecond, so
-    the versions after an earlier restore with this floor stay below it, though no disk knows them.
-    """
-    now = time.time()
-    floors = [int(1000 * now)]
-    for point in points:
-        header = read_header(disk, point.header_digest)
-        age = max(now - header.committed_at, 0) if header else 0
-        floors.append(point.version + int(1000 * age))
-    return max(floors)
-
-
 def _load_backup(config: ReplicaConfig, backup_path: Path) -> Backup:
     """Return the backup at `backup_path`, and adopt its configuration if that is later."""
     backup = read_backup(backup_path)
@@ -170,6 +160,7 @@ def _list_backup_candidates(
     backup: Backup,
     backup_directory: Path,
     local_points: list[RestorePoint],
+    local_audit_log: Sequence[AuditRecord],
     discard_later_data: bool,
 ) -> list[RestorePoint]:
     """Return the version of `backup`, after the later ones on `disk` that need its files.
@@ -181,7 +172,7 @@ def _list_backup_candidates(
     backup_point = next(matches, backup.extract_part(RestorePoint))
     if discard_later_data:
         return [backup_point]
-    points = add_scanned_points(disk, local_points)
+    points = add_scanned_points(disk, local_points, local_audit_log)
     if not points or includes_version(disk, backup_point, points[0], backup_directory):
         return [backup_point]
     summary = (

@@ -15,7 +15,12 @@ from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import list_pack_ranges
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
-from fedspectra.coordinator.storage.state_files import create_restore_point, save_restore_point
+from fedspectra.coordinator.storage.state_files import (
+    create_restore_point,
+    delete_catch_up_marker,
+    save_restore_point,
+    write_catch_up_marker,
+)
 from fedspectra.coordinator.storage.totals import decode_previous_name
 from fedspectra.detection.reconciliation.records import RETAINED_VERSION_COUNT, get_file_version
 from fedspectra.protocol.base import Digest
@@ -66,6 +71,11 @@ class Recovery:
         self._changed_at = 0.0
         self._segment_verified_at: dict[str, float] = {}
 
+    async def record_start(self) -> None:
+        """Tell a restore that missing files are expected until `catch_up` has returned."""
+        with contextlib.suppress(OSError, StorageError):  # A restore then takes them for lost.
+            await asyncio.to_thread(write_catch_up_marker, self._store.disk)
+
     async def catch_up(self) -> None:
         """Verify or fetch each file of the state. Raise if a peer that may have one is down."""
         await asyncio.to_thread(self._store.disk.delete_abandoned_files)
@@ -75,6 +85,8 @@ class Recovery:
         await self._metadata.write_barrier()
         await self._chain.wait_for_version(self._metadata.view.state.version)
         await self._recover_new_versions()
+        with contextlib.suppress(OSError):  # A read-only disk must not prevent the start.
+            await asyncio.to_thread(delete_catch_up_marker, self._store.disk)
         await self._recover_totals()
         with contextlib.suppress(StorageError):  # `save_heads` repeats it.
             await self._save_head()

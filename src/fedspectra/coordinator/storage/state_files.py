@@ -2,6 +2,9 @@
 
 `heads/` has one `RestorePoint` per recent version. `operator-state` has the `OperatorState`. Both
 are written after the commit, so they may lag etcd but never name an uncommitted change.
+
+The empty file `heads/catching-up-from-N` exists from a start until the replica has every version.
+It tells files that were never copied, from version N on, from files that were lost.
 """
 
 import logging
@@ -18,11 +21,12 @@ from fedspectra.detection.reconciliation.records import NAME_PATTERN, compute_fi
 from fedspectra.protocol.base import Message, compute_digest
 from fedspectra.protocol.operator import OperatorState, RestorePoint
 from fedspectra.protocol.wire import decode_message
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import sync_directory, write_atomically
 
 logger = logging.getLogger(__name__)
 
 _OPERATOR_STATE_FILE = "operator-state"
+_CATCH_UP_PREFIX = "catching-up-from-"
 
 
 class _HeadFile(Message, frozen=True, kw_only=True):
@@ -65,6 +69,30 @@ def read_restore_points(disk: DiskStore) -> list[RestorePoint]:
         if re.fullmatch(NAME_PATTERN, name)
     )
     return [decode_message(content, _HeadFile).point for content in contents if content]
+
+
+def write_catch_up_marker(disk: DiskStore) -> None:
+    """Record durably that `disk` may lack the versions from its latest saved head on.
+
+    The marker of an earlier start that did not catch up stays.
+    """
+    if read_catch_up_marker(disk) is None:
+        version = max((point.version for point in read_restore_points(disk)), default=0)
+        disk.write_head_file(f"{_CATCH_UP_PREFIX}{version}", b"")
+
+
+def read_catch_up_marker(disk: DiskStore) -> int | None:
+    """Return the first version that an unfinished catch-up may not have copied, if there is one."""
+    pattern = re.compile(f"{_CATCH_UP_PREFIX}([0-9]+)")
+    matches = (pattern.fullmatch(path.name) for path in disk.head_directory.iterdir())
+    return max((int(match[1]) for match in matches if match), default=None)
+
+
+def delete_catch_up_marker(disk: DiskStore) -> None:
+    """Record durably that `disk` has had every version."""
+    if (version := read_catch_up_marker(disk)) is not None:
+        (disk.head_directory / f"{_CATCH_UP_PREFIX}{version}").unlink(missing_ok=True)
+        sync_directory(disk.head_directory)
 
 
 def save_operator_state(data_directory: Path, state: OperatorState) -> None:

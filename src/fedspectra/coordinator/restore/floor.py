@@ -1,0 +1,59 @@
+"""The default version floor, and the record of earlier floors in a replica's kit."""
+
+import logging
+import re
+import time
+from pathlib import Path
+
+from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.restore.candidates import read_header
+from fedspectra.coordinator.restore.record import read_version_floor
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.protocol.operator import RestorePoint
+from fedspectra.system.files import sync_directory
+
+logger = logging.getLogger(__name__)
+
+_RECORD_PATTERN = re.compile("version-floor-([0-9]+)-at-([0-9]+)")
+_MAX_CLOCK_SKEW_MILLISECONDS = 86_400_000
+"""Certificates need clocks that agree within a day."""
+
+
+def compute_version_floor(kit_directory: Path, disk: DiskStore, points: list[RestorePoint]) -> int:
+    """Return a floor above every version that can have followed `points` or the kit's floors.
+
+    It is at least the Unix time in milliseconds. No cluster commits a version per millisecond, so
+    the versions after an earlier restore with this floor stay below it, though no disk knows them.
+    """
+    now = int(1000 * time.time())
+    timestamps = _read_floor_records(kit_directory)
+    for point in points:
+        header = read_header(disk, point.header_digest)
+        timestamps.append((point.version, int(1000 * header.committed_at) if header else now))
+    floors = [now]
+    for version, timestamp in timestamps:
+        # A clock that is behind the data underestimates the time since `version`.
+        margin = _MAX_CLOCK_SKEW_MILLISECONDS if max(version, timestamp) > now else 0
+        floors.append(version + max(now - timestamp, 0) + margin)
+    return max(floors)
+
+
+async def record_version_floor(kit_directory: Path, gateway: EtcdGateway) -> None:
+    """Record the floor of the cluster's restore in the kit, which outlasts the data directory.
+
+    The record is the name of an empty file, so it needs no free block.
+    """
+    floor = await read_version_floor(gateway)
+    if floor is None or floor in dict(_read_floor_records(kit_directory)):
+        return
+    try:
+        (kit_directory / f"version-floor-{floor}-at-{int(1000 * time.time())}").touch()
+        sync_directory(kit_directory)
+    except OSError as error:
+        logger.warning("cannot record version floor %d in the kit: %s. Back up now.", floor, error)
+
+
+def _read_floor_records(kit_directory: Path) -> list[tuple[int, int]]:
+    """Return each recorded floor, with the Unix time of its record in milliseconds."""
+    matches = (_RECORD_PATTERN.fullmatch(path.name) for path in kit_directory.glob("version-*"))
+    return [(int(match[1]), int(match[2])) for match in matches if match]
