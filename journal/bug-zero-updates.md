@@ -27,8 +27,7 @@ no longer depends on its bank. After 10 s it gets `pending` without a round, on 
 again. A note in etcd names the bank for `status`. A round that a race leaves with one trained update is
 reopened.
 
-One case still needs the operator: unlabelled updates that suffice are being recorded when the first trained
-one arrives. That round waits for a second bank with labels, or for `min_contributors = 1`. `verify` does not
+Two later findings are [a race](bug-unlabelled-race.md) and [a raised quorum](bug-raised-quorum.md). `verify` does not
 check these rules: a manifest does not show an unlabelled update, and a round that an earlier release began
 counts its updates as before.
 
@@ -37,5 +36,3 @@ held update. A round without any trained update waits until the deadline for a p
 Batches have a new field, and there is a new round record, both under head format 4.
 
 **Test.** `tests/coordinator/test_untrained_updates.py`
-
-The case that needs the operator is `tests/coordinator/test_unlabelled_race.py`, expected to fail.

@@ -67,6 +67,16 @@ async def run_banks(directory, results, replica_count=1):
     ],
 )
 async def test_round_waits_for_training_and_resumes_with_it(tmp_path, monkeypatch, results, text):
+    produce_update, may_train, paused_banks = Bank.produce_update, asyncio.Event(), set()
+
+    async def produce_update_unless_paused(bank, version):
+        if not may_train.is_set():
+            paused_banks.add(bank)
+            await may_train.wait()
+        return await produce_update(bank, version)
+
+    may_train.set()
+    monkeypatch.setattr(Bank, "produce_update", produce_update_unless_paused)
     monkeypatch.setattr(acceptor, "DEFERRAL_TIMEOUT", 0.2)
     async with run_banks(tmp_path, results) as (cluster, banks):
         await wait_until(lambda: all(len(bank.versions) > 2 for bank in banks[1:]))
@@ -74,8 +84,12 @@ async def test_round_waits_for_training_and_resumes_with_it(tmp_path, monkeypatc
         assert status.head.version == 0
         assert all(name in status.round.reason.split(text)[1] for name in ("bank-1", "bank-2"))
 
+        # An unlabelled update that is still held would count once two trained ones have arrived.
+        may_train.clear()
+        await wait_until(lambda: len(paused_banks) == results.count(results[-1]))
         for bank in banks:
             set_training(bank, "trained")
+        may_train.set()
         manifest = await cluster.wait_for_manifest(1)
         assert [each.update_norm for each in manifest.contributors] == [3, 3, 3]
 
@@ -99,8 +113,8 @@ async def test_untrained_update_counts_in_a_round_that_may_commit(tmp_path, resu
 def offer_update(state, client_id, reason, policy):
     if client_id in state.updates:
         return state
-    if is_deferred(state, policy, reason, state.account_counts.keys()):
-        return apply_records(state, [Deferral(client_id, reason)] if reason else [])
+    if is_deferred(state, policy, client_id, reason, state.account_counts.keys()):
+        return apply_records(state, [Deferral(client_id, reason or "trained")])
     stored = create_batch(UpdateKey(client_id, 0, client_id)).updates
     return apply_records(state, [Batch("segment", stored, {client_id: reason} if reason else {})])
 

@@ -8,6 +8,7 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.genesis import create_empty_seal
 from fedspectra.coordinator.pipeline.publication import VersionContent, create_publication
 from fedspectra.coordinator.replica import Replica
+from fedspectra.coordinator.rounds.deferral import check_round_change
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import AuditRecord
@@ -54,6 +55,14 @@ async def publish_amendment(
             await audit.record_unchanged_version(gateway, operation_id, latest.header.version)
             version = await _find_result(replica, operation_id, model, policy)
             return latest.header.version if version is None else version
+        old_rules, new_rules = latest.policy.rounds, (policy or latest.policy).rounds
+        conditions = []
+        if (
+            new_rules.quorum_percent > old_rules.quorum_percent
+            or new_rules.min_contributors > old_rules.min_contributors
+        ):
+            check_round_change(basis.state, old_rules, basis.state, new_rules)
+            conditions.append(basis.compare_untrained_batches())
         # The momentum belongs to the model that a rollback replaces.
         optimizer_digest = None if model else parent.header.optimizer_state_digest
         content = VersionContent(
@@ -79,7 +88,7 @@ async def publish_amendment(
         entry = audit.create_audit_entry(
             operation_id, [create_record(f"version {content.version}")]
         )
-        await metadata.commit_version(basis, head, [entry])
+        await metadata.commit_version(basis, head, [entry], conditions)
         await chain.wait_for_version(replica.state.version)
         if chain.find_header_digest(content.version) == publication.header_digest:
             return content.version

@@ -1,5 +1,6 @@
 """The operator's endpoints. Each change is idempotent, and is audited in its own transaction."""
 
+import dataclasses
 import logging
 import time
 from functools import partial
@@ -18,6 +19,7 @@ from fedspectra.coordinator.enrollment import (
 )
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.revocations import read_operator_state
+from fedspectra.coordinator.rounds.deferral import check_round_change
 from fedspectra.coordinator.storage.metadata import read_head
 from fedspectra.coordinator.storage.state_files import create_restore_point
 from fedspectra.pki.authority import read_authority_digest
@@ -63,6 +65,10 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
         if current != new:
             check_change_order(client_id, current, new)
             validate_enrollment(client_id, new, replica.state.enrollments, revoked_keys)
+        if current and current.account_count != new.account_count:
+            state, rules = replica.state, replica.chain.latest.policy.rounds
+            changed = dataclasses.replace(state, enrollments={**state.enrollments, client_id: new})
+            check_round_change(state, rules, changed, rules)
         return new
 
     await replica.metadata.write_barrier()

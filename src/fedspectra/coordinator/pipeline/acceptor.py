@@ -15,7 +15,14 @@ from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
 from fedspectra.coordinator.rounds.deferral import is_deferred
-from fedspectra.coordinator.rounds.records import Batch, Deferral, StaleRejection, StoredUpdate
+from fedspectra.coordinator.rounds.records import (
+    Batch,
+    Deferral,
+    DeferralReason,
+    StaleRejection,
+    StoredUpdate,
+)
+from fedspectra.coordinator.rounds.sealing import needs_two_trained_updates
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import create_segment_name
@@ -118,7 +125,8 @@ class Acceptor:
 
     async def accept_deferred_update(self, update: ValidatedUpdate) -> Receipt:
         """Repeat `accept_update` until the round can use `update`, or `DEFERRAL_TIMEOUT`."""
-        client_id, reason = update.key.client_id, update.untrained_reason
+        client_id = update.key.client_id
+        reason: DeferralReason = update.untrained_reason or "trained"
         deadline = time.monotonic() + DEFERRAL_TIMEOUT * (
             self._deferred_bytes < _MAX_DEFERRED_BYTES
         )
@@ -128,7 +136,7 @@ class Acceptor:
                 basis = await self._get_open_view()
                 if self._first_deferral[0] != basis.state.round:
                     self._first_deferral = basis.state.round, time.monotonic()
-                if reason and basis.state.deferrals.get(client_id) != reason:
+                if basis.state.deferrals.get(client_id) != reason:
                     await self._metadata.append_record(basis, Deferral(client_id, reason))
                 else:
                     await self._metadata.changed.wait(_DEFERRAL_POLL_INTERVAL)
@@ -164,7 +172,11 @@ class Acceptor:
             state.is_upgraded
             and not state.head.seal
             and is_deferred(
-                state, policy, update.untrained_reason, self._get_awaited_clients(state)
+                state,
+                policy,
+                update.key.client_id,
+                update.untrained_reason,
+                self._get_awaited_clients(state),
             )
         ):
             return DeferredUpdateError(update)
@@ -292,6 +304,9 @@ class Acceptor:
                 for update in updates
                 if update.untrained_reason and basis.state.is_upgraded
             },
+            is_exclusive=basis.state.is_upgraded
+            and not basis.state.updates
+            and needs_two_trained_updates(basis.state, self._chain.latest.policy.rounds),
         )
         bodies = [update.body for update in updates]
         if self._load.needs_admission():

@@ -11,19 +11,21 @@ from fedspectra.coordinator.rounds.records import UntrainedReason
 from fedspectra.coordinator.rounds.sealing import can_seal, needs_two_trained_updates
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.policy import RoundPolicy, is_quorum_share
 
 
 def is_deferred(
     state: RoundState,
     policy: RoundPolicy,
+    client_id: ClientId,
     reason: UntrainedReason | None,
     awaited_clients: Set[ClientId],
 ) -> bool:
     """Return whether a new update must wait. `reason` is None for a trained update.
 
     A round without trained updates takes unlabelled ones only if they suffice, and once all
-    `awaited_clients` have reported.
+    `awaited_clients` have reported. It then takes trained ones only if two clients offer them.
     """
     if reason == "failed":
         return not can_seal(state, policy)
@@ -31,8 +33,36 @@ def is_deferred(
         return False
     if reason == "unlabelled":
         return state.trained_count == 1 or not _is_unlabelled_round(state, policy, awaited_clients)
-    # The first trained update would block a complete round of unlabelled ones.
-    return state.trained_count == 0 and can_seal(state, policy)
+    if state.trained_count == 1:
+        return False
+    # The first trained update would block a round of unlabelled ones.
+    if can_seal(state, policy):
+        return True
+    others = state.account_counts.keys() - state.updates.keys() - {client_id}
+    return all(state.deferrals.get(key) != "trained" for key in others) and (
+        bool(state.updates) or _is_unlabelled_round(state, policy, awaited_clients)
+    )
+
+
+def can_complete(state: RoundState, policy: RoundPolicy) -> bool:
+    """Return whether updates of the clients that have none could let the round seal."""
+    missing = state.account_counts.keys() - state.updates.keys()
+    if not missing:
+        return can_seal(state, policy)
+    return _has_enough_clients(state, policy, state.quorum_clients | missing)
+
+
+def check_round_change(
+    state: RoundState, policy: RoundPolicy, new_state: RoundState, new_policy: RoundPolicy
+) -> None:
+    """Raise `UnavailableError` if an operator's change would end the round's `can_complete`."""
+    if state.head.seal or not can_complete(state, policy) or can_complete(new_state, new_policy):
+        return
+    raise UnavailableError(
+        f"round {state.round} has accepted untrained updates of "
+        f"{', '.join(sorted(state.untrained_reasons))}, and could never commit after this change. "
+        "Repeat the change once that round has committed."
+    )
 
 
 def _is_unlabelled_round(
@@ -41,10 +71,12 @@ def _is_unlabelled_round(
     counts = state.account_counts
     unlabelled = {key for key, reason in state.deferrals.items() if reason == "unlabelled"}
     offered = (unlabelled | state.quorum_clients) & counts.keys()
-    return (
-        counts.keys().isdisjoint(awaited_clients - state.updates.keys() - state.deferrals.keys())
-        and len(offered) >= min(policy.min_contributors, len(counts))
-        and is_quorum_share(
-            sum(counts[key] for key in offered), state.enrolled_account_count, policy.quorum_percent
-        )
+    unreported = awaited_clients - state.updates.keys() - state.deferrals.keys()
+    return counts.keys().isdisjoint(unreported) and _has_enough_clients(state, policy, offered)
+
+
+def _has_enough_clients(state: RoundState, policy: RoundPolicy, client_ids: Set[ClientId]) -> bool:
+    counts = state.account_counts
+    return len(client_ids) >= min(policy.min_contributors, len(counts)) and is_quorum_share(
+        sum(counts[key] for key in client_ids), state.enrolled_account_count, policy.quorum_percent
     )

@@ -15,6 +15,7 @@ EARLIER_HEAD_FORMAT_VERSIONS: dict[str | None, int] = {None: 2, "0.2.0": 3}
 
 UntrainedReason = Literal["failed", "unlabelled"]
 """`failed`: a zero delta without validation metrics. `unlabelled`: the network's part is zero."""
+DeferralReason = UntrainedReason | Literal["trained"]
 
 
 class StoredUpdate(Message, frozen=True, array_like=True):
@@ -39,6 +40,9 @@ class Batch(Message, frozen=True, tag="batch", omit_defaults=True):
     updates: tuple[StoredUpdate, ...]
     untrained_reasons: dict[Digest, UntrainedReason] = {}
     """By the digest of each update that has not trained the network."""
+    is_exclusive: bool = False
+    """Set if the batch was admitted to an empty round, whose first update decides between trained
+    and unlabelled ones. An update with another `UntrainedReason` than that one does not count."""
 
 
 class StaleRejection(Message, frozen=True, tag="rejection"):
@@ -49,10 +53,10 @@ class StaleRejection(Message, frozen=True, tag="rejection"):
 
 
 class Deferral(Message, frozen=True, tag="deferral"):
-    """A note that a client has offered an untrained update, which the round could not use yet."""
+    """A note that a client has offered an update that the round could not use yet."""
 
     client_id: ClientId
-    reason: UntrainedReason
+    reason: DeferralReason
 
 
 RoundRecord = Batch | StaleRejection | Deferral

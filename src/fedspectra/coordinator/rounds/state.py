@@ -11,6 +11,7 @@ from fedspectra.coordinator.rounds.records import (
     HEAD_FORMAT_VERSION,
     Batch,
     Deferral,
+    DeferralReason,
     Head,
     OverdueClient,
     RoundRecord,
@@ -31,6 +32,10 @@ class AcceptedUpdate(NamedTuple):
     batch: Batch
     stored: StoredUpdate
 
+    @property
+    def untrained_reason(self) -> UntrainedReason | None:
+        return self.batch.untrained_reasons.get(self.stored.digest)
+
 
 @dataclass(frozen=True)
 class RoundState:
@@ -41,7 +46,7 @@ class RoundState:
     batches: tuple[Batch, ...] = ()
     rejections: tuple[StaleRejection, ...] = ()
     updates: Mapping[ClientId, AcceptedUpdate] = field(default_factory=dict)
-    deferrals: Mapping[ClientId, UntrainedReason] = field(default_factory=dict)
+    deferrals: Mapping[ClientId, DeferralReason] = field(default_factory=dict)
 
     @property
     def version(self) -> int:
@@ -82,8 +87,8 @@ class RoundState:
         """The clients whose accepted update has not trained the network."""
         return {
             client_id: reason
-            for client_id, (batch, stored) in self.updates.items()
-            if (reason := batch.untrained_reasons.get(stored.digest))
+            for client_id, update in self.updates.items()
+            if (reason := update.untrained_reason)
         }
 
     @cached_property
@@ -126,7 +131,10 @@ def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundSta
             continue
         batches.append(record)
         for stored in record.updates:
-            updates.setdefault(stored.client_id, AcceptedUpdate(record, stored))
+            update = AcceptedUpdate(record, stored)
+            first = next(iter(updates.values()), update)
+            if not record.is_exclusive or update.untrained_reason == first.untrained_reason:
+                updates.setdefault(stored.client_id, update)
     return replace(
         state,
         batches=tuple(batches),

@@ -35,6 +35,7 @@ from fedspectra.coordinator.etcd.operations import (
 from fedspectra.coordinator.rounds.records import (
     EARLIER_HEAD_FORMAT_VERSIONS,
     HEAD_FORMAT_VERSION,
+    Batch,
     Head,
     RoundRecord,
 )
@@ -54,6 +55,7 @@ _ENROLLMENT_KEY = _STATE_PREFIX + "enrollment"
 _INCARNATION_KEY = _STATE_PREFIX + "incarnation"
 _CONFIGURATION_KEY = _STATE_PREFIX + "configuration"
 _RECORD_PREFIX = _STATE_PREFIX + "batches/"
+_UNTRAINED_BATCH_PREFIX = _RECORD_PREFIX + "untrained-"
 _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
 _RELEASE_PREFIX = "/fedspectra/releases/"
@@ -90,6 +92,10 @@ class StateView:
 
     def compare_guards(self, *keys: str) -> list[Compare]:
         return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
+
+    def compare_untrained_batches(self) -> Compare:
+        """Return the condition that `state` has every untrained update of the round."""
+        return Compare(_UNTRAINED_BATCH_PREFIX, "mod", "<", self.revision + 1, prefix=True)
 
 
 class StoredHeartbeat(NamedTuple):
@@ -155,7 +161,8 @@ class MetadataStore:
 
     async def append_record(self, basis: StateView, record: RoundRecord) -> None:
         """Add `record` to the round that is open in `basis`, if that is still current."""
-        key = _RECORD_PREFIX + uuid.uuid4().hex
+        is_untrained = isinstance(record, Batch) and bool(record.untrained_reasons)
+        key = (_UNTRAINED_BATCH_PREFIX if is_untrained else _RECORD_PREFIX) + uuid.uuid4().hex
         compare = [*basis.compare_guards(*_GUARD_KEYS), Compare(key, "mod", "==", 0)]
         await self._transact(compare, [_put_json(key, record)])
 
@@ -166,13 +173,18 @@ class MetadataStore:
         )
 
     async def commit_version(
-        self, basis: StateView, head: Head, audit_operations: Sequence[Put] = ()
+        self,
+        basis: StateView,
+        head: Head,
+        audit_operations: Sequence[Put] = (),
+        conditions: Sequence[Compare] = (),
     ) -> None:
         """Publish `head`, whose blobs became durable on a majority after `basis` was taken."""
         operations: list[Operation] = [_put_json(_HEAD_KEY, head), *audit_operations]
         if head.header.round != basis.state.head.header.round:
             operations.append(Delete(_RECORD_PREFIX, prefix=True))
-        await self._transact(basis.compare_guards(_HEAD_KEY, _INCARNATION_KEY), operations)
+        compare = [*basis.compare_guards(_HEAD_KEY, _INCARNATION_KEY), *conditions]
+        await self._transact(compare, operations)
 
     async def publish_configuration(
         self, basis: StateView, signed: SignedConfiguration, audit_entry: Put
@@ -203,9 +215,10 @@ class MetadataStore:
             if (changed := change(current)) == current:
                 return changed
             operations = [_put_json(_CLIENT_PREFIX + client_id, changed), Put(_ENROLLMENT_KEY, b"")]
-            await self._transact(
-                basis.compare_guards(_ENROLLMENT_KEY), [*operations, *audit_operations]
-            )
+            compare = basis.compare_guards(_ENROLLMENT_KEY)
+            if current and current.account_count != changed.account_count:
+                compare.append(basis.compare_untrained_batches())
+            await self._transact(compare, [*operations, *audit_operations])
 
     async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, StoredHeartbeat]:
         """Write this replica's heartbeat, and return the latest heartbeat of every replica."""
