@@ -245,6 +245,7 @@ def decide_rejoin(
             replaced_change=target.latest_change,
             discard_limit=target.discard_limit,
             earlier_discard_limits=target.earlier_discard_limits,
+            origin=target.origin,
         )
     )
 

@@ -13,6 +13,7 @@ from fedspectra.coordinator.etcd.status import (
     MAX_LOG_INDEX,
     EpochPosition,
     EpochTerm,
+    HistoryIds,
     MemberData,
     MemberState,
     MemberStatus,
@@ -37,6 +38,7 @@ def create_restored_state(
             replaced_change=EpochPosition(state.epoch, *log.latest_change),
             discard_limit=EpochPosition(state.epoch, *log.position),
             earlier_discard_limits=_list_discard_limits(state),
+            origin=state.origin if state.epoch else HistoryIds(log.cluster_id, state.history_id),
         )
     assert state.replaced_term is not None
     limit = state.discard_limit if is_complete else None
@@ -61,9 +63,14 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
         if change.epoch == limit.epoch and change <= limit:
             # Replicas that the restore could not reach may have committed on in the same term.
             # Only the clocks tell, and an epoch is the time of its restore in nanoseconds.
-            is_open_ended = limit.log_index == MAX_LOG_INDEX
-            return is_open_ended and status.latest_change_time * 10**9 > restore_epoch
+            if limit.log_index == MAX_LOG_INDEX:
+                return status.latest_change_time * 10**9 > restore_epoch
+            return change.epoch == 0 and target.origin.conflicts_with(_get_origin(status))
     return True
+
+
+def _get_origin(status: MemberStatus) -> HistoryIds:
+    return status.origin if status.epoch else HistoryIds(status.cluster_id, status.history_id)
 
 
 def _list_discard_limits(state: MemberState | MemberStatus) -> tuple[EpochPosition, ...]:

@@ -24,6 +24,20 @@ class EpochPosition(NamedTuple):
     log_index: int
 
 
+class HistoryIds(NamedTuple):
+    """What tells apart the clusters of epoch 0, whose raft positions are not comparable."""
+
+    cluster_id: int = 0
+    history_id: str | None = None
+
+    def conflicts_with(self, other: "HistoryIds") -> bool:
+        """Return whether an id that both know differs."""
+        return any(a and b and a != b for a, b in zip(self, other, strict=True))
+
+
+UNKNOWN_HISTORY = HistoryIds()
+
+
 class MemberState(Message, frozen=True, kw_only=True):
     """What the supervisor records beside etcd's data.
 
@@ -47,6 +61,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     """A replica may discard its data for this epoch if it has no change after this entry."""
     earlier_discard_limits: tuple[EpochPosition, ...] = ()
     """The same for the data of the epochs before that of `discard_limit`."""
+    origin: HistoryIds = UNKNOWN_HISTORY
+    """After a restore: the cluster that the limits and `replaced_change` of epoch 0 refer to."""
     full_quorum_position: LogPosition = NO_LOG
     """After a restore: a committed entry from which on raft's quorum is a majority of the replicas.
     NO_LOG until the member has applied such an entry."""
@@ -82,6 +98,7 @@ class MemberStatus(
     replaced_term: EpochTerm | None = None
     discard_limit: EpochPosition | None = None
     earlier_discard_limits: tuple[EpochPosition, ...] = ()
+    origin: HistoryIds = UNKNOWN_HISTORY
     fourth_voter_sequence: int = 0
     cluster_token: str | None = None
     history_id: str | None = None
@@ -149,6 +166,7 @@ def describe_member(
         replaced_term=state.replaced_term,
         discard_limit=state.discard_limit,
         earlier_discard_limits=state.earlier_discard_limits,
+        origin=state.origin,
         full_quorum_position=state.full_quorum_position,
         fourth_voter_sequence=state.fourth_voter_sequence,
         cluster_token=state.cluster_token,

@@ -21,6 +21,7 @@ SOCKET_NAME = "client.sock:0"
 LOCK_TIMEOUT = 5.0
 _EXTENSION_FIELDS = (
     "earlier_discard_limits",
+    "origin",
     "full_quorum_position",
     "fourth_voter_sequence",
     "cluster_token",

@@ -1,0 +1,19 @@
+# A restore on a second history discarded the real one
+
+`operator4/restore_of_second_history_discards_real`. Found by a model testing the operator's tools.
+
+**Symptom.** A plain `restore` ran on a disk of a [second history](bug-second-history.md) with a later raft term.
+The two replicas with the real data discarded it and joined.
+
+**Cause.** A restore records up to which raft position it accounts for the old log. Every history starts at epoch 0,
+so the real log was compared with a position of an unrelated one.
+
+**Fix.** The restore also records the cluster id and the history id of that log, which joining members and later
+restores inherit. Data with another id counts as later data, so the restore stays pending, or is cancelled if a majority resumes.
+`--discard-later-data` is the operator's consent, as before. Two histories that only 0.1 or 0.2 have run have the
+same ids, and are still not told apart.
+
+**Cost.** One optional field in the status and in `state-extension`. A plain restore on the real disk now waits until
+`etcd/` of a second history is moved away.
+
+**Test.** `tests/coordinator/etcd/test_cluster_id.py::test_restore_accounts_only_for_logs_of_its_own_history`
