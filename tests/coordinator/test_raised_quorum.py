@@ -42,7 +42,7 @@ async def request_change(cluster, setting, value):
     return await cluster.request_replica(0, "operator", "PUT", path, msgspec.json.encode(change))
 
 
-BLOCKING_CHANGES = [("quorum_percent", 81), ("min_contributors", 5), ("account_count", 3)]
+BLOCKING_CHANGES = [("quorum_percent", 76), ("min_contributors", 4), ("account_count", 3)]
 
 
 @pytest.mark.parametrize(("setting", "value"), BLOCKING_CHANGES)
@@ -59,11 +59,19 @@ async def test_change_that_would_block_the_round_applies_after_it(tmp_path, sett
 
 
 @pytest.mark.parametrize(
-    ("setting", "value"), [("quorum_percent", 80), ("min_contributors", 4), ("account_count", 2)]
+    ("result", "setting", "value"),
+    [
+        ("failed", "quorum_percent", 75),
+        ("failed", "account_count", 2),
+        ("unlabelled", "quorum_percent", 100),
+        ("trained", "min_contributors", 5),
+    ],
 )
-async def test_change_that_the_missing_bank_can_satisfy_applies_at_once(tmp_path, setting, value):
+async def test_change_that_leaves_the_round_completable_applies_at_once(
+    tmp_path, result, setting, value
+):
     async with run_open_round(tmp_path) as cluster:
-        await submit_update(cluster, "d", "failed")
+        await submit_update(cluster, "d", result)
         assert (await request_change(cluster, setting, value)).status == 200
         version = cluster.replicas[0].state.version
         await submit_update(cluster, "e", "trained")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedspectra.coordinator.certificates import _REPLICA_PREFIX
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.operations import Delete
+from fedspectra.operator import replica_changes
 from fedspectra.operator.replica_changes import move_replica, remove_replica
 from fedspectra.protocol.errors import InputError
 from tests.operator.test_changes_beside_failures import (
@@ -48,3 +49,35 @@ async def test_two_dead_replicas_with_unknown_keys_can_be_removed_and_moved(tmp_
             await cluster.start_replicas(3)
             await asyncio.wait_for(move, TIMEOUT)
         await wait_until_ready(operator, 4)
+
+
+@pytest.mark.parametrize("is_move", [False, True])
+async def test_replica_that_returns_during_the_change_stays_admitted(
+    tmp_path, monkeypatch, is_move
+):
+    wait_for_phase = replica_changes.wait_for_phase
+
+    async def wait_after_return(operator, current):
+        if 3 not in cluster.replicas:
+            await cluster.start_replicas(3)
+        return await wait_for_phase(operator, current)
+
+    monkeypatch.setattr(replica_changes, "wait_for_phase", wait_after_return)
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        await keep_registered_keys(cluster, 0, 1, 2)
+        await cluster.stop_replicas(3, 4)
+        await wait_until_ready(operator, 3)
+        if is_move:
+            address = replace(allocate_local_addresses(1)[0], name="replica-5")
+            cluster.addresses = (*cluster.addresses[:4], address)
+            request_path, kit = create_kit(cluster, "replica-5")
+            shutil.rmtree(cluster.get_data_directory(4))
+            async with run_task(move_replica(operator, address, request_path, kit)) as move:
+                await wait_for_kit(move, kit)
+                await cluster.start_replicas(4)
+                await asyncio.wait_for(move, TIMEOUT)
+        else:
+            await asyncio.wait_for(remove_replica(operator, "replica-5"), TIMEOUT)
+        configuration = await operator.get_configuration()
+        assert sorted(configuration.keys.replica_keys) == sorted(configuration.names)
+        await wait_until_ready(operator, 4 + is_move)

@@ -23,6 +23,7 @@ from fedspectra.operator.change_waits import (
 )
 from fedspectra.operator.client import OperatorClient
 from fedspectra.operator.replica_kits import (
+    admit_returned_replicas,
     find_replica_keys,
     list_retained_names,
     revoke_replica_keys,
@@ -78,6 +79,7 @@ async def move_replica(
     await wait_for_process(operator, address, request_path)
     current = await _begin_leaving(operator, current, "move-replica", name, replicas)
     current = await wait_for_phase(operator, current)
+    keys = await admit_returned_replicas(operator, current, keys, name)
     joining = replace(current, replicas=replicas, change=change, keys=keys)
     current = await _publish_phase(operator, joining, change, f"joins at {address.url}")
     await _complete_change(operator, current)
@@ -93,7 +95,9 @@ async def remove_replica(operator: OperatorClient, name: str) -> None:
         other_names = await list_retained_names(operator, current.keys, name, current.names)
         keys = await revoke_replica_keys(operator, current.keys, name, other_names)
         current = await _begin_leaving(operator, current, "remove-replica", name, replicas)
-        await _complete_change(operator, replace(current, replicas=replicas, keys=keys))
+        current = await wait_for_phase(operator, current)
+        keys = await admit_returned_replicas(operator, current, keys, name)
+        await _publish_completion(operator, replace(current, replicas=replicas, keys=keys))
 
 
 async def _plan_change(
@@ -126,8 +130,12 @@ async def _begin_leaving(
 
 
 async def _complete_change(operator: OperatorClient, current: Configuration) -> None:
+    await _publish_completion(operator, await wait_for_phase(operator, current))
+
+
+async def _publish_completion(operator: OperatorClient, current: Configuration) -> None:
     assert current.change is not None
-    final = replace(await wait_for_phase(operator, current), change=None)
+    final = replace(current, change=None)
     detail = f"is complete, and the replicas are {', '.join(final.names)}"
     await _publish_phase(operator, final, current.change, detail)
 

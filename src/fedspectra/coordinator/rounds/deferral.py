@@ -6,6 +6,7 @@ unable to. So those are accepted only once the round no longer depends on their 
 """
 
 from collections.abc import Set
+from dataclasses import replace
 
 from fedspectra.coordinator.rounds.records import UntrainedReason
 from fedspectra.coordinator.rounds.sealing import can_seal, needs_two_trained_updates
@@ -45,11 +46,9 @@ def is_deferred(
 
 
 def can_complete(state: RoundState, policy: RoundPolicy) -> bool:
-    """Return whether updates of the clients that have none could let the round seal."""
-    missing = state.account_counts.keys() - state.updates.keys()
-    if not missing:
-        return can_seal(state, policy)
-    return _has_enough_clients(state, policy, state.quorum_clients | missing)
+    """Return whether the open round could seal if each client without an update were revoked."""
+    enrollments = {key: state.enrollments[key] for key in state.updates}
+    return can_seal(replace(state, enrollments=enrollments), policy)
 
 
 def check_round_change(
@@ -60,7 +59,7 @@ def check_round_change(
         return
     raise UnavailableError(
         f"round {state.round} has accepted untrained updates of "
-        f"{', '.join(sorted(state.untrained_reasons))}, and could never commit after this change. "
+        f"{', '.join(sorted(state.untrained_reasons))}, and might never commit after this change. "
         "Repeat the change once that round has committed."
     )
 
@@ -71,12 +70,10 @@ def _is_unlabelled_round(
     counts = state.account_counts
     unlabelled = {key for key, reason in state.deferrals.items() if reason == "unlabelled"}
     offered = (unlabelled | state.quorum_clients) & counts.keys()
-    unreported = awaited_clients - state.updates.keys() - state.deferrals.keys()
-    return counts.keys().isdisjoint(unreported) and _has_enough_clients(state, policy, offered)
-
-
-def _has_enough_clients(state: RoundState, policy: RoundPolicy, client_ids: Set[ClientId]) -> bool:
-    counts = state.account_counts
-    return len(client_ids) >= min(policy.min_contributors, len(counts)) and is_quorum_share(
-        sum(counts[key] for key in client_ids), state.enrolled_account_count, policy.quorum_percent
+    return (
+        counts.keys().isdisjoint(awaited_clients - state.updates.keys() - state.deferrals.keys())
+        and len(offered) >= min(policy.min_contributors, len(counts))
+        and is_quorum_share(
+            sum(counts[key] for key in offered), state.enrolled_account_count, policy.quorum_percent
+        )
     )
