@@ -11,7 +11,7 @@ date-only bank that was ahead counts its last day again when half of the banks h
 
 Of K9, a flag that lasts 218 of 219 rounds and a deficit on the last day alone match this cause; those runs were not repeated. A deficit on all
 days is an unexported product ([K10](bug-history-long-deficit.md)). The flags after a shift of every clock did not recur in 120 bank runs
-before the change or after it, and were not traced.
+before the change or after it. A later search found [a cause](bug-most-clocks-go-back.md).
 
 **Cost.** Such a bank's day is scored two rounds later. A full export from just after midnight completes the day one export later.
 

@@ -21,7 +21,13 @@ def record_lag(state: PairState, bank: int, own_end: int) -> None:
     """Note that the slots of `bank` end at `own_end` on its own clock, which may have jumped."""
     end, fitted_lag = own_end - state.clock_offsets[bank], state.fitted_lags[bank]
     if end != state.reported_slots[bank] and fitted_lag != NEVER:
-        has_jumped = abs(state.current_slot - end - fitted_lag) >= OFFSET_STEP - 1
+        lag_change = state.current_slot - end - fitted_lag
+        has_jumped = abs(lag_change) >= OFFSET_STEP - 1
+        if has_jumped and lag_change < 0:
+            # Most clocks may have gone back. Those banks then count the latest slots twice, and
+            # give the slots that this bank has already reported to a later hour.
+            state.slots.clear_bank(bank)
+            state.first_slots[bank] = max(state.first_slots[bank], state.current_slot)
         state.jump_slots[bank] = has_jumped * min(state.jump_slots[bank] or own_end, own_end)
     state.reported_slots[bank] = end
 
