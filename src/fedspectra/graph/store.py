@@ -113,11 +113,10 @@ class GraphStore:
             plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}
             confirmed = read_problems(self._confirmation_path)
             plan.confirmed_counts = {p.table: p.row_count or 0 for p in confirmed}
-            plan.unordered_tables = {
-                table
-                for table, history in self._open_histories(source).items()
-                if not history.exists() or history.has_vanished_file(plan.list_new_paths(table))
-            }
+            for table, history in self._open_histories(source).items():
+                history.delete_expired_rows()
+                if not history.exists() or history.has_vanished_file(plan.list_new_paths(table)):
+                    plan.unordered_tables.add(table)
             while True:
                 with suppress(PlanChangedError):
                     graph = self._ingest_plan(plan, record)

@@ -11,6 +11,8 @@ from fedspectra.tables.source import TableOptions
 ASSUMED_PREFIX = "assumed_"
 PARTITION_FORMAT = "partition"
 """The format that holds `Part.hash_partition_names`, which can change while the file does not."""
+DEBITS_FORMAT = "debits"
+"""The format of a transfers file that starts with negative amounts alone."""
 _QUOTED_VALUE_LIMIT = 60
 
 Formats = Mapping[str, str]
@@ -47,6 +49,17 @@ class TableProbe:
         Parts without a cell of `column` that passes `test` are left out.
         """
         yield from ()
+
+    def iter_stored_debits(self, origin: str, column: str) -> Iterator[pl.DataFrame]:
+        """Yield the canonical rows of the stored `DEBITS_FORMAT` parts nearest to `origin`.
+
+        `column` holds their amounts.
+        """
+        yield from ()
+
+    def has_sibling_value(self, column: str, test: ValueTest) -> bool:
+        """Return `has_value` of the labels table for the accounts table, and the reverse."""
+        return False
 
 
 @dataclass

@@ -71,7 +71,9 @@ def _check_ambiguous_labels(
     if "f" not in named and "f" in spellings.values():
         # PostgreSQL writes a column without a true value as "f" alone.
         may_be_false = "f" in spellings and not has_label(_is_other_zero)
-        if has_label(_is_letter_n) or not (may_be_false or has_label(_is_one)):
+        is_false = may_be_false or has_label(_is_one)
+        is_false = is_false or context.table.has_sibling_value(values.name, _is_true)
+        if has_label(_is_letter_n) or not is_false:
             reject_label(
                 _is_letter_f,
                 "is ambiguous: it can mean false or fraud. Pass --label-value F=0 or "
@@ -94,6 +96,10 @@ def _is_other_zero(value: str) -> bool:
 
 def _is_one(value: str) -> bool:
     return _parse_label(value, {}) == 1
+
+
+def _is_true(value: str) -> bool:
+    return value in ("t", "true")
 
 
 def _is_letter_f(value: str) -> bool:

@@ -62,6 +62,11 @@ def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
     return remove_linked_parts(parts)
 
 
+def compute_sort_key(name: str) -> str:
+    """Return a text by which names sort with their numbers in numeric order."""
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), name)
+
+
 def is_ignored_name(name: str) -> bool:
     """Return whether a file called `name` is temporary or auxiliary, and so is no part."""
     classified = _classify_name(name)
@@ -161,7 +166,7 @@ def _classify_name(name: str) -> _Name:
     """Every round lists the same names again."""
     job_id = _UUID.search(name)
     return _Name(
-        re.sub(r"\d+", lambda digits: digits[0].zfill(24), name),
+        compute_sort_key(name),
         name,
         bool(_SKIPPED_NAME.fullmatch(name)),
         bool(_AUXILIARY_FILE_NAME.fullmatch(name)),

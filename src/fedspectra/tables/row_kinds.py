@@ -1,10 +1,12 @@
 """Refuses transfer tables that have a debit row and a credit row for each transfer."""
 
+from itertools import starmap
+
 import numpy as np
 import polars as pl
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import DEBITS_FORMAT, FileContext
 from fedspectra.tables.keys import encode_ids
 
 STATEMENT_ADVICE = (
@@ -31,18 +33,30 @@ def reject_double_entries(transfers: pl.DataFrame, context: FileContext) -> None
 def reject_split_entries(column: str, transfers: pl.DataFrame, context: FileContext) -> None:
     """Refuse a file that starts with debits alone, if their credits are in other batches or parts.
 
+    A file that starts with the credits of such debits is refused if those are stored already.
     `column` holds the amounts. A part of reversals has other times than the rows that it reverses.
     """
     if context.options.negative_amounts or context.row_offset:
         return
-    if len(transfers) < MIN_MIRRORED_COUNT or (transfers["amount"].to_numpy() > 0).any():
+    if len(transfers) < MIN_MIRRORED_COUNT:
         return
-    mirrors, count = _mirror_debits(_encode_rows(transfers, "timestamp")), 0
-    for _, others in context.table.iter_related_batches(context.origin, column, _is_positive):
-        if (rows := _encode_rows(others, "timestamp")).schema == mirrors.schema:
-            count += len(mirrors.join(rows, on=rows.columns, how="semi"))
+    if (transfers["amount"].to_numpy() > 0).any():
+        debit_batches = context.table.iter_stored_debits(context.origin, column)
+        pairs = ((debits, transfers) for debits in debit_batches)
+    else:
+        context.set_format(DEBITS_FORMAT, "present")
+        related = context.table.iter_related_batches(context.origin, column, _is_positive)
+        pairs = ((transfers, credits) for _, credits in related)
+    count = sum(starmap(_count_mirrored_debits, pairs))
     if count >= max(MIN_MIRRORED_COUNT, MIN_NEGATIVE_SHARE * len(transfers)):
         raise _create_error(count, context)
+
+
+def _count_mirrored_debits(debits: pl.DataFrame, credits: pl.DataFrame) -> int:
+    mirrors = _mirror_debits(_encode_rows(debits, "timestamp"))
+    if (rows := _encode_rows(credits, "timestamp")).schema != mirrors.schema:
+        return 0
+    return len(mirrors.join(rows, on=rows.columns, how="semi"))
 
 
 def _is_positive(value: str) -> bool:

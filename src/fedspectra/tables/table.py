@@ -6,7 +6,7 @@ import re
 import threading
 import time
 import zlib
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
@@ -54,6 +54,10 @@ class Table(TableProbe):
     optional_roles: tuple[str, ...] = ()
     """The roles whose mapped columns may be absent, because another table has them."""
     listed_at: float = field(default_factory=time.monotonic)
+    debit_parts: Sequence[Part] = ()
+    """The `parts` in which an earlier ingest has found `DEBITS_FORMAT`."""
+    sibling: "Table | None" = None
+    """The other table that has labels."""
     _found_values: dict[tuple[str, ValueTest], bool] = field(default_factory=dict, init=False)
     _lock: threading.Lock = field(default_factory=threading.Lock, init=False)
 
@@ -78,6 +82,19 @@ class Table(TableProbe):
     def iter_related_batches(
         self, origin: str, column: str, test: ValueTest
     ) -> Iterator[tuple[pl.Series, pl.DataFrame]]:
+        nearest = self._find_nearest_parts(origin, self.parts, 2 * _RELATED_PART_COUNT)
+        related = (part for part in nearest if self._test_part(part, column, test))
+        return self._iter_batches(islice(related, _RELATED_PART_COUNT), column)
+
+    def iter_stored_debits(self, origin: str, column: str) -> Iterator[pl.DataFrame]:
+        if others := [part for part in self.debit_parts if part.name != origin]:
+            nearest = self._find_nearest_parts(origin, others, _RELATED_PART_COUNT)
+            yield from (rows for _, rows in self._iter_batches(nearest, column))
+
+    def has_sibling_value(self, column: str, test: ValueTest) -> bool:
+        return self.sibling is not None and self.sibling.has_value(column, test)
+
+    def _find_nearest_parts(self, origin: str, parts: Sequence[Part], count: int) -> list[Part]:
         own = next(part for part in self.parts if part.name == origin)
         own_name = _remove_marks(origin)
 
@@ -85,9 +102,13 @@ class Table(TableProbe):
             prefix = os.path.commonprefix([own_name, _remove_marks(part.name)])  # noqa: RUF071
             return -len(prefix), abs(part.modified_ns - own.modified_ns)
 
-        nearest = heapq.nsmallest(2 * _RELATED_PART_COUNT, self.parts, key=measure_distance)
-        related = (part for part in nearest if self._test_part(part, column, test))
-        for part in islice(related, _RELATED_PART_COUNT):
+        return heapq.nsmallest(count, parts, key=measure_distance)
+
+    def _iter_batches(
+        self, parts: Iterable[Part], column: str
+    ) -> Iterator[tuple[pl.Series, pl.DataFrame]]:
+        """Yield `column` and the canonical rows of each batch of `parts`, up to an invalid one."""
+        for part in parts:
             with suppress(InputError), translate_read_errors(part):
                 opened = OpenPart(self, part)
                 context = replace(opened.context, table=_FixedFormats(self.find_formats))

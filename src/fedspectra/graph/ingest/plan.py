@@ -148,7 +148,7 @@ class IngestPlan:
         retried = {"unreadable"}
         if self.parts["accounts"] != previous.parts["accounts"]:
             retried.add("unmatched")
-        if self.ingested.transfers != previous.ingested.transfers:
+        if self.ingested != previous.ingested or self.parts["labels"] != previous.parts["labels"]:
             retried.add("ambiguous")  # One of the new parts may have determined the format.
         for table in {problem.table for problem in previous.list_problems()}:
             parts, known = self.parts[table], previous.invalid_parts

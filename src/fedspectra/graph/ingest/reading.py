@@ -1,5 +1,6 @@
 """Reading of changed part files into the next snapshot."""
 
+import dataclasses
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
@@ -15,6 +16,7 @@ from fedspectra.graph.ingest.changes import (
     SourceChange,
     TableName,
     count_rows,
+    get_absolute_name,
 )
 from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan
@@ -23,6 +25,7 @@ from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.system.allocator import retain_freed_memory
+from fedspectra.tables.context import DEBITS_FORMAT
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.reader import create_accounts_table, create_label_options
 from fedspectra.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
@@ -81,10 +84,15 @@ def _create_tables(builder: SnapshotBuilder, plan: IngestPlan) -> dict[TableName
     if builder.accounts and builder.accounts.nodes.length:
         account_options = replace(source, features=builder.accounts.feature_names)
     label_options = create_label_options(source)
+    accounts = create_accounts_table(plan.parts["accounts"], account_options)
+    labels = Table(plan.parts["labels"], ACCOUNT_ROLES, label_options, may_be_empty=True)
+    transfer_parts = plan.parts["transfers"]
+    debit_paths = {part.path for part in plan.ingested.transfers if DEBITS_FORMAT in part.formats}
+    debit_parts = [part for part in transfer_parts if get_absolute_name(part) in debit_paths]
     return {
-        "accounts": create_accounts_table(plan.parts["accounts"], account_options),
-        "labels": Table(plan.parts["labels"], ACCOUNT_ROLES, label_options, may_be_empty=True),
-        "transfers": Table(plan.parts["transfers"], TRANSFER_ROLES, source),
+        "accounts": dataclasses.replace(accounts, sibling=labels),
+        "labels": dataclasses.replace(labels, sibling=accounts),
+        "transfers": Table(transfer_parts, TRANSFER_ROLES, source, debit_parts=debit_parts),
     }
 
 

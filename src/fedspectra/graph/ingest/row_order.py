@@ -5,8 +5,9 @@ compacting a file changes that file's time, so the times of the rows are kept in
 
     TABLE.npz                       the rows of the latest full read in order, and a generation
     TABLE-GENERATION-SNAPSHOT.npz   the rows that a later snapshot appended
+    TABLE.vanished                  an empty file, while TABLE.npz has vanished rows
 
-The first also has the rows of files that have just become empty or vanished, as during a rewrite.
+For an hour, the first keeps the rows that have vanished from a file that may be being rewritten.
 
 A row is identified by a hash of its id and values. Nothing else in the graph store refers to these
 files, so they can outlive it.
@@ -28,17 +29,16 @@ from numpy.typing import NDArray
 from fedspectra.arrays import Int64Array, UInt64Array
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch
 from fedspectra.graph.ingest.changes import IngestedPart, TableName
-from fedspectra.protocol.errors import InputError
+from fedspectra.graph.ingest.order_checks import check_known_order
 from fedspectra.system.files import create_directory, replace_atomically
-from fedspectra.tables.delta_rewrites import find_rewritten_files
 from fedspectra.tables.keys import mix_codes
 
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
-_COLUMNS = ("row_hash", "path_hash", "modified_ns", "vanished_at")
-_TYPES = (pl.UInt64, pl.UInt64, pl.Int64, pl.UInt32)
-"""`vanished_at` is the Unix time from which the row's file has had no rows, or else 0."""
+_COLUMNS = ("row_hash", "id_hash", "path_hash", "modified_ns", "vanished_at")
+_TYPES = (pl.UInt64, pl.UInt32, pl.UInt64, pl.Int64, pl.UInt32)
+"""`vanished_at` is the Unix time from which the row's file has lacked it, or else 0."""
 _VANISHED_SECONDS = 3600
 
 
@@ -48,6 +48,7 @@ class RowHistory:
     def __init__(self, directory: Path, table: TableName) -> None:
         self._directory, self._table = directory, table
         self._path = directory / f"{table}.npz"
+        self._marker_path = directory / f"{table}.vanished"
         self._batches: list[pl.DataFrame] = []
         self._rows: pl.DataFrame | None = None
         self._is_append = False
@@ -56,7 +57,7 @@ class RowHistory:
         return self._path.exists()
 
     def has_vanished_file(self, paths: Sequence[str]) -> bool:
-        """Return whether one of the absolute `paths` has recently lost all of its rows."""
+        """Return whether one of the absolute `paths` has recently lost rows."""
         if not paths or not self.exists():
             return False
         arrays = _read_arrays(self._path, ("vanished_paths", "last_vanished_at"))
@@ -68,21 +69,27 @@ class RowHistory:
         """Record the next rows that are read."""
         is_dated = np.isfinite(batch.get_label_times()) & (self._table == "labels")
         columns = {"key": batch.keys, "row_hash": _hash_rows(batch), "is_dated": is_dated}
-        self._batches.append(pl.DataFrame(columns))
+        id_hashes = mix_codes(batch.keys).astype(np.uint32)
+        self._batches.append(pl.DataFrame(columns | {"id_hash": id_hashes}))
 
     def append_rows(self, kept: Sequence[IngestedPart], added: Sequence[IngestedPart]) -> None:
         """Put the recorded rows, those of the parts `added`, after all earlier ones."""
         if self._batches:
             self._rows, self._is_append = self._list_rows(kept, added), True
 
-    def order_rows(self, parts: Sequence[IngestedPart]) -> Int64Array | None:
-        """Return the rank of each recorded row of the whole table, or None for their own order."""
+    def order_rows(
+        self, parts: Sequence[IngestedPart], stored: Sequence[IngestedPart]
+    ) -> Int64Array | None:
+        """Return the rank of each recorded row of the whole table, or None for their own order.
+
+        `stored` are the table's parts in the latest snapshot.
+        """
         if not self._batches:
             self._rows = pl.DataFrame(schema=dict(zip(_COLUMNS, _TYPES, strict=True)))
             return None
         rows, earlier = self._list_rows((), parts).with_row_index("row"), self._load_rows()
         if earlier is None:
-            _check_known_order(rows, parts)
+            check_known_order(rows, parts, stored)
             self._rows = rows.select(_COLUMNS)
         else:
             earlier = earlier.with_row_index("position")
@@ -97,22 +104,39 @@ class RowHistory:
         """Store the result of `append_rows` or `order_rows`, before `snapshot` is published."""
         if self._rows is None:
             return
-        arrays = {name: self._rows[name].to_numpy() for name in _COLUMNS}
         if not self._is_append:
-            create_directory(self._directory, 0o700)
-            arrays["vanished_paths"] = np.unique(arrays["path_hash"][arrays["vanished_at"] > 0])
-            arrays["last_vanished_at"] = np.array(arrays["vanished_at"].max(initial=0))
-            _write_arrays(self._path, arrays | {"generation": np.array(secrets.token_hex(8))})
-            self._delete_files(f"{self._table}-*")
+            self._write_base(self._rows)
         elif base := _read_arrays(self._path, ("generation",)):
             name = f"{self._table}-{base['generation']}-{snapshot:010}.npz"
-            _write_arrays(self._directory / name, arrays)
+            _write_arrays(self._directory / name, _export_columns(self._rows))
         else:
             self._path.unlink(missing_ok=True)  # The next ingest reads the whole table.
 
     def delete_rows(self) -> None:
         """Delete the history of a table that no longer has rows that replace each other."""
         self._delete_files(f"{self._table}*")
+
+    def delete_expired_rows(self) -> None:
+        """Delete the vanished rows once they no longer apply, since their ids may be erased."""
+        marker = self._marker_path
+        is_due = marker.exists() and marker.stat().st_mtime < time.time() - _VANISHED_SECONDS
+        if is_due and (rows := self._load_rows()) is not None:
+            self._write_base(rows)
+        elif is_due:
+            self.delete_rows()
+
+    def _write_base(self, rows: pl.DataFrame) -> None:
+        """Replace all of the table's files with a new generation that has `rows`."""
+        create_directory(self._directory, 0o700)
+        arrays = _export_columns(rows)
+        arrays["vanished_paths"] = np.unique(arrays["path_hash"][arrays["vanished_at"] > 0])
+        arrays["last_vanished_at"] = np.array(arrays["vanished_at"].max(initial=0))
+        if has_vanished_rows := len(arrays["vanished_paths"]) > 0:
+            self._marker_path.touch()
+        _write_arrays(self._path, arrays | {"generation": np.array(secrets.token_hex(8))})
+        self._delete_files(f"{self._table}-*")
+        if not has_vanished_rows:
+            self._marker_path.unlink(missing_ok=True)
 
     def _delete_files(self, pattern: str) -> None:
         for path in (*self._directory.glob(pattern), *self._directory.glob(".*.tmp")):
@@ -141,6 +165,10 @@ class RowHistory:
             return None
         is_expired = pl.col("vanished_at").is_between(1, time.time() - _VANISHED_SECONDS)
         return pl.concat(map(pl.DataFrame, groups)).filter(~is_expired)
+
+
+def _export_columns(rows: pl.DataFrame) -> dict[str, NDArray[Any]]:
+    return {name: rows[name].to_numpy() for name in _COLUMNS}
 
 
 def _hash_rows(batch: LabelBatch) -> UInt64Array:
@@ -192,8 +220,23 @@ def _join_repeats(rows: pl.DataFrame, earlier: pl.DataFrame, names: list[str]) -
 
 
 def _select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
-    """Return the `earlier` rows that match none of `rows`, and whose files now have no rows."""
-    vanished = earlier.join(rows, "path_hash", "anti").join(rows, "position", "anti")
+    """Return the `earlier` rows that match none of `rows`, and that a rewrite may yet restore.
+
+    Their file has no rows or mostly earlier ones, and no row that supersedes them.
+    """
+    vanished = earlier.join(rows, "position", "anti")
+    rows = rows.join(vanished, "path_hash", "semi", maintain_order="left")
+    # The last row of a truncated file can be incomplete, and so look like a changed value.
+    truncated = vanished.group_by("path_hash").len().filter(pl.col("len") > 1)
+    last_rows = rows.unique("path_hash", keep="last").join(truncated, "path_hash", "semi")
+    rows = rows.join(last_rows.filter(pl.col("position").is_null()), "row", "anti")
+    files = rows.group_by("path_hash").agg(new_share=pl.col("position").is_null().mean())
+    vanished = vanished.join(files.filter(pl.col("new_share") > 0.5), "path_hash", "anti")
+    latest = rows.group_by("path_hash", "id_hash").agg(
+        latest=pl.col("position").fill_null(len(earlier)).max()
+    )
+    vanished = vanished.join(latest, ["path_hash", "id_hash"], "left")
+    vanished = vanished.filter((pl.col("position") > pl.col("latest")).fill_null(True))
     now = pl.lit(int(time.time()), pl.UInt32)
     return vanished.with_columns(pl.col("vanished_at").replace(0, now))
 
@@ -203,24 +246,6 @@ def _number_repeats(rows: pl.DataFrame, names: list[str]) -> pl.DataFrame:
     rows, index = rows.sort(names, maintain_order=True), pl.int_range(pl.len())
     is_first = pl.any_horizontal(pl.col(name).ne_missing(pl.col(name).shift()) for name in names)
     return rows.with_columns(repeat=index - (index * is_first).cum_max())
-
-
-def _check_known_order(rows: pl.DataFrame, parts: Sequence[IngestedPart]) -> None:
-    """Raise `InputError` if an id's last row conflicts with another, and Delta has moved it."""
-    paths = {_hash_text(path): path for path in find_rewritten_files([p.path for p in parts])}
-    if not paths:
-        return
-    last_rows = rows.group_by("key").agg(
-        pl.col("path_hash", "is_dated").last(), value_count=pl.col("row_hash").n_unique()
-    )
-    is_rewritten = pl.col("path_hash").is_in(pl.Series([*paths], dtype=pl.UInt64).implode())
-    conflicts = last_rows.filter(is_rewritten, ~pl.col("is_dated"), pl.col("value_count") > 1)
-    if len(conflicts):
-        raise InputError(
-            f"{paths[conflicts['path_hash'][0]]}: {len(conflicts):,} ids have conflicting rows, "
-            "whose order is unknown because the Delta table has rewritten their files. Keep one "
-            "row per account, or give the labels table a labelled_at column."
-        )
 
 
 def _read_arrays(path: Path, names: Sequence[str]) -> dict[str, NDArray[Any]]:

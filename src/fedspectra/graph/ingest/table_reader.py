@@ -119,7 +119,7 @@ class TableReader:
             history.append_rows(earlier, self._added[merged_count:])
             return
         try:
-            ranks = history.order_rows(self._added)
+            ranks = history.order_rows(self._added, self._plan.ingested.get_parts(self._name))
         except InputError as error:
             if self._name in self._plan.held_tables:
                 raise
