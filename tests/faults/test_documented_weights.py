@@ -106,8 +106,11 @@ def create_stream_manifests(seed) -> Iterator[dict]:
             contribution = add_stream_evidence(each, Random(phases[each.client_id]), random, logs)
             contributions += [contribution] * (random.random() < 0.9)
         accepted = [random.choice(consortium.client_ids)] * (step % 17 == 16)
-        contributors = consortium.run_round(contributions, accepted_baselines=accepted)
-        yield encode_manifest(step + 1, consortium.policy, accepted, [], contributors)
+        revoked = [consortium.client_ids[step % 8]] * (step > 60 and step % 7 == 0)
+        contributors = consortium.run_round(
+            contributions, accepted_baselines=accepted, revoked_clients=revoked
+        )
+        yield encode_manifest(step + 1, consortium.policy, accepted, revoked, contributors)
 
 
 def add_stream_evidence(contribution, phase, random, logs):

@@ -7,7 +7,7 @@ from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
-from fedspectra.protocol.notification import IncidentReport, IncidentTime, Notification
+from fedspectra.protocol.notification import IncidentReport, IncidentTime, Notification, Resolution
 
 _LISTED_STATISTIC_COUNT = 4
 _MAX_TIME = 10**10
@@ -32,6 +32,7 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
     disagreement = describe_disagreement(incident, entry.counterparty_counts)
     first_onset = None if incident.has_revised_onset else incident.started_at
     digest = compute_digest(f"{incident.opened_version} {first_onset}".encode())
+    resolution: Resolution = "accepted" if incident.is_accepted else "fixed"
     return IncidentReport(
         incident_id=f"{entry.client_id}-{digest[:8]}",
         bank_id=entry.client_id,
@@ -42,7 +43,7 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
         ended_at=None if incident.is_open else select_time("ended_at", incident.ended_at),
         opened_version=incident.opened_version,
         closed_version=incident.closed_version,
-        resolution=None if incident.is_open else "accepted" if incident.is_accepted else "fixed",
+        resolution=None if incident.is_open else "revoked" if incident.is_revoked else resolution,
         summary=f"the bank {disagreement}" if disagreement else summarize_fault(incident),
         evidence=tuple(
             f"{MEANINGS.get(name, name).rstrip('.')} ({deviation:+.1f} standard errors)"

@@ -9,6 +9,7 @@ import msgspec
 from fedspectra.detection.accounts import AccountRecord
 from fedspectra.detection.accumulator import Accumulator
 from fedspectra.detection.clocks import FeedClock
+from fedspectra.detection.incidents import get_open_incident, update_incidents
 from fedspectra.detection.window.record import WindowRecord
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import Cursor
@@ -46,6 +47,22 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         bank.recent_deviations = dict(self.recent_deviations)
         return bank
 
+    def revoke(self, version: int) -> "BankState":
+        """Return the record without accumulators, cursors, clock and norm, as of `version`.
+
+        A stream's accepted changes and faulty periods are recorded only in its incidents.
+        """
+        incidents = self.incidents
+        if get_open_incident(incidents):
+            *earlier, closed = update_incidents(incidents, [], version, self.data_time)
+            incidents = (*earlier, msgspec.structs.replace(closed, is_revoked=True))
+        return BankState(
+            data_time=self.data_time,
+            window=self.window,
+            accounts=self.accounts,
+            incidents=incidents,
+        )
+
 
 class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """All that a version's decisions depend on, apart from its contributions."""
@@ -55,12 +72,12 @@ class DetectorState(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """The consortium's clock: the seconds by which the median feed has advanced."""
     banks: dict[ClientId, BankState] = {}
     revoked_banks: dict[ClientId, BankState] = {}
-    """The baselines of revoked banks. They are no reference, and apply again on readmission."""
+    """Revoked banks' baselines and incidents. They are no reference, and return on readmission."""
 
-    def revoke_banks(self, client_ids: Collection[ClientId]) -> "DetectorState":
-        """Return the state without the alarms, incidents, clocks and norms of `client_ids`."""
+    def revoke_banks(self, client_ids: Collection[ClientId], version: int) -> "DetectorState":
+        """Return the state after `version` has revoked `client_ids`."""
         revoked = {
-            client_id: BankState(window=bank.window, accounts=bank.accounts)
+            client_id: bank.revoke(version)
             for client_id, bank in self.banks.items()
             if client_id in client_ids
         }

@@ -27,6 +27,8 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Estimated time from which the rows were right again."""
     is_accepted: bool = False
     """An operator closed it: the rows since `started_at` are the bank's new baseline."""
+    is_revoked: bool = False
+    """The bank's revocation closed it, so the fault may have continued after `ended_at`."""
 
     @property
     def is_open(self) -> bool:

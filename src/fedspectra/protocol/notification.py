@@ -8,6 +8,7 @@ from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.operator import OperationId
 from fedspectra.protocol.signature import FaultKind
 
+Resolution = Literal["fixed", "accepted", "revoked"]
 IncidentTime = Literal["started_at", "detected_at", "ended_at"]
 NotificationEvent = Literal["incident_opened", "incident_closed", "round_stalled", "replica_down"]
 
@@ -35,7 +36,7 @@ class IncidentReport(Message, frozen=True, kw_only=True):
     ended_at: float | None
     opened_version: int
     closed_version: int | None
-    resolution: Literal["fixed", "accepted", "revoked"] | None
+    resolution: Resolution | None
     summary: str
     evidence: tuple[str, ...]
     advice: str

@@ -48,7 +48,7 @@ class RoundWeigher:
         self._settings = policy.weighting
         self._version = parent_version + 1
         self._decisions: dict[ClientId, tuple[Contribution, Decision]] = {}
-        self._parent = decode_state(parent_state).revoke_banks(revoked_clients)
+        self._parent = decode_state(parent_state).revoke_banks(revoked_clients, self._version)
         self._detector: Detector | None = None
         if self._settings.aggregation == "fidelity":
             self._detector = Detector(self._parent, self._settings, self._version)
@@ -91,8 +91,9 @@ class RoundWeigher:
                 state = suspended.advance_state({}, accepted_baselines)
                 compute_state = partial(encode_state, state)
             # A bank keeps its baselines and its uncounted evidence by its incidents and cursors.
+            records = state.revoked_banks | state.banks
             decisions = [
-                replace(decision, bank=state.banks.get(each.client_id, decision.bank))
+                replace(decision, bank=records.get(each.client_id, decision.bank))
                 for each, decision in zip(contributions, decisions, strict=True)
             ]
         else:

@@ -61,7 +61,12 @@ def create_round_input(
 ) -> RoundInput:
     """Return the input of `version`, given the incidents of each of its contributors."""
     flags = {key: bool(get_open_incident(each)) for key, each in incidents_by_bank.items()}
-    histories = {key: each for key, each in incidents_by_bank.items() if each}
+    # A fault that outlasts a revocation must open an incident again.
+    histories = {
+        key: kept
+        for key, each in incidents_by_bank.items()
+        if (kept := [incident for incident in each if not incident.is_revoked])
+    }
     accepted = {
         key: [incident]
         for key, each in histories.items()

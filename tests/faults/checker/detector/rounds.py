@@ -45,7 +45,13 @@ class Detector:
         settings, entries = manifest["policy"]["weighting"], manifest["contributors"]
         for client in manifest["revoked_clients"]:
             if bank := self._banks.pop(client, None):
-                self._revoked_banks[client] = Bank(window=bank.window, accounts=bank.accounts)
+                bank.update_incident([], bank.data_time)
+                self._revoked_banks[client] = Bank(
+                    data_time=bank.data_time,
+                    incidents=bank.incidents,
+                    window=bank.window,
+                    accounts=bank.accounts,
+                )
         parent = [*self._banks.values()] or [_create_stand_in(each, manifest) for each in entries]
         reference = Reference([bank.window for bank in parent])
         account_references = {}

@@ -1,0 +1,70 @@
+"""A streaming bank whose key is replaced keeps its accepted changes and its faulty periods."""
+
+import pytest
+
+from fedspectra.detection.incident_reports import create_reports
+from fedspectra.detection.reconciliation.reconciler import create_round_input
+from fedspectra.protocol.evidence import SLOT_SECONDS, Evidence, FeedStatus, Interval, Score
+from tests.weighting.rounds import Consortium, create_contribution, create_policy
+
+START_TIME = 10**9
+WINDOW_SLOT_COUNT = 200
+
+
+def send_slots(consortium, slot_count, is_faulty, **changes):
+    """Return the entry after `slot_count` rounds with one slot each, and `changes` in the first."""
+    for _ in range(slot_count):
+        end_time = START_TIME + SLOT_SECONDS * consortium.version
+        interval = Interval(
+            token=str(end_time),
+            snapshot=1,
+            start_time=end_time - SLOT_SECONDS,
+            end_time=end_time,
+            scores={"repeated_ids": Score(10, 0.01, 0.5) if is_faulty else Score(0, 0.01)},
+        )
+        contribution = create_contribution(
+            "bank",
+            evidence={"stream": Evidence(intervals=(interval,))},
+            feed=FeedStatus(window_start=START_TIME - SLOT_SECONDS * WINDOW_SLOT_COUNT),
+            base_version=consortium.version,
+        )
+        (entry,), changes = consortium.run_round([contribution], **changes), {}
+    return entry
+
+
+def revoke_bank(consortium):
+    consortium.run_round([create_contribution("other")], revoked_clients=["bank"])
+
+
+@pytest.mark.parametrize("aggregation", ["fidelity", "fedavg"])
+def test_readmitted_bank_keeps_its_acceptance(aggregation):
+    consortium = Consortium(0)
+    assert send_slots(consortium, 5, True).flagged
+    incidents = send_slots(consortium, 1, True, accepted_baselines=["bank"]).incidents
+    consortium.policy = create_policy(aggregation=aggregation)
+    revoke_bank(consortium)
+    assert [each.is_accepted for each in incidents] == [True]
+    assert send_slots(consortium, 1, False).incidents == incidents
+
+
+@pytest.mark.parametrize("healthy_slot_count", [0, 20])
+def test_trust_of_readmitted_bank_follows_its_faulty_rows(healthy_slot_count):
+    consortium = Consortium(0)
+    send_slots(consortium, 20, True)
+    if healthy_slot_count:
+        assert not send_slots(consortium, healthy_slot_count, False).flagged
+    revoke_bank(consortium)
+    entry = send_slots(consortium, 1, False)
+    faulty_share = 0.5 * 20 / (WINDOW_SLOT_COUNT + 21 + healthy_slot_count)
+    assert not entry.flagged and entry.trust == pytest.approx(1 - 10 * faulty_share, abs=0.03)
+    (report,) = create_reports(entry, 0)
+    assert report.resolution == ("fixed" if healthy_slot_count else "revoked")
+
+
+def test_fault_that_outlasts_a_revocation_is_a_new_incident():
+    consortium = Consortium(0)
+    send_slots(consortium, 5, True)
+    revoke_bank(consortium)
+    closed = send_slots(consortium, 1, False).incidents
+    assert create_round_input(consortium.version, {}, {}, {"bank": closed}).recovered_banks == ()
+    assert [each.is_open for each in send_slots(consortium, 5, True).incidents] == [False, True]
