@@ -17,7 +17,7 @@ from fedspectra.graph.store import GraphStore
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.learning.examples import Examples, ExampleSettings
-from fedspectra.protocol.base import Message
+from fedspectra.protocol.base import Message, compute_digest
 from fedspectra.protocol.errors import InputError, StorageError, locate_input_errors
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import (
@@ -56,13 +56,15 @@ class ScoredGraph:
 
 
 class _Record(Message, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     report: ScoreReport
     previous_snapshot_id: str | None
     """The version, repaired or not, whose snapshot the signatures compare with."""
     trusted_snapshot_id: str | None
     """The latest snapshot that was counted without a flag. Repair restores rows from it."""
     volume_origin: VolumeOrigin | None = None
+    checksum: str = ""
+    """The digest of the file with an empty `checksum`. Format version 1 has none."""
 
 
 class ScoredGraphs:
@@ -308,7 +310,8 @@ class ScoredGraphs:
                 repaired_scores[UNREPAIRED_SHARE] = repair.unrepaired_share
         version = repair.graph.version
         report = replace(record.report, graph_version=version, repaired_scores=repaired_scores)
-        record = replace(record, report=report)
+        record = replace(record, report=report, format_version=2, checksum="")
+        record = replace(record, checksum=compute_digest(msgspec.json.encode(record)))
         write_atomically(self._record_path, msgspec.json.encode(record))
         self._record, self.current = record, ScoredGraph(repair, report, derived)
 
@@ -328,7 +331,12 @@ class ScoredGraphs:
         return None if snapshot and snapshot.is_outdated else snapshot
 
     def _read_record(self) -> _Record:
+        content = self._record_path.read_bytes()
         try:
-            return msgspec.json.decode(self._record_path.read_bytes(), type=_Record)
-        except msgspec.DecodeError as error:
+            record = msgspec.json.decode(content, type=_Record)
+        except ValueError as error:  # Also invalid UTF-8.
             raise StorageError(f"{self._record_path} is damaged: {error}") from error
+        digest = compute_digest(content.replace(record.checksum.encode(), b""))
+        if (record.format_version > 1 or record.checksum) and record.checksum != digest:
+            raise StorageError(f"{self._record_path} is damaged: checksum mismatch")
+        return record

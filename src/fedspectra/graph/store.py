@@ -115,7 +115,9 @@ class GraphStore:
             plan.confirmed_counts = {p.table: p.row_count or 0 for p in confirmed}
             for table, history in self._open_histories(source).items():
                 history.delete_expired_rows()
-                if not history.exists() or history.has_vanished_file(plan.list_new_paths(table)):
+                if not history.exists() or (
+                    plan.has_new_files(table) and history.has_vanished_file()
+                ):
                     plan.unordered_tables.add(table)
             while True:
                 with suppress(PlanChangedError):
@@ -225,7 +227,9 @@ class GraphStore:
         with self._write_exclusively(), self._lock_file("delete.lock", fcntl.LOCK_EX):
             overlays, records = _list_versions(self._overlays), _list_versions(self._snapshots)
             latest = self._read_latest_record()
-            pinned = set(keep) - (latest.retention.list_overdue_snapshots() if latest else set())
+            overdue = latest.retention.list_overdue_snapshots() if latest else set()
+            overdue |= {v for v, path in overlays.items() if path.stem.partition("-")[0] in overdue}
+            pinned = set(keep) - overdue
             pinned |= {*list(records)[-1:], *(graph.version for graph in self._pinned_graphs)}
             kept_paths = {path for version, path in overlays.items() if version in pinned}
             pinned |= {path.stem.partition("-")[0] for path in kept_paths}

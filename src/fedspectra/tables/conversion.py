@@ -29,7 +29,7 @@ from fedspectra.tables.source import (
     WRITTEN_ID_COLUMNS,
     TableOptions,
 )
-from fedspectra.tables.timestamps import convert_timestamps
+from fedspectra.tables.timestamps import convert_timestamps, reject_copied_ids
 from fedspectra.tables.total_rows import (
     reject_last_total_rows,
     reject_total_accounts,
@@ -136,6 +136,9 @@ class Converter:
             context.reject_values(
                 batch[self.roles["src"]], src.is_null() & dst.is_null(), _EMPTY_ID
             )
+        if "timestamp" in self.roles:
+            endpoints = (src.alias("src"), dst.alias("dst"))
+            reject_copied_ids(batch[self.roles["timestamp"]], endpoints, context)
         converted = {"src": _fill_cash_ids(src, dst), "dst": _fill_cash_ids(dst, src)}
         for role, column in self.roles.items():
             if role not in converted:

@@ -1,16 +1,22 @@
 """Converts a time column of any type to Unix seconds. A time without an offset is taken as UTC."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 import polars as pl
 import pyarrow as pa
 
 from fedspectra.tables.context import FileContext
-from fedspectra.tables.numeric_times import convert_numeric_times, get_scale_name
+from fedspectra.tables.numeric_times import (
+    MIN_CALENDAR_SECONDS,
+    convert_numeric_times,
+    get_scale_name,
+)
 from fedspectra.tables.text import clean_text, is_text
 from fedspectra.tables.text_times import DATE_PREFIX, parse_text_times
 
 _SAMPLE_SIZE = 1000
+_ID_SAMPLE_SIZE = 64
 
 
 def convert_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
@@ -28,6 +34,22 @@ def convert_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
     if values.null_count() < len(values):
         context.set_format(get_scale_name(values), "calendar times")
     return seconds.alias(values.name)
+
+
+def reject_copied_ids(
+    values: pl.Series, endpoints: Iterable[pl.Series], context: FileContext
+) -> None:
+    """Refuse times that repeat one of the `endpoints`. The bank publishes its latest time."""
+    if not values.dtype.is_numeric() and values.dtype != pl.String:
+        return
+    sample = values.head(_ID_SAMPLE_SIZE)
+    numbers = sample.cast(pl.Float64, strict=False)
+    for ids in endpoints:
+        is_copy = (numbers == ids.head(len(sample)).cast(pl.Float64, strict=False)).fill_null(False)
+        # Small step numbers can equal small ids by chance.
+        if (is_copy & (numbers >= MIN_CALENDAR_SECONDS)).sum() > len(sample) / 2:
+            problem = f"is the row's {ids.name}, not a time. Map another with --column."
+            context.reject_values(sample, is_copy, problem)
 
 
 def _has_dates(values: pl.Series) -> bool:

@@ -64,9 +64,9 @@ class IngestPlan:
     def list_problems(self) -> list[InputProblem]:
         return [*self.held_tables.values(), *self.invalid_parts.values()]
 
-    def list_new_paths(self, table: TableName) -> list[str]:
-        """Return the absolute names of the files of `table` that are neither stored nor invalid."""
-        return [get_absolute_name(part) for part in self._compare_table(table).added_files]
+    def has_new_files(self, table: TableName) -> bool:
+        """Return whether `table` has a file that is neither stored nor invalid."""
+        return bool(self._compare_table(table).added_files)
 
     def set_aside(self, table: TableName, part: Part, error: InputError) -> None:
         if self.source.is_final:

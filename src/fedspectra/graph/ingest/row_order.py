@@ -30,16 +30,25 @@ from fedspectra.arrays import Int64Array, UInt64Array
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch
 from fedspectra.graph.ingest.changes import IngestedPart, TableName
 from fedspectra.graph.ingest.order_checks import check_known_order
+from fedspectra.graph.ingest.row_matching import (
+    REWRITE_SECONDS,
+    describe_files,
+    follow_file_order,
+    match_rows,
+    remove_copies,
+    select_vanished,
+)
 from fedspectra.system.files import create_directory, replace_atomically
 from fedspectra.tables.keys import mix_codes
 
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
-_COLUMNS = ("row_hash", "id_hash", "path_hash", "modified_ns", "vanished_at")
-_TYPES = (pl.UInt64, pl.UInt32, pl.UInt64, pl.Int64, pl.UInt32)
-"""`vanished_at` is the Unix time from which the row's file has lacked it, or else 0."""
-_VANISHED_SECONDS = 3600
+_COLUMNS = ("row_hash", "id_hash", "path_hash", "modified_ns", "vanished_at", "is_moved")
+_TYPES = (pl.UInt64, pl.UInt32, pl.UInt64, pl.Int64, pl.UInt32, pl.Boolean)
+"""`vanished_at` is the Unix time from which the row's file has lacked it, or else 0.
+`is_moved` is whether the row was first read in another file.
+"""
 
 
 class RowHistory:
@@ -52,18 +61,17 @@ class RowHistory:
         self._batches: list[pl.DataFrame] = []
         self._rows: pl.DataFrame | None = None
         self._is_append = False
+        self._paths: dict[int, str] = {}
+        """By `path_hash`, those of the recorded and the loaded rows."""
 
     def exists(self) -> bool:
         return self._path.exists()
 
-    def has_vanished_file(self, paths: Sequence[str]) -> bool:
-        """Return whether one of the absolute `paths` has recently lost rows."""
-        if not paths or not self.exists():
+    def has_vanished_file(self) -> bool:
+        """Return whether a file has recently lost all of its rows, which a new one may have."""
+        if not self._marker_path.exists():
             return False
-        arrays = _read_arrays(self._path, ("vanished_paths", "last_vanished_at"))
-        if not arrays or arrays["last_vanished_at"] < time.time() - _VANISHED_SECONDS:
-            return False
-        return not set(arrays["vanished_paths"].tolist()).isdisjoint(map(_hash_text, paths))
+        return bool(_read_arrays(self._path, ("has_vanished_file",)).get("has_vanished_file"))
 
     def add_batch(self, batch: LabelBatch) -> None:
         """Record the next rows that are read."""
@@ -78,24 +86,30 @@ class RowHistory:
             self._rows, self._is_append = self._list_rows(kept, added), True
 
     def order_rows(
-        self, parts: Sequence[IngestedPart], stored: Sequence[IngestedPart]
+        self, parts: Sequence[IngestedPart], stored: Sequence[IngestedPart], *, is_held: bool
     ) -> Int64Array | None:
         """Return the rank of each recorded row of the whole table, or None for their own order.
 
-        `stored` are the table's parts in the latest snapshot.
+        `stored` are the table's parts in the latest snapshot. If `is_held`, the rows are copies
+        from it, which start no history.
         """
         if not self._batches:
             self._rows = pl.DataFrame(schema=dict(zip(_COLUMNS, _TYPES, strict=True)))
             return None
         rows, earlier = self._list_rows((), parts).with_row_index("row"), self._load_rows()
+        if earlier is None and is_held:
+            return None
         if earlier is None:
             check_known_order(rows, parts, stored)
             self._rows = rows.select(_COLUMNS)
         else:
-            earlier = earlier.with_row_index("position")
-            rows = rows.join(_match_rows(rows, earlier), "row", "left", maintain_order="left")
-            rows = rows.with_columns(modified_ns=pl.min_horizontal("modified_ns", "earlier_ns"))
-            merged = pl.concat([rows, _select_vanished(rows, earlier)], how="diagonal")
+            files = describe_files(self._paths)
+            earlier = remove_copies(rows, earlier.with_row_index("position"), files)
+            rows = match_rows(rows, earlier, files)
+            vanished, rows = select_vanished(rows, earlier), follow_file_order(rows)
+            earlier_ns = earlier["modified_ns"].gather(rows["position"])
+            rows = rows.with_columns(pl.min_horizontal("modified_ns", earlier_ns.alias("earlier")))
+            merged = pl.concat([rows, vanished], how="diagonal")
             merged = merged.sort("modified_ns", "position", "row", nulls_last=True)
             self._rows, rows = merged.select(_COLUMNS), merged.drop_nulls("row")
         return None if rows["row"].is_sorted() else rows["row"].arg_sort().cast(int).to_numpy()
@@ -108,7 +122,7 @@ class RowHistory:
             self._write_base(self._rows)
         elif base := _read_arrays(self._path, ("generation",)):
             name = f"{self._table}-{base['generation']}-{snapshot:010}.npz"
-            _write_arrays(self._directory / name, _export_columns(self._rows))
+            _write_arrays(self._directory / name, self._export_rows(self._rows))
         else:
             self._path.unlink(missing_ok=True)  # The next ingest reads the whole table.
 
@@ -119,7 +133,7 @@ class RowHistory:
     def delete_expired_rows(self) -> None:
         """Delete the vanished rows once they no longer apply, since their ids may be erased."""
         marker = self._marker_path
-        is_due = marker.exists() and marker.stat().st_mtime < time.time() - _VANISHED_SECONDS
+        is_due = marker.exists() and marker.stat().st_mtime < time.time() - REWRITE_SECONDS
         if is_due and (rows := self._load_rows()) is not None:
             self._write_base(rows)
         elif is_due:
@@ -128,15 +142,19 @@ class RowHistory:
     def _write_base(self, rows: pl.DataFrame) -> None:
         """Replace all of the table's files with a new generation that has `rows`."""
         create_directory(self._directory, 0o700)
-        arrays = _export_columns(rows)
-        arrays["vanished_paths"] = np.unique(arrays["path_hash"][arrays["vanished_at"] > 0])
-        arrays["last_vanished_at"] = np.array(arrays["vanished_at"].max(initial=0))
-        if has_vanished_rows := len(arrays["vanished_paths"]) > 0:
+        arrays = self._export_rows(rows)
+        files = rows.group_by("path_hash").agg(is_empty=pl.col("vanished_at").min() > 0)
+        arrays["has_vanished_file"] = np.array(files["is_empty"].any())
+        if has_vanished_rows := arrays["vanished_at"].any():
             self._marker_path.touch()
         _write_arrays(self._path, arrays | {"generation": np.array(secrets.token_hex(8))})
         self._delete_files(f"{self._table}-*")
         if not has_vanished_rows:
             self._marker_path.unlink(missing_ok=True)
+
+    def _export_rows(self, rows: pl.DataFrame) -> dict[str, NDArray[Any]]:
+        paths = np.array([self._paths[each] for each in rows["path_hash"].unique()], np.str_)
+        return {name: rows[name].to_numpy() for name in _COLUMNS} | {"paths": paths}
 
     def _delete_files(self, pattern: str) -> None:
         for path in (*self._directory.glob(pattern), *self._directory.glob(".*.tmp")):
@@ -148,27 +166,29 @@ class RowHistory:
         # The files of several locations are not in the order of their times.
         times = np.maximum.accumulate([part.modified_ns for part in (*kept, *added)])[len(kept) :]
         hashes = np.array([_hash_text(part.path) for part in added], np.uint64)
+        self._paths |= {_hash_text(part.path): part.path for part in added}
         counts = [part.row_count for part in added]
         return pl.concat(self._batches).with_columns(
             path_hash=hashes.repeat(counts),
             modified_ns=times.repeat(counts),
             vanished_at=pl.lit(0, pl.UInt32),
+            is_moved=False,
         )
 
     def _load_rows(self) -> pl.DataFrame | None:
         """Return the saved rows in order, or None if there are none or a file is damaged."""
-        if not self.exists() or not (base := _read_arrays(self._path, (*_COLUMNS, "generation"))):
+        names = (*_COLUMNS, "paths")
+        if not self.exists() or not (base := _read_arrays(self._path, (*names, "generation"))):
             return None
         paths = sorted(self._directory.glob(f"{self._table}-{base.pop('generation')}-*.npz"))
-        groups = [base, *(_read_arrays(path, _COLUMNS) for path in paths)]
+        groups = [base, *(_read_arrays(path, names) for path in paths)]
         if not all(groups):
             return None
-        is_expired = pl.col("vanished_at").is_between(1, time.time() - _VANISHED_SECONDS)
+        self._paths |= {
+            _hash_text(path): path for each in groups for path in each.pop("paths").tolist()
+        }
+        is_expired = pl.col("vanished_at").is_between(1, time.time() - REWRITE_SECONDS)
         return pl.concat(map(pl.DataFrame, groups)).filter(~is_expired)
-
-
-def _export_columns(rows: pl.DataFrame) -> dict[str, NDArray[Any]]:
-    return {name: rows[name].to_numpy() for name in _COLUMNS}
 
 
 def _hash_rows(batch: LabelBatch) -> UInt64Array:
@@ -184,68 +204,6 @@ def _hash_rows(batch: LabelBatch) -> UInt64Array:
 
 def _hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode(errors="surrogateescape"))
-
-
-def _match_rows(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
-    """Return the `row`, `position` and `earlier_ns` of each of `rows` that is among `earlier`.
-
-    An earlier row has at most one match, if possible in its own file. So a value that a new part
-    repeats is a new row, unless its earlier row has left its file.
-    """
-    earlier = earlier.rename({"modified_ns": "earlier_ns"}).reverse()
-    rows = rows.select("row", "key", "row_hash", "path_hash")
-    own = _join_repeats(rows, earlier, ["row_hash", "path_hash"]).sort("row")
-    rows = rows.join(own, "row", "anti", maintain_order="left")
-    earlier = earlier.filter(vanished_at=0).join(own, "position", "anti", maintain_order="left")
-    moved = _join_repeats(
-        rows.with_columns(target_count=pl.len().over("path_hash")),
-        earlier.with_columns(source_count=pl.len().over("path_hash")),
-        ["row_hash"],
-    )
-    # A compaction moves most of a file. A few equal rows in a new part are a repeated decision.
-    moved = moved.filter(
-        (2 * pl.len().over("path_hash") > pl.col("target_count"))
-        | (2 * pl.len().over("path_hash_right") > pl.col("source_count"))
-    )
-    # Only the file orders those of an id's rows that arrived in it together.
-    is_repeated = own["key"].is_duplicated()
-    position = pl.col("position").sort().over("key", "path_hash", "earlier_ns")
-    matches = [own.filter(~is_repeated), own.filter(is_repeated).with_columns(position), moved]
-    return pl.concat(each.select("row", "position", "earlier_ns") for each in matches)
-
-
-def _join_repeats(rows: pl.DataFrame, earlier: pl.DataFrame, names: list[str]) -> pl.DataFrame:
-    left, right = (_number_repeats(each, names) for each in (rows, earlier))
-    return left.join(right, [*names, "repeat"])
-
-
-def _select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
-    """Return the `earlier` rows that match none of `rows`, and that a rewrite may yet restore.
-
-    Their file has no rows or mostly earlier ones, and no row that supersedes them.
-    """
-    vanished = earlier.join(rows, "position", "anti")
-    rows = rows.join(vanished, "path_hash", "semi", maintain_order="left")
-    # The last row of a truncated file can be incomplete, and so look like a changed value.
-    truncated = vanished.group_by("path_hash").len().filter(pl.col("len") > 1)
-    last_rows = rows.unique("path_hash", keep="last").join(truncated, "path_hash", "semi")
-    rows = rows.join(last_rows.filter(pl.col("position").is_null()), "row", "anti")
-    files = rows.group_by("path_hash").agg(new_share=pl.col("position").is_null().mean())
-    vanished = vanished.join(files.filter(pl.col("new_share") > 0.5), "path_hash", "anti")
-    latest = rows.group_by("path_hash", "id_hash").agg(
-        latest=pl.col("position").fill_null(len(earlier)).max()
-    )
-    vanished = vanished.join(latest, ["path_hash", "id_hash"], "left")
-    vanished = vanished.filter((pl.col("position") > pl.col("latest")).fill_null(True))
-    now = pl.lit(int(time.time()), pl.UInt32)
-    return vanished.with_columns(pl.col("vanished_at").replace(0, now))
-
-
-def _number_repeats(rows: pl.DataFrame, names: list[str]) -> pl.DataFrame:
-    """Return `rows` with `repeat`, the number of earlier rows that are equal in `names`."""
-    rows, index = rows.sort(names, maintain_order=True), pl.int_range(pl.len())
-    is_first = pl.any_horizontal(pl.col(name).ne_missing(pl.col(name).shift()) for name in names)
-    return rows.with_columns(repeat=index - (index * is_first).cum_max())
 
 
 def _read_arrays(path: Path, names: Sequence[str]) -> dict[str, NDArray[Any]]:

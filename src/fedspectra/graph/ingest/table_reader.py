@@ -118,11 +118,13 @@ class TableReader:
         if earlier := (*self._change.kept, *self._added[:merged_count]):
             history.append_rows(earlier, self._added[merged_count:])
             return
+        stored, is_held = (
+            self._plan.ingested.get_parts(self._name),
+            self._name in self._plan.held_tables,
+        )
         try:
-            ranks = history.order_rows(self._added, self._plan.ingested.get_parts(self._name))
+            ranks = history.order_rows(self._added, stored, is_held=is_held)
         except InputError as error:
-            if self._name in self._plan.held_tables:
-                raise
             self._plan.hold_table(describe_error(self._name, None, error))
             raise PlanChangedError from error
         if ranks is not None:

@@ -1,0 +1,121 @@
+"""Which rows of labels and account updates are new when files are edited or replaced."""
+
+import itertools
+import time
+import uuid
+
+import numpy as np
+import polars as pl
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from msgspec.structs import replace
+
+from tests.graph.test_interrupted_deliveries import FRAUD_ROWS
+from tests.graph.test_row_order import LabelFiles
+
+CLEARED_ROWS = [(key, 0) for key in range(4)]
+OTHER_ROWS = [(key, 0) for key in range(20, 50)]
+
+
+@pytest.fixture
+def files(bank):
+    """Label files that were modified within the last minutes."""
+    files = LabelFiles(bank)
+    files.clock = itertools.count(int(time.time()) - 600)
+    return files
+
+
+def create_name(files, directory, number):
+    (files.directory / directory).mkdir(exist_ok=True)
+    return f"{directory}/part-{number:05}-{uuid.uuid5(uuid.NAMESPACE_OID, str(number))}.csv"
+
+
+def run_steps(files, steps, *, is_polled):
+    """Write each (name, rows) of `steps`, or delete the name without rows. Return the labels."""
+    for name, rows in steps:
+        if rows:
+            files.write_part(name, rows)
+        else:
+            (files.directory / name).unlink()
+        if is_polled:
+            files.ingest_labels()
+    labels = files.ingest_labels().copy()
+    min(files.directory.rglob("*.csv")).chmod(0o640)
+    np.testing.assert_array_equal(files.ingest_labels(), labels, "a second read differs")
+    return labels
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_last_row_of_an_id_applies_after_any_edit_of_a_single_file(files, seed):
+    generator, rows = np.random.default_rng(seed), []
+    for _ in range(25):
+        start, stop = sorted(generator.integers(len(rows) + 1, size=2))
+        start, stop = [(0, start), (stop, len(rows)), (start, start), (start, stop)][seed % 4]
+        added = generator.integers([4, 2], size=(generator.integers(6), 2)).tolist()
+        rows[start:stop] = added if seed % 4 else []
+        rows += added if generator.random() < 0.6 else []
+        files.write_part("log.csv", OTHER_ROWS + rows)
+        labels = files.ingest_labels()
+        assert {key: labels[key] for key, _ in rows} == dict(rows)
+
+
+def test_removing_a_wrong_row_restores_the_correction_of_another_file(files):
+    log = [*OTHER_ROWS, (2, 1), (2, 2)]
+    steps = [("log.csv", log), ("review.csv", [(2, 0)]), ("log.csv", [*log, (2, 1)])]
+    assert run_steps(files, steps, is_polled=True)[2] == 1
+    assert run_steps(files, [("log.csv", log)], is_polled=True)[2] == 0
+
+
+def test_sorted_compaction_keeps_corrections_through_later_reads(files):
+    rows = FRAUD_ROWS + CLEARED_ROWS
+    run_steps(files, [("1.csv", rows), ("2.csv", OTHER_ROWS)], is_polled=False)
+    steps = [("3.csv", sorted(rows + OTHER_ROWS)), ("1.csv", None), ("2.csv", None)]
+    assert run_steps(files, steps, is_polled=False)[:10].sum() == 6
+
+
+@pytest.mark.parametrize("is_polled", [False, True])
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_overwritten_partition_keeps_later_corrections(files, order, is_polled):
+    old, *new = (create_name(files, "month=1", number) for number in range(3))
+    steps = [(old, FRAUD_ROWS), (create_name(files, "month=2", 3), CLEARED_ROWS + OTHER_ROWS)]
+    assert run_steps(files, steps, is_polled=True)[:10].sum() == 6
+    steps = [(old, None), (new[0], FRAUD_ROWS[:9:2]), (new[1], FRAUD_ROWS[1:9:2])]
+    labels = run_steps(files, [steps[index] for index in order], is_polled=is_polled)
+    assert labels[:9].tolist() == [0] * 4 + [1] * 5
+
+
+@pytest.mark.parametrize("is_polled", [False, True])
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+@pytest.mark.parametrize("layout", ["files", "directories"])
+@pytest.mark.parametrize("changed_count", [2, 40])
+def test_newest_export_wins_although_it_equals_the_deleted_one(
+    files, is_polled, is_deleted_first, layout, changed_count
+):
+    names = [
+        f"{day}.csv" if layout == "files" else create_name(files, f"day={day}", day)
+        for day in (8, 9, 10)
+    ]
+    exports = [[(key, int(key < count)) for key in range(50)] for count in (0, changed_count)]
+    run_steps(files, zip(names, exports, strict=False), is_polled=True)
+    steps = [(names[2], exports[0]), (names[0], None)][:: -1 if is_deleted_first else 1]
+    assert not run_steps(files, steps, is_polled=is_polled).any()
+
+
+def test_refused_labels_do_not_block_the_first_ingest_after_an_upgrade(bank, monkeypatch):
+    directory = bank.directory / "labels"
+    source = replace(bank.source, labels=directory)
+    for label in (1, 0):
+        write_deltalake(directory, pl.DataFrame({"account_id": [2], "label": label}), mode="append")
+    DeltaTable(directory).optimize.compact()
+    with monkeypatch.context() as patch:
+        for module in ("store", "ingest.builder"):
+            patch.setattr(f"fedspectra.graph.{module}.READER_VERSION", 2)
+        patch.setattr("fedspectra.graph.store.GraphStore._open_histories", lambda *_: {})
+        released = bank.store.ingest(source)
+
+    for count in (1, 2):
+        bank.add_transfers(100)
+        graph = bank.store.ingest(source)
+        assert graph.transfer_count == released.transfer_count + 100 * count
+        assert graph.labels[2] == released.labels[2]
+        assert "conflicting rows" in bank.store.read_problems()[0].message
