@@ -1,23 +1,10 @@
-import dataclasses
 import threading
 
-import pytest
-
-from fedspectra.client.bank import Client
 from fedspectra.client.model_cache import load_model_version
 from fedspectra.client.prediction import score_accounts
 from fedspectra.signature.stream.store import StreamStore
 from tests.client.scoring.published import has_scores, read_latest_scores
 from tests.polling import wait_until
-
-
-@pytest.fixture
-def create_client(client, tmp_path, monkeypatch):
-    monkeypatch.setattr("fedspectra.client.scoring.publisher._MIN_FILE_INTERVAL", 0)
-    monkeypatch.setattr("fedspectra.client.bank._SCORING_RETRY_DELAY", 0.01)
-    # No regular poll falls within a test, so only the watcher can notice a part.
-    monkeypatch.setattr(Client, "poll_interval", 3600)
-    return lambda: Client(dataclasses.replace(client.config, scores_directory=tmp_path / "scores"))
 
 
 async def wait_for_scores(client, files, version):

@@ -1,0 +1,14 @@
+import dataclasses
+
+import pytest
+
+from fedspectra.client.bank import Client
+
+
+@pytest.fixture
+def create_client(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.client.scoring.publisher._MIN_FILE_INTERVAL", 0)
+    monkeypatch.setattr("fedspectra.client.bank._SCORING_RETRY_DELAY", 0.01)
+    # No regular poll falls within a test, so only the watcher can notice a part.
+    monkeypatch.setattr(Client, "poll_interval", 3600)
+    return lambda: Client(dataclasses.replace(client.config, scores_directory=tmp_path / "scores"))
