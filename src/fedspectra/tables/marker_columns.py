@@ -21,20 +21,19 @@ Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
 
 _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
 _DELETION_WORDS = r"d|-[ud]|update_?(preimage|before)|deleted?|remove"
-_GENERIC_NAME = (
-    r"(is)?deleted(flag|at)?|action|event(name|type)|operation|op(eration)?(type|code|flag)"
-)
+_OPERATION_WORDS = rf"[iudkrt]|\+i|insert\w*|upsert|created?|{_CHANGE_WORDS}"
+_GENERIC_NAME = r"action|event(name|type)|operation|op(eration)?(type|code|flag)"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
 MARK_WORD = f"{_DEBIT}|{_CREDIT}"
 _AMOUNT_WORD = r"amount|amt|value|betrag|montant|importe|importo|bedrag|ccy|currency"
 _CONVERTED_AMOUNT_NAME = re.compile(
-    rf"(^|[^a-z]|{_AMOUNT_WORD})(in)?"
-    r"(usd|eur|euros?|gbp|chf|lcy|base|local|home|report(ed|ing)?|convert(ed)?|equiv(alent)?"
-    r"|normali[sz]ed)+"
+    rf"((^|[^a-z]|{_AMOUNT_WORD})(in)?|(?=usd|gbp|chf|lcy))"
+    r"(usd(ollars?)?|eur|euros?|gbp|chf|lcy|base|local|home|report(ed|ing)?|convert(ed)?"
+    r"|equiv(alent)?|normali[sz]ed)+"
     rf"($|[^a-z]|{_AMOUNT_WORD})"
 )
-"""Whole words only, because "valeur" and "debiteur" name no currency."""
+"""A word may end in "usd", but "valeur", "debiteur" and "database" name no currency."""
 _COUNTERPARTY_NAME = re.compile(r"counter_?part|cpty|contra_|gegenkonto")
 _MIN_MIRRORED_SHARE = 0.2
 
@@ -52,8 +51,10 @@ def find_deletion_check(column: str, *, is_labels_table: bool) -> Check | None:
     An update is valid in these tables. An account's own flag such as `is_deleted` can be a feature.
     """
     name = normalize_name(column).replace("_", "")
-    if not is_labels_table and re.fullmatch(_GENERIC_NAME, name):
+    if not is_labels_table and re.fullmatch("(is)?deleted(flag|at)?", name):
         return None
+    if not is_labels_table and re.fullmatch(_GENERIC_NAME, name):
+        return _reject_deletions_among_operations
     check = find_marker_check(column)
     if check is _check_operations or re.fullmatch("action|event(name|type)", name):
         return partial(_reject_changes, _DELETION_WORDS)
@@ -79,6 +80,21 @@ def _reject_changes(
         "marks an update or a deletion, as in a change-data export. Export the current rows, or "
         f"pass --ignore {text.name} to read every row.",
     )
+
+
+def _reject_deletions_among_operations(
+    text: pl.Series, accounts: pl.DataFrame, context: FileContext
+) -> None:
+    """Refuse deletions, unless the column has other values than operations, as a feature does."""
+    if not _match_values(text, _DELETION_WORDS).any():
+        return
+    values = map(normalize_value, text.unique().drop_nulls())
+    if not any(map(_is_category, values)) and not context.table.has_value(text.name, _is_category):
+        _reject_changes(_DELETION_WORDS, text, accounts, context)
+
+
+def _is_category(value: str) -> bool:
+    return not is_missing(value) and not re.fullmatch(_OPERATION_WORDS, value)
 
 
 def _check_operations(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import AmbiguityError, FileContext
 from fedspectra.tables.numbers import convert_numbers
 from fedspectra.tables.text import is_text
 from fedspectra.tables.text_times import parse_text_times
@@ -31,6 +31,8 @@ _SHORT_DATES = "dates of six digits"
 _UNIX_EPOCH_SERIAL_DATE = 25_569
 _MIN_SERIAL_DATE, _MAX_SERIAL_DATE = 32_874, 54_789
 """The years 1990 to 2049, in a spreadsheet's days."""
+_MIN_DAY_NUMBER, _MAX_DAY_NUMBER = 14_610, 25_567
+"""The years 2010 to 2039, in days since 1970."""
 _SAMPLE_SIZE = 1000
 
 
@@ -38,7 +40,9 @@ def convert_numeric_times(values: pl.Series, context: FileContext) -> pl.Series:
     """Return Float64 Unix seconds for numbers that are calendar times, and others unchanged."""
     numbers = convert_numbers(values, context, pl.Float64()).to_numpy()
     if is_text(values) and not context.options.time_unit:
-        _reject_rounded_times(values.cast(pl.String), context)
+        _reject_rounded_times(text := values.cast(pl.String), context)
+        if text.head(_SAMPLE_SIZE).str.contains(r"^0[1-9]\d{4}$").any():
+            context.set_format(_SHORT_DATES, "present")  # A number has no leading zero.
     unit = context.options.time_unit or _infer_unit(numbers, get_scale_name(values), context)
     if unit == "serial-date":
         numbers = np.round((numbers - _UNIX_EPOCH_SERIAL_DATE) * 86_400, 3)
@@ -79,6 +83,8 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     elif is_serial and _are_recent_short_dates(sample) and not scale:
         # 041225 among 031225 and 061225 is no serial date.
         notation = "short-year" if context.table.find_formats(_SHORT_DATES) else notation
+    if notation == "short-year" and _are_day_numbers(sample, name, context):
+        notation = None
     if notation:
         if notation == "short-year":
             context.set_format(_SHORT_DATES, "present")
@@ -93,6 +99,29 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
         )
     context.set_format(name, scale or "step numbers")
     return "unix" if scale else "step"
+
+
+def _are_day_numbers(sample: NDArray[np.float64], name: str, context: FileContext) -> bool:
+    """Return whether `sample`, which has the form of short dates such as 020825, counts days.
+
+    A counter varies in the last two digits, and dates in the others. If `sample` does not decide,
+    the formats `name` and `_SHORT_DATES` of the table must.
+    """
+    if sample.min() < _MIN_DAY_NUMBER or sample.max() >= _MAX_DAY_NUMBER:
+        return False
+    if context.get_format(_SHORT_DATES):
+        return False
+    day_count, year_count = (len(np.unique(each)) for each in np.divmod(sample, 100))
+    if year_count > day_count or not _are_recent_short_dates(sample):
+        return True
+    if day_count > year_count or context.table.find_formats(_SHORT_DATES):
+        return False
+    if "step numbers" in context.table.find_formats(name):
+        return True
+    raise AmbiguityError(
+        f"{context.origin}: the time {sample[0]:.0f} can be a date such as 020825 or a number of "
+        "days since 1970. Write the times as 2024-01-31, or pass --time-unit step."
+    )
 
 
 def _classify_unix_times(

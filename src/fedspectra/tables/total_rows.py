@@ -20,6 +20,7 @@ _TOTAL_CELL = (
 _SUBTOTAL_CELL = rf"(?i)(^|\s)({_TOTAL_WORD})(:|\s|$)"
 _PROBLEM = "is a total row. Remove the row."
 _SAMPLE_SIZE = 1000
+_MIN_ROUND_SUM_ROW_COUNT = 10
 
 
 def reject_last_total_rows(
@@ -47,7 +48,7 @@ def reject_total_transfers(
     digit, unlike the ids, and its row has either no time or the sum of the preceding amounts.
     """
     lacks_time = pl.repeat(False, len(values), eager=True)
-    if "timestamp" in transfers.columns and not transfers["timestamp"].is_nan().all():
+    if has_times := "timestamp" in transfers.columns and not transfers["timestamp"].is_nan().all():
         lacks_time = transfers["timestamp"].is_nan()
     if not is_text(values) or not (is_other_empty | lacks_time).any():
         return
@@ -58,7 +59,11 @@ def reject_total_transfers(
         is_total |= is_subtotal & (lacks_time | _match_sums(transfers, is_subtotal))
     is_caption = (is_other_empty & ~text.str.contains(r"\d")).fill_null(False)
     if is_caption.any() and _has_numbered_ids(text.filter(~is_other_empty)):
-        is_total |= is_caption & (lacks_time | _match_sums(transfers, is_caption))
+        # An account such as VAULT pays out round amounts, of which some equal a sum by chance.
+        is_sum = _match_sums(transfers, is_caption, _MIN_ROUND_SUM_ROW_COUNT if has_times else 2)
+        rows = pl.DataFrame({"caption": text, "is_sum": is_sum})
+        is_usual = rows.select(pl.col("is_sum").mean().over("caption") >= 0.5).to_series()
+        is_total |= is_caption & (lacks_time | (is_sum & is_usual))
     context.reject_values(values, is_total, _PROBLEM)
 
 
@@ -67,13 +72,19 @@ def _has_numbered_ids(ids: pl.Series) -> bool:
     return bool(2 * has_digit.sum() > len(has_digit))
 
 
-def _match_sums(transfers: pl.DataFrame, is_caption: pl.Series) -> pl.Series:
-    """Return whether each row's amount is the sum of two or more rows since the last caption."""
+def _match_sums(
+    transfers: pl.DataFrame, is_caption: pl.Series, min_round_count: int = 2
+) -> pl.Series:
+    """Return whether each row's amount is the sum of two or more rows since the last caption.
+
+    A sum that is a multiple of 5 needs `min_round_count` rows.
+    """
     is_sum = np.zeros(len(transfers), np.bool_)
     if "amount" in transfers.columns:
         amounts = np.nan_to_num(transfers["amount"].to_numpy().astype(np.float64))
         sums, stops = np.append(0, amounts.cumsum()), np.flatnonzero(is_caption.to_numpy())
         starts = np.append(0, stops[:-1] + 1)
         is_equal = np.isclose(sums[stops] - sums[starts], amounts[stops], rtol=1e-6)
-        is_sum[stops] = is_equal & (stops - starts >= 2) & (amounts[stops] != 0)
+        min_counts = np.where(amounts[stops] % 5 == 0, min_round_count, 2)
+        is_sum[stops] = is_equal & (stops - starts >= min_counts) & (amounts[stops] != 0)
     return pl.Series(is_sum)
