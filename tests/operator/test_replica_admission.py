@@ -157,11 +157,3 @@ async def test_key_of_a_current_or_former_bank_becomes_no_replica(tmp_path):
             with pytest.raises(InputError, match="is or was a bank's"):
                 async with asyncio.timeout(TIMEOUT):
                     await add_replica(operator, allocate_address("replica-4"), *arguments)
-
-
-@pytest.mark.xfail(reason="K35: a repetition cannot be told from a new replacement", strict=True)
-async def test_repeated_signing_key_replacement_changes_nothing(tmp_path):
-    async with run_connected_consortium(tmp_path) as (_, operator):
-        for _ in range(2):
-            await keys.replace_signing_key(operator)
-        assert len(await operator.get_audit_log()) == 1

@@ -18,6 +18,10 @@ ForceOption = Annotated[
     bool,
     typer.Option("--force", help="Continue even if banks on release 0.1 or the commits then stop."),
 ]
+_REPETITION_NOTE = (
+    "The interrupted run had created that key, and this run created none. To replace it too, "
+    "run the command again."
+)
 
 
 def replace_replica_key(
@@ -62,10 +66,12 @@ def replace_signing_key(
     """Replace the key that signs versions. Replicas and banks learn it by themselves."""
     from fedspectra.operator import keys
 
-    call_operator(
+    is_new = call_operator(
         kit_directory, timeout, lambda operator: keys.replace_signing_key(operator, force=force)
     )
     print("Every version is now signed with a new key, and the previous key is refused.")
+    if not is_new:
+        print(_REPETITION_NOTE)
 
 
 def replace_operator_key(
@@ -74,5 +80,7 @@ def replace_operator_key(
     """Replace the operator's private key in its kit, and refuse the previous one."""
     from fedspectra.operator import keys
 
-    key_digest = asyncio.run(keys.replace_operator_key(kit_directory, timeout))
-    print(f"The operator's previous key is revoked. New key digest: {key_digest}")
+    key = asyncio.run(keys.replace_operator_key(kit_directory, timeout))
+    print(f"The operator's previous key is revoked. New key digest: {key.digest}")
+    if not key.is_new:
+        print(_REPETITION_NOTE)

@@ -135,8 +135,9 @@ def create_observer(
     output: Annotated[Path, typer.Option(help="New directory for the kit.")],
 ) -> None:
     """Create a read-only kit for the dashboard, the metrics, `status`, `incidents` and `verify`."""
-    from fedspectra.operator.certificates import create_observer_kit
+    from fedspectra.operator.certificates import check_observer_name, create_observer_kit
 
+    asyncio.run(check_observer_name(kit_directory, name))
     create_observer_kit(kit_directory, name, output)
     print(f"{output}: the read-only kit of {name}.")
 

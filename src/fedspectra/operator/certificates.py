@@ -1,5 +1,6 @@
 """A bank's certificate request, the operator's answer to it, and renewal."""
 
+import logging
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -23,7 +24,7 @@ from fedspectra.pki.keys import (
 )
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
-from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.errors import FedspectraError, InputError
 from fedspectra.protocol.kit import (
     KIT_FILE,
     Kit,
@@ -35,12 +36,22 @@ from fedspectra.protocol.kit import (
 from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.transport.configuration import ConfigurationStore
 
+logger = logging.getLogger(__name__)
+
+_NAME_CHECK_TIMEOUT = 5.0
+
 
 def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
     """Write a signing request for the kit's private key, and return that key's digest.
 
     The key is created first if the kit has none, or replaced if `new_key` is true.
     """
+    has_kit = (kit_directory / KIT_FILE).exists()
+    if has_kit and not new_key and read_kit(kit_directory).role == "observer":
+        raise InputError(
+            f"{kit_directory} is an observer's kit, whose key serves no other role. "
+            "Pass a new directory."
+        )
     create_directory(kit_directory, 0o700)
     key_path = kit_directory / layout.PRIVATE_KEY
     if new_key or not key_path.exists():
@@ -73,7 +84,16 @@ async def enroll_bank(
     Return the key's digest.
     """
     public_key = read_request(request_path)
-    replicas = list_public_addresses((await operator.get_configuration()).replicas)
+    key_digest, configuration = compute_key_digest(public_key), await operator.get_configuration()
+    if (
+        key_digest in configuration.keys.revoked_key_digests
+        or (operator.kit_directory / layout.OBSERVER_KEYS / key_digest).exists()
+    ):
+        raise InputError(
+            f"{request_path}: key {key_digest} is revoked or an observer's. The bank creates "
+            "another with `fedspectra request-certificate --new-key`."
+        )
+    replicas = list_public_addresses(configuration.replicas)
     kit = Kit(role="bank", name=client_id, replicas=replicas)
     other = read_kit(output_directory) if (output_directory / KIT_FILE).exists() else kit
     if (other.role, other.name) != (kit.role, kit.name):
@@ -82,12 +102,26 @@ async def enroll_bank(
             "Pass another --output."
         )
     authority = Authority.load(operator.kit_directory)
-    key_digest = compute_key_digest(public_key)
     create_directory(output_directory)
     await operator.enroll(client_id, account_count, key_digest, bank_codes)
     certificate = authority.issue_certificate(public_key, kit.role, kit.name)
     write_public_files(output_directory, kit, certificate, operator.kit_directory)
     return key_digest
+
+
+async def check_observer_name(
+    operator_kit_directory: Path, name: str, timeout: float = _NAME_CHECK_TIMEOUT
+) -> None:
+    """Raise `InputError` if the observer `name` is revoked. A stopped cluster is no error."""
+    read_kit(operator_kit_directory, "operator")
+    try:
+        async with OperatorClient(operator_kit_directory, timeout) as operator:
+            records = await operator.get_audit_log()
+    except (FedspectraError, OSError) as error:
+        logger.warning("cannot check whether observer %r is revoked: %s", name, error)
+        return
+    if any((each.action, each.subject) == ("revoke-observer", name) for each in records):
+        raise InputError(f"observer {name!r} is revoked, with every kit. Choose another name.")
 
 
 def create_observer_kit(operator_kit_directory: Path, name: str, output_directory: Path) -> None:
@@ -100,6 +134,12 @@ def create_observer_kit(operator_kit_directory: Path, name: str, output_director
     if output_directory.exists():
         raise InputError(f"{output_directory} exists. Pass a new directory as --output.")
     create_directory(output_directory, 0o700)
+    try:
+        # The replicas know an observer only by name, so `enroll` checks a key against this record.
+        create_directory(directory := operator_kit_directory / layout.OBSERVER_KEYS)
+        write_atomically(directory / compute_key_digest(key.public_key()), name.encode())
+    except OSError as error:
+        logger.warning("cannot record the observer's key in the operator's kit: %s", error)
     write_atomically(output_directory / layout.PRIVATE_KEY, encode_private_key(key))
     certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
     write_public_files(output_directory, kit, certificate, operator_kit_directory)

@@ -2,12 +2,17 @@
 
 Each replacement publishes one configuration, which the authority's key signs. So a replaced key
 cannot authorize its successor, and an interrupted replacement has happened wholly or not at all.
+The operator's kit records a replacement until it is confirmed, so a repetition creates no key if
+the interrupted one took effect.
 """
 
+import contextlib
 import shutil
+import time
 from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
@@ -34,23 +39,44 @@ from fedspectra.pki.keys import (
 from fedspectra.pki.signing import HeaderSigner
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, Configuration
-from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.errors import FedspectraError, InputError, UnavailableError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import Kit, read_kit
 from fedspectra.system.files import create_directory, write_atomically
 
+_REPETITION_TIMEOUT = 3600.0
+"""Seconds after an unconfirmed replacement from which a call may be the response to a new leak."""
 
-async def replace_signing_key(operator: OperatorClient, *, force: bool = False) -> None:
+
+class OperatorKey(NamedTuple):
+    """The result of `replace_operator_key`."""
+
+    digest: Digest
+    is_new: bool
+    """False if the call only confirmed an interrupted replacement."""
+
+
+async def replace_signing_key(operator: OperatorClient, *, force: bool = False) -> bool:
     """Give the replicas a new signing key, and make every party refuse the previous one.
 
-    Unless `force` is true, raise `InputError` if a bank may be unable to learn the key.
+    Return false if the call only confirmed an interrupted replacement. Unless `force` is true,
+    raise `InputError` if a bank may be unable to learn the key.
     """
     configuration = await _get_stable_configuration(operator)
+    record_path = operator.kit_directory / layout.UNCONFIRMED_VERIFICATION_KEY
+    if _is_recent(record_path) and record_path.read_bytes() == configuration.keys.verification_key:
+        record_path.unlink()
+        return False
     if not force:
         await _check_bank_releases(operator, "")
     replica_keys = await find_replica_keys(operator, configuration.keys, configuration.names)
     keys, detail = _add_signing_key(configuration.keys, replica_keys.values())
+    with contextlib.suppress(OSError):  # With a read-only kit, a repetition creates another key.
+        write_atomically(record_path, keys.verification_key or b"")
     await _publish_keys(operator, configuration, keys, "signing key", detail)
+    if record_path.exists():
+        record_path.unlink()
+    return True
 
 
 async def replace_replica_key(
@@ -103,15 +129,32 @@ async def replace_replica_key(
     return key_digest
 
 
-async def replace_operator_key(kit_directory: Path, timeout: float | None) -> Digest:
-    """Put a new TLS key into the operator's kit and revoke its earlier ones; return the digest.
+async def replace_operator_key(kit_directory: Path, timeout: float | None) -> OperatorKey:
+    """Put a new TLS key into the operator's kit and revoke its earlier ones.
 
     The kit lists the keys to revoke until that is done, so the next call completes a failed one.
     """
     kit, authority = read_kit(kit_directory, "operator"), Authority.load(kit_directory)
     replaced_directory = kit_directory / layout.REPLACED_KEYS
-    create_directory(replaced_directory)
     previous = get_identity(read_certificate(kit_directory / layout.CERTIFICATE))
+    try:
+        async with OperatorClient(kit_directory, timeout) as operator:
+            configuration = await operator.get_configuration()
+    except UnavailableError:
+        raise
+    except (FedspectraError, OSError, ValueError):
+        pass  # A kit whose key is revoked, expired or damaged can connect only with a new key.
+    else:
+        if (
+            _is_recent(replaced_directory)
+            and configuration.keys.operator_key_digest == previous.key_digest
+            # A call that was interrupted before it wrote its key has listed the current one.
+            and not (replaced_directory / previous.key_digest).exists()
+        ):
+            shutil.rmtree(replaced_directory)
+            return OperatorKey(previous.key_digest, is_new=False)
+        _check_no_change(configuration)
+    create_directory(replaced_directory)
     write_atomically(replaced_directory / previous.key_digest, b"")
     key = create_private_key()
     certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
@@ -119,7 +162,7 @@ async def replace_operator_key(kit_directory: Path, timeout: float | None) -> Di
     write_atomically(kit_directory / layout.PRIVATE_KEY, encode_private_key(key))
     key_digest = compute_key_digest(key.public_key())
     async with OperatorClient(kit_directory, timeout) as operator:
-        configuration = await operator.get_configuration()
+        configuration = await _get_stable_configuration(operator)
         replaced_digests = {path.name for path in replaced_directory.glob("[!.]*")}
         if latest_digest := configuration.keys.operator_key_digest:
             replaced_digests.add(latest_digest)
@@ -130,14 +173,25 @@ async def replace_operator_key(kit_directory: Path, timeout: float | None) -> Di
         )
         await _publish_keys(operator, configuration, keys, "operator", f"key {key_digest}")
     shutil.rmtree(replaced_directory)
-    return key_digest
+    return OperatorKey(key_digest, is_new=True)
+
+
+def _is_recent(record_path: Path) -> bool:
+    """Return whether `record_path` exists, and was changed within `_REPETITION_TIMEOUT`."""
+    return (
+        record_path.exists()
+        and abs(time.time() - record_path.stat().st_mtime) < _REPETITION_TIMEOUT
+    )
 
 
 async def _get_stable_configuration(operator: OperatorClient) -> Configuration:
-    configuration = await operator.get_configuration()
+    _check_no_change(configuration := await operator.get_configuration())
+    return configuration
+
+
+def _check_no_change(configuration: Configuration) -> None:
     if change := configuration.change:
         raise InputError(f"`{change.action} {change.name}` is not complete. Repeat that first.")
-    return configuration
 
 
 async def _publish_keys(

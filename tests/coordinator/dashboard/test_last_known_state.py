@@ -29,7 +29,6 @@ async def copy_all_versions(replica):
             await replica.store.read_blob(digest, must_store=True)
 
 
-@pytest.mark.xfail(reason="dashboard_needs_latest_files: the page reads the detector state")
 async def test_replica_that_lacks_the_latest_state_answers_without_a_majority(tmp_path):
     async with run_cluster(tmp_path, BANKS, replica_count=3) as cluster:
         await run_round(cluster, 0, is_faulty=True)
@@ -40,6 +39,28 @@ async def test_replica_that_lacks_the_latest_state_answers_without_a_majority(tm
         (cluster.get_data_directory(2) / "blobs" / digest).unlink()
         async with Transport(tmp_path / "operator") as transport:
             assert (await transport.request("GET", "/dashboard/", timeout=10)).status == 200
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_version_without_its_files_is_omitted_and_not_shown_as_an_absence(
+    tmp_path, replica_count
+):
+    """The sole replica has a majority, and the first of three has none."""
+    async with run_cluster(tmp_path, BANKS, replica_count) as cluster:
+        for version in range(3):
+            await run_round(cluster, version, is_faulty=False)
+        await (replica := cluster.replicas[0]).synchronize()
+        await copy_all_versions(replica)
+        await replica.read_incidents()
+        digests = (replica.chain.get_header_digest(1), replica.chain.latest.header.manifest_digest)
+        await cluster.stop_replicas(*range(1, replica_count))
+        for digest in digests:
+            (cluster.get_data_directory(0) / "blobs" / digest).unlink()
+        overview = await cluster.request("operator", "GET", "/dashboard/")
+        assert b"The charts omit 1 of these versions" in overview.body
+        page = await cluster.request("operator", "GET", "/dashboard/bank?id=a")
+        assert b"The charts omit 2 of these versions" in page.body
+        assert b"in 1 of the 1 versions shown" in page.body
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])

@@ -24,12 +24,12 @@ from fedspectra.coordinator.incidents.log import apply_acknowledgements
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.storage.chain import Entry
 from fedspectra.detection.incident_reports import create_reports
-from fedspectra.protocol.base import ClientId, compute_digest
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
+from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.notification import IncidentReport
 from fedspectra.protocol.status import ClusterStatus
-from fedspectra.protocol.wire import RejectedError, decode_message
+from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 
 ROUTES = RouteTable()
 
@@ -37,6 +37,7 @@ _HEADER_SAMPLE_COUNT = 120
 _MANIFEST_SAMPLE_COUNT = 48
 _REPORT_TIMEOUT = 15.0
 _REFRESH_TIMEOUT = 2.0
+_READ_ERRORS = (StorageError, UnavailableError)
 
 
 @ROUTES.add_route("GET", "/dashboard/", *MONITORING_ROLES)
@@ -44,7 +45,8 @@ async def get_overview(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     version_range = select_versions(replica.chain.versions, request.query, _HEADER_SAMPLE_COUNT)
     async with context.dashboard_budget.spend_time():
-        status, history = replica.get_status(), await _read_history(replica, version_range)
+        status, headers = replica.get_status(), await _read_headers(replica, version_range)
+        history = _summarize_versions(headers)
         banks = list((await _summarize_banks(replica, status)).values())
         return _render_page(
             replica,
@@ -52,6 +54,7 @@ async def get_overview(context: ApiContext, request: Request) -> Response:
             "dashboard.html",
             content=await asyncio.to_thread(views.render_overview, history, banks, _get_bank_url),
             version_range=version_range,
+            unread_count=len(version_range.versions) - len(history),
             client_id=None,
             banks=banks,
             incidents=await _read_incidents(replica, banks),
@@ -66,11 +69,14 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
         raise RejectedError("not_found", f"bank {client_id[:64]!r} is not enrolled")
     version_range = select_versions(replica.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
     async with context.dashboard_budget.spend_time():
-        status, history = replica.get_status(), await _read_history(replica, version_range)
-        entries = {
-            version: _decode_entry(await replica.chain.read_entry(version, client_id))
-            for version in version_range.versions
-        }
+        status, headers = replica.get_status(), await _read_headers(replica, version_range)
+        entries = {}
+        for header in headers:
+            with contextlib.suppress(*_READ_ERRORS):
+                await _check_readable(replica, header.manifest_digest)
+                entry = await replica.chain.read_entry(header.version, client_id)
+                entries[header.version] = _decode_entry(entry)
+        history = _summarize_versions([each for each in headers if each.version in entries])
         bank = (await _summarize_banks(replica, status))[client_id]
         incidents = await _read_incidents(replica, [bank])
         return _render_page(
@@ -79,6 +85,7 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
             "dashboard.html",
             content=await asyncio.to_thread(views.render_bank, bank, history, entries, incidents),
             version_range=version_range,
+            unread_count=len(version_range.versions) - len(history),
             client_id=client_id,
         )
 
@@ -88,8 +95,35 @@ async def get_round(context: ApiContext, request: Request) -> Response:
     return _render_page(context.replica, context.replica.get_status(), "round.html")
 
 
-async def _read_history(replica: Replica, version_range: VersionRange) -> list[VersionSummary]:
-    headers = [await replica.read_header(version) for version in version_range.versions]
+async def _check_readable(replica: Replica, digest: Digest | None) -> None:
+    """Without a majority, raise `UnavailableError` for a missing blob instead of asking peers."""
+    if replica.is_ready or digest is None:
+        return
+    if await asyncio.to_thread(replica.store.disk.read_blob, digest) is None:
+        raise UnavailableError(f"{replica.config.name} lacks blob {digest}")
+
+
+async def _read_headers(replica: Replica, version_range: VersionRange) -> list[VersionHeader]:
+    """Return the headers of `version_range` that are readable."""
+    headers = []
+    for version in version_range.versions:
+        with contextlib.suppress(*_READ_ERRORS):
+            await _check_readable(replica, replica.chain.find_header_digest(version))
+            headers.append(await replica.read_header(version))
+    return headers
+
+
+async def _read_stale_feeds(replica: Replica, header: VersionHeader) -> set[ClientId]:
+    """Without the detector state, a bank with a stale feed is shown with its low trust only."""
+    try:
+        await _check_readable(replica, header.detector_state_digest)
+        detector_state = await replica.read_blob(header.detector_state_digest)
+    except _READ_ERRORS:
+        return set()
+    return await asyncio.to_thread(find_stale_feeds, detector_state)
+
+
+def _summarize_versions(headers: Sequence[VersionHeader]) -> list[VersionSummary]:
     return [
         VersionSummary(*(getattr(header, name) for name in VersionSummary._fields))
         for header in headers
@@ -120,8 +154,7 @@ def _find_awaited_banks(replica: Replica, status: ClusterStatus) -> tuple[Client
 async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[ClientId, BankSummary]:
     latest, awaited_banks = replica.chain.latest, set(_find_awaited_banks(replica, status))
     oldest_recent_version = latest.header.version - latest.policy.rounds.staleness_limit
-    detector_state = await replica.read_blob(latest.header.detector_state_digest)
-    stale_feeds, banks = await asyncio.to_thread(find_stale_feeds, detector_state), {}
+    stale_feeds, banks = await _read_stale_feeds(replica, latest.header), {}
     for bank in status.clients:
         entry = _decode_entry(stored := replica.chain.entries.get(bank.client_id))
         state: BankState = "inactive"
