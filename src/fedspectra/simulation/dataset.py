@@ -131,14 +131,22 @@ def list_banks(dataset: Path) -> dict[str, list[SnapshotFiles]]:
     return banks
 
 
+def list_label_paths(banks: Mapping[str, list[SnapshotFiles]]) -> list[Path]:
+    """Return each accounts table and labels table of `banks` once."""
+    pairs = ((each.accounts, each.labels) for each in chain.from_iterable(banks.values()))
+    return list(dict.fromkeys(filter(None, chain.from_iterable(pairs))))
+
+
 def hash_tables(banks: Mapping[str, list[SnapshotFiles]]) -> str:
     """Return a digest of the values that an ingest reads, which their encoding does not change."""
     snapshots = [snapshot for snapshots in banks.values() for snapshot in snapshots]
     options = TableOptions(features=())
-    paths = dict.fromkeys(
-        path for each in snapshots for path in (each.accounts, each.labels) if path
-    )
-    tables = [iter_account_parts([path], options) for path in paths]
+    # The first accounts table defines the model's features, and `evaluate` reads the last one's.
+    feature_paths = {each[index].accounts for each in banks.values() for index in (0, -1)}
+    tables = [
+        iter_account_parts([path], TableOptions() if path in feature_paths else options)
+        for path in list_label_paths(banks)
+    ]
     digest = hashlib.sha256()
     for batches in chain(tables, (iter_transfers(each.transfers, options) for each in snapshots)):
         columns: dict[str, Any] = defaultdict(hashlib.sha256)

@@ -41,3 +41,11 @@ def test_unusable_bank_is_reported_with_its_path(tmp_path, bank_id, options, cau
 
     with pytest.raises(InputError, match=f"banks/{bank_id}.*{cause}"):
         infer_schema(list_banks(tmp_path))
+
+
+@pytest.mark.parametrize("name", ["labels.parquet", "accounts.parquet"])
+def test_class_that_only_one_file_of_a_middle_snapshot_has_counts(tmp_path, name):
+    for snapshot in "123":
+        write_snapshot(tmp_path, "a", snapshot)
+    pl.select(account_id=0, label=2).write_parquet(tmp_path / "banks" / "a" / "2" / name)
+    assert infer_schema(list_banks(tmp_path))[0].class_count == 3

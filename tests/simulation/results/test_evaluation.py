@@ -1,11 +1,12 @@
 import shutil
+from functools import partial
 
 import polars as pl
 import pytest
 from sklearn.metrics import average_precision_score
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.simulation.dataset import hash_tables, list_banks, read_snapshot_truth
+from fedspectra.simulation.dataset import hash_tables, list_banks, read_labels, read_snapshot_truth
 from fedspectra.simulation.results.evaluation import _list_outcomes, evaluate_run
 
 
@@ -133,3 +134,23 @@ def test_bank_without_a_label_column_is_evaluated(example_dataset, example_run, 
     dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
     rewrite_table(list_banks(dataset)["bank-001"][-1].accounts, lambda table: table.drop("label"))
     assert evaluate_run(dataset, example_run) == evaluate_run(example_dataset, example_run)
+
+
+def test_digest_covers_the_evaluated_features(example_dataset, tmp_path):
+    banks = list_banks(shutil.copytree(example_dataset, tmp_path / "dataset"))
+    digests = {hash_tables(banks)}
+    for value in (1.0, 2.0):
+        change = partial(pl.DataFrame.with_columns, leak=value)
+        rewrite_table(banks["bank-001"][-1].accounts, change)
+        digests.add(hash_tables(banks))
+    assert len(digests) == 3
+
+
+def test_text_feature_is_evaluated_as_a_category(example_dataset, example_run, tmp_path):
+    dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
+    for bank_id, snapshots in list_banks(dataset).items():
+        country = pl.when(pl.col("label") == 1).then(pl.lit("DE")).otherwise(pl.lit("FR"))
+        countries = read_labels(dataset, bank_id).select("account_id", country=country)
+        change = partial(pl.DataFrame.join, other=countries, on="account_id", how="left")
+        rewrite_table(snapshots[-1].accounts, change)
+    assert evaluate_run(dataset, example_run).features_only_auprc > 0.99

@@ -153,7 +153,7 @@ def _find_awaited_banks(replica: Replica, status: ClusterStatus) -> tuple[Client
 
 async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[ClientId, BankSummary]:
     latest, awaited_banks = replica.chain.latest, set(_find_awaited_banks(replica, status))
-    oldest_recent_version = latest.header.version - latest.policy.rounds.staleness_limit
+    oldest_recent_version = replica.chain.versions[-latest.policy.rounds.staleness_limit - 1 :][0]
     stale_feeds, banks = await _read_stale_feeds(replica, latest.header), {}
     for bank in status.clients:
         entry = _decode_entry(stored := replica.chain.entries.get(bank.client_id))

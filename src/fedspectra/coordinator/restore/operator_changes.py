@@ -1,7 +1,12 @@
 """The operator's changes that a restore keeps, also if it drops the versions that follow them."""
 
-from collections import ChainMap
+import operator
+import re
+from collections import ChainMap, Counter
 from collections.abc import Sequence
+from functools import reduce
+
+from msgspec.structs import replace
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.enrollment import find_revoked_keys
@@ -36,6 +41,11 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
                 enrollments[client_id] = enrollment
     audit_log += list_lost_revocations(config.data_directory, config.name, audit_log)
     audit_log += _list_cancelled_revocations(states, audit_log)
+    counts = _count_acceptances(states, audit_log)
+    enrollments = {
+        client_id: replace(enrollment, baseline_acceptance_count=counts[client_id])
+        for client_id, enrollment in enrollments.items()
+    }
     revoked_keys = find_revoked_keys(audit_log)
     return OperatorState(
         enrollments={key: apply_revocations(revoked_keys, e) for key, e in enrollments.items()},
@@ -43,6 +53,20 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
         operation_ids=tuple(sorted({each for state in states for each in state.operation_ids})),
         notification_cursors=dict(ChainMap(*(state.notification_cursors for state in states))),
     )
+
+
+def _count_acceptances(
+    states: Sequence[OperatorState], merged_log: Sequence[AuditRecord]
+) -> Counter[ClientId]:
+    """Return each bank's `baseline_acceptance_count`, with the acceptances of every branch."""
+    ordered_states = sorted(states, key=lambda state: len(state.audit_log), reverse=True)
+    state_counts = [
+        Counter({key: each.baseline_acceptance_count for key, each in state.enrollments.items()})
+        for state in ordered_states
+    ]
+    other_records = set(merged_log).difference(ordered_states[0].audit_log)
+    counts = Counter(each.subject for each in other_records if each.action == "accept-baseline")
+    return reduce(operator.or_, state_counts, counts + state_counts[0])
 
 
 def _list_cancelled_revocations(
@@ -82,12 +106,11 @@ def find_amendments(
     later_records = [
         record
         for record in audit_log
-        if record.action in ("set-policy", "rollback")
+        if record.action in ("set-policy", "rollback", "restore")
         and parse_audit_version(record.subject) > restored.version
     ]
     amendments, lost_changes = [], []
-    rollbacks = [each for each in later_records if each.action == "rollback"]
-    if (source_version := _find_rollback_source(rollbacks, restored.version)) is not None:
+    if (source_version := _find_rollback_source(later_records, restored.version)) is not None:
         if model_digest := _find_model(disk, restored, source_version):
             amendments.append(Amendment(model_digest=model_digest))
         else:
@@ -112,14 +135,23 @@ def _find_policy(
     return None
 
 
-def _find_rollback_source(rollbacks: Sequence[AuditRecord], restored_version: int) -> int | None:
-    """Return the restored chain's version from which the model descends after `rollbacks`."""
-    source_version = None
-    for record in reversed(rollbacks):
-        if source_version is None or parse_audit_version(record.subject) <= source_version:
-            source_version = parse_audit_version(record.detail)
-            if source_version <= restored_version:
-                return source_version
+def _find_rollback_source(records: Sequence[AuditRecord], restored_version: int) -> int | None:
+    """Return the restored chain's version from which the last rollback's model descends."""
+    source_version = None  # None stands for the latest version at the time of `record`.
+    for record in reversed(records):
+        if source_version is None:
+            if record.action != "rollback":
+                continue
+        elif record.action == "set-policy" or parse_audit_version(record.subject) > source_version:
+            continue
+        elif record.action == "restore":
+            match = re.search("version ([0-9]+) keeps the later rollback", record.detail)
+            if match and int(match[1]) <= source_version:
+                source_version = None
+                continue
+        source_version = parse_audit_version(record.detail)
+        if source_version <= restored_version:
+            return source_version
     return None  # The model descends from the restored one.
 
 

@@ -18,6 +18,8 @@ from fedspectra.coordinator.storage.replication import BlobNotFoundError, Replic
 from fedspectra.coordinator.storage.state_files import (
     create_restore_point,
     delete_catch_up_marker,
+    read_restore_points,
+    retire_restore_point,
     save_restore_point,
     write_catch_up_marker,
 )
@@ -84,6 +86,8 @@ class Recovery:
         # A round that committed meanwhile may have lost its segments; its version replaces them.
         await self._metadata.write_barrier()
         await self._chain.wait_for_version(self._metadata.view.state.version)
+        with contextlib.suppress(OSError, StorageError):  # The next start repeats it.
+            await self._retire_abandoned_heads()
         await self._recover_new_versions()
         with contextlib.suppress(OSError):  # A read-only disk must not prevent the start.
             await asyncio.to_thread(delete_catch_up_marker, self._store.disk)
@@ -119,6 +123,17 @@ class Recovery:
             except StorageError as error:
                 logger.debug("saving the head will be repeated: %s", error)
                 await asyncio.sleep(_RECOVERY_INTERVAL)
+
+    async def _retire_abandoned_heads(self) -> None:
+        """Keep a head of another branch from outranking this one in a restore without etcd."""
+        points = await asyncio.to_thread(read_restore_points, self._store.disk)
+        # The chain then has each of `points` that this process has saved.
+        await self._chain.wait_for_version(self._metadata.view.state.version)
+        for point in points:
+            if self._chain.find_header_digest(point.version) != point.header_digest:
+                await self._save_head()
+                logger.warning("the saved version %d is not in this history", point.version)
+                await asyncio.to_thread(retire_restore_point, self._store.disk, point)
 
     def _has_unsaved_head(self) -> bool:
         return self._metadata.view.state.version > self._saved_version

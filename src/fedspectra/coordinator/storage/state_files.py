@@ -7,6 +7,7 @@ The empty file `heads/catching-up-from-N` exists from a start until the replica 
 It tells files that were never copied, from version N on, from files that were lost.
 """
 
+import contextlib
 import logging
 import re
 from pathlib import Path
@@ -69,6 +70,14 @@ def read_restore_points(disk: DiskStore) -> list[RestorePoint]:
         if re.fullmatch(NAME_PATTERN, name)
     )
     return [decode_message(content, _HeadFile).point for content in contents if content]
+
+
+def retire_restore_point(disk: DiskStore, point: RestorePoint) -> None:
+    """Exclude the saved `point` from `read_restore_points` durably, by renaming its file."""
+    name = compute_file_name(point.version, msgspec.json.encode(_HeadFile(point=point)))
+    with contextlib.suppress(FileNotFoundError):
+        (disk.head_directory / name).rename(disk.head_directory / f"abandoned-{name}")
+    sync_directory(disk.head_directory)
 
 
 def write_catch_up_marker(disk: DiskStore) -> None:

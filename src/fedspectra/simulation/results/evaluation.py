@@ -19,6 +19,7 @@ from fedspectra.simulation.dataset import (
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 from fedspectra.simulation.results.feature_baseline import predict_from_features
 from fedspectra.simulation.results.incidents import IncidentSummary, summarize_incidents
+from fedspectra.tables import TableOptions, read_accounts
 
 
 class BankOutcome(msgspec.Struct, frozen=True):
@@ -204,13 +205,14 @@ def _read_scored_accounts(dataset: Path, run_directory: Path) -> pl.DataFrame:
     for bank_id, snapshots in list_banks(dataset).items():
         path = RunLayout(run_directory).get_predictions_path(bank_id)
         scores = read_run_table(path).cast({"account_id": pl.String})
-        table = pl.read_parquet(snapshots[-1].accounts, glob=False)
-        # The column `label` only reserves the intercept's position. A bank need not have it.
-        names = sorted({*table.columns, "label"} - {"account_id", "labelled_at"})
+        table = read_accounts(snapshots[-1].accounts, TableOptions())
+        # The column `label` only reserves the intercept's position.
+        names = sorted(set(table.columns) - {"account_id", "labelled_at"})
         features = table.with_columns(label=0).select("account_id", features=pl.struct(names))
+        labels = read_labels(dataset, bank_id).cast({"account_id": pl.String})
         accounts = (
-            features.join(read_labels(dataset, bank_id), on="account_id", maintain_order="left")
-            .cast({"account_id": pl.String})
+            features.cast({"account_id": pl.String})
+            .join(labels, on="account_id", maintain_order="left")
             .join(scores, on="account_id", how="left", maintain_order="left")
         )
         unscored = accounts.filter(~pl.col("score").is_finite().fill_null(False))
