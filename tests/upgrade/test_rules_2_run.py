@@ -9,6 +9,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fedspectra.cli.main import app
+from fedspectra.operator.run_verification import verify_run
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.weighting import weigh_round
@@ -56,3 +57,10 @@ def test_first_round_of_the_current_rules_keeps_the_open_incidents(run_directory
     assert [each.incidents for each in entries] == [
         each.incidents for each in manifest.contributors
     ]
+
+
+@pytest.mark.xfail(
+    reason="K37: the detector of rules 2 is not kept", raises=AssertionError, strict=True
+)
+def test_verify_recomputes_the_suspicions_of_rules_2(run_directory):
+    assert not verify_run(run_directory, 0).earlier_versions
