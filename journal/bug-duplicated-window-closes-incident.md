@@ -1,4 +1,4 @@
-# A duplicated history ended its own incident (partly open)
+# A duplicated history ended its own incident
 
 `detector3/duplicated_window_closes_incident`, found by a model testing the stream's rework.
 
@@ -8,9 +8,26 @@
   over 6 hours. The first attempt did so for every bank, but the window of a bank that appends is not tested for
   identical rows, so copies without repeated ids opened no incident at all. It now applies only after a full export, or
   if ids repeat. The coordinators' rule is unchanged.
-- **Open.** At a bank that appends, copies without repeated ids still give only a short incident. Reloads under 5% or
+- **Left open by it.** At a bank that appends, copies without repeated ids still give only a short incident. Reloads under 5% or
   6 hours, and those of rows with dates only, are also still scored in slots.
 - **Cost.** One more sample of the window after such a rewrite; not measured. No format changes.
 - **Test.** In `tests/detection/test_open_regressions.py`: `test_incident_stays_open_while_full_exports_have_duplicated_history` and
-  `test_trust_stays_low_while_the_window_has_duplicated_history`, whose case `without_ids` is a strict xfail. The latter
+  `test_trust_stays_low_while_the_window_has_duplicated_history`, whose case `without_ids` was a strict xfail. The latter
   now reports window statistics, as a client does, and has its history in one part.
+
+## Second fix: copies without ids
+
+Also `detector4/appended_reload_regains_trust` and `detector4/reload_after_incident_never_flagged`, found by a model testing
+the first fix. An appended copy of 3 days was flagged for an hour; a reload after any earlier slot alarm was never flagged,
+because that alarm had superseded the window's.
+
+- **Cause.** No slot describes the stored copies, and the first fix relied on the window's alarm.
+- **Fix.** `signature/stream/reloads.py`. If a snapshot adds copies of 5% of the last one, by append or rewrite, the bank
+  publishes their share in each slot until under 1% is left. It measures that share hourly and after each rewrite. Dating the
+  incident back to the first copy was rejected: it would remove the whole history from the baseline.
+- **Limits.** Smaller reloads give only the short incident. After a lost stream state, the alarm continues only for timed rows,
+  and for the share above the bank's ceiling. Reloaded rows that are no exact copies are still left to the window tests, which an
+  earlier slot alarm can supersede.
+- **Cost.** A sample of the window per hour during such an incident, and one for a delivery of 5% of the window; not timed. One
+  optional field of the stream log.
+- **Test.** `tests/signature/stream/test_reloads.py`, and the case `without_ids`, which now passes.

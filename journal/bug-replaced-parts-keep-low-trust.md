@@ -17,4 +17,7 @@ of accounts, shards or banks showed are not measured again. Their trust returns 
 **Cost.** Such an ingest reads the window's sample once more, and fits it once per closed incident in the window. It
 needs an upgraded client. One optional field of the feed.
 
-**Test.** `tests/signature/stream/test_corrections.py`; its last test is expected to fail.
+**Test.** `tests/signature/stream/test_corrections.py`; the test of a time shift was expected to fail.
+
+**Later.** A time shift counts as corrected once no slot in or within 30 minutes of its period is empty, since shifted rows are missing
+from their true time. It is all or nothing, and a bank with empty slots of its own shows no correction. That test now passes.

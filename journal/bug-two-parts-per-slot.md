@@ -16,4 +16,6 @@
   Measured in [stream-rules-3.md](stream-rules-3.md). The first export whose second file is over 25 minutes
   late by its timestamps, such as half of an hourly export, can still open an incident; later ones wait.
 - **Test.** `tests/signature/stream/test_deliveries.py`: 13 ways to deliver one stream, healthy and faulty.
-- **Still open** (K15), expected to fail: the first long export, in `tests/signature/stream/test_long_exports.py`.
+- **Later** (K15). The first long export now waits until the next delivery, so its files may come in different ingests. Still open, and
+  expected to fail in `tests/signature/stream/test_long_exports.py`: the first split export after whole ones. Its first file equals
+  an export that has lost a direction, and making every long export wait would delay each drop at such banks by a whole period.

@@ -36,7 +36,6 @@ def test_quarter_of_the_customers_that_stops_paying_is_no_incident():
     assert not replay_rows(rows.filter((STEP < 10) | (pl.col("src") % 4 > 0))).incidents
 
 
-@expect_failure("K16: amounts are no evidence during a surge")
 def test_scaled_amounts_during_a_surge_are_an_incident():
     surge = create_feed(3, rows_per_slot=1600).transfers.filter(STEP.is_between(10, 30))
     rows = pl.concat([create_feed().transfers, surge])

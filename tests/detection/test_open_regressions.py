@@ -1,4 +1,4 @@
-"""Rewrites and clock shifts in the stream detector. Each xfail `reason` names an open bug."""
+"""Rewrites and clock shifts in the stream detector."""
 
 import polars as pl
 import pytest
@@ -42,11 +42,6 @@ def test_rewritten_part_with_revised_timestamps_is_no_incident(tmp_path):
     assert bank.describe_incidents() == []
 
 
-@pytest.mark.xfail(
-    reason="detector3/future_dated_faulty_rows_escape: rows that wait are not tested",
-    raises=AssertionError,
-    strict=True,
-)
 def test_future_dated_phantom_rows_are_an_incident(tmp_path):
     def add_phantom_rows(rows):
         return pl.concat([rows, sample_share(rows, 0.6).with_columns(DST ^ 7, TIME + DAY)])
@@ -91,16 +86,9 @@ def add_transfer_ids(rows):
     )
 
 
-WITHOUT_IDS = pytest.mark.xfail(
-    reason="detector3/duplicated_window_closes_incident: copies without ids at a bank that appends",
-    raises=AssertionError,
-    strict=True,
-)
-
-
 @pytest.mark.parametrize(
     "prepare_rows",
-    [add_transfer_ids, pytest.param(FAULTS["healthy"], marks=WITHOUT_IDS, id="without_ids")],
+    [add_transfer_ids, pytest.param(FAULTS["healthy"], id="without_ids")],
 )
 def test_trust_stays_low_while_the_window_has_duplicated_history(
     tmp_path, monkeypatch, prepare_rows

@@ -77,13 +77,15 @@ def observe_feed(
     if clock.has_delivered:
         scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if clock.is_shifted else _HEALTHY}
         if clock.is_shifted:
-            # A backfill delivers any number of parts while the other feeds stand still.
-            weight = float(now != clock.shift_counted_at)
+            # A backfill delivers any number of parts within one export period, and then returns.
+            counted_at = clock.shift_counted_at
+            is_due = counted_at is None or now - counted_at >= max(period - SLOT_SECONDS, 1)
+            weight = float(is_due and not clock.has_jumped)
             onset = template.start_time and (
                 max(template.start_time, previous.latest_time or 0) - max(clock.jump, 0)
             )
             interval = replace(template, start_time=onset, weight=weight, scores=scores)
-            return replace(clock, shift_counted_at=now), interval
+            return replace(clock, shift_counted_at=now if weight else counted_at), interval
         weight = max(min(pause, period) / SLOT_SECONDS, 1.0)
         return clock, replace(template, start_time=template.end_time, weight=weight, scores=scores)
 
@@ -128,6 +130,27 @@ def _is_explained_by_jump(clock: FeedClock, shift: int) -> bool:
     return abs(shift - clock.jump) < abs(shift) / 3
 
 
+def _is_shifted(clock: FeedClock, shift: int) -> bool:
+    """Return whether a delivery whose offset differs by `shift` from the usual one is shifted."""
+    # The first deliveries may all have been late, so their offset is not yet the usual one.
+    has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
+    is_explained = has_jumped and _is_explained_by_jump(clock, shift)
+    if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
+        return True
+    # The order in which long exports are reported changes `shift` by up to one period.
+    period = median_low(clock.pauses or (0,))
+    is_within_period = (
+        period > _JITTER
+        and abs(clock.jump) >= MIN_SHIFT
+        and abs(shift - clock.jump) <= period + SLOT_SECONDS
+        and (shift if clock.jump > 0 else -shift) > _JITTER
+    )
+    if clock.is_shifted:
+        return is_within_period and not clock.has_jumped
+    # Missing rows are a jump forward too, but do not shift the clock.
+    return is_within_period and has_jumped and clock.jump < 0
+
+
 def _is_implausible_lead(clock: FeedClock, lead: int) -> bool:
     """Return whether `lead` is a jump, although the bank reports none for a part of a few rows."""
     is_settled = len(clock.pauses) >= _SETTLED_PAUSE_COUNT
@@ -136,11 +159,12 @@ def _is_implausible_lead(clock: FeedClock, lead: int) -> bool:
 
 def align_clock(clock: FeedClock, now: int) -> FeedClock:
     """Return a contributor's `clock`, compared with the time `now` at the end of its round."""
+    earlier_pauses = clock.pauses
     if clock.has_delivered and (pause := now - clock.delivered_at):
         clock = replace(
             clock,
             delivered_at=now,
-            pauses=(*clock.pauses, pause)[-_PAUSE_COUNT:],
+            pauses=clock.pauses if clock.is_shifted else (*clock.pauses, pause)[-_PAUSE_COUNT:],
             longest_pause=max(clock.longest_pause - pause // 24, pause),
         )
     if clock.latest_time is None or not clock.has_advanced:
@@ -148,11 +172,9 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    # The first deliveries may all have been late, so their offset is not yet the usual one.
-    has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
-    is_explained = has_jumped and _is_explained_by_jump(clock, shift)
-    if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
-        return replace(clock, is_shifted=True)
+    if _is_shifted(clock, shift):
+        # The parts of a backfill do not show the export period.
+        return replace(clock, is_shifted=True, pauses=earlier_pauses)
     if _is_implausible_lead(clock, shift) and not clock.has_unconfirmed_lead:
         return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.

@@ -206,7 +206,7 @@ CLOCK_STATISTICS = (
         kind="time_shift",
         advice="Check the time zone and the unit of the timestamp column.",
         source=CLOCK_SOURCE,
-        threshold=3.0,
+        threshold=2.0,
     ),
 )
 """Computed by the coordinators, from the banks' clocks."""

@@ -1,8 +1,9 @@
 """After an incident, trust follows the faulty rows that are left in the window."""
 
+import polars as pl
 import pytest
 
-from tests.signature.stream.running_bank import RunningBank
+from tests.signature.stream.running_bank import FAULTS, RunningBank
 
 FAULTY_STEPS = range(5, 29)
 
@@ -55,12 +56,31 @@ def test_parts_that_are_replaced_during_the_incident_count_after_a_restart(tmp_p
     assert 0.8 < entry.trust < 0.95
 
 
-@pytest.mark.xfail(
-    reason="detection/replaced_parts_keep_minimum_trust: stored rows do not show a time shift",
-    strict=True,
-)
-def test_trust_returns_with_the_true_rows_of_a_time_shift(tmp_path):
-    bank = run_fault(tmp_path, "shift_behind")
+@pytest.mark.parametrize("fault", ["shift_behind", "shift_ahead"])
+def test_trust_returns_with_the_true_rows_of_a_time_shift(tmp_path, fault):
+    bank = run_fault(tmp_path, fault)
     assert not bank.run_steps(20)[-1].flagged
+    replace_parts(bank, FAULTY_STEPS[:16])
+    assert bank.run_steps(2)[-1].trust < 0.95
     replace_parts(bank, FAULTY_STEPS)
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+def test_removed_copies_do_not_clear_the_drop_of_the_same_incident(tmp_path):
+    bank = run_fault(tmp_path, "random_drop")
+    bank.run_steps(6, lambda rows: FAULTS["duplicate"](FAULTS["random_drop"](rows)))
+    before = bank.run_steps(20)[-1]
+    assert bank.describe_incidents() == [("duplicate", False)]
+    for path in bank.parts.glob("part-*"):
+        bank.write_part(path.stem, pl.read_parquet(path).unique(maintain_order=True))
+    bank.poll()
+    assert bank.run_steps(1)[-1].trust < before.trust + 0.01 < 0.95
+
+
+def test_correction_is_measured_again_after_a_lost_stream_state(tmp_path):
+    bank = run_fault(tmp_path, "amount_scale")
+    bank.run_steps(20)
+    replace_parts(bank, FAULTY_STEPS)
+    bank.run_steps(2)
+    bank.restart("stream")
+    assert bank.run_steps(4)[-1].trust > 0.98

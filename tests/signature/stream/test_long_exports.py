@@ -8,23 +8,26 @@ from tests.signature.stream.running_bank import SRC, RunningBank
 
 STEPS_PER_EXPORT = 12
 SEPARATE_INGESTS = pytest.mark.xfail(
-    reason="K15: the first file of the first long export is scored as a drop",
+    reason="K15: after whole long exports, the first file of a split one is scored as a drop",
     raises=AssertionError,
     strict=True,
 )
 
 
-@pytest.mark.parametrize("ingest_count", [1, pytest.param(2, marks=SEPARATE_INGESTS)])
-def test_first_hourly_export_in_two_files_is_no_incident(tmp_path, ingest_count):
+@pytest.mark.parametrize(
+    ("ingest_count", "whole_export_count"),
+    [(1, 0), (2, 0), pytest.param(2, 1, marks=SEPARATE_INGESTS)],
+)
+def test_hourly_export_in_two_files_is_no_incident(tmp_path, ingest_count, whole_export_count):
     def deliver_export(bank, _):
         if bank.step % STEPS_PER_EXPORT:
             return
         rows = pl.concat(bank.get_rows(bank.step - age) for age in range(STEPS_PER_EXPORT))
         bank.write_part(f"outbound-{bank.step}", rows.filter(SRC < ACCOUNT_COUNT))
-        if ingest_count == 2:
+        if ingest_count == 2 and bank.step > whole_export_count * STEPS_PER_EXPORT:
             bank.poll()
         bank.append_part(f"inbound-{bank.step}", rows.filter(SRC >= ACCOUNT_COUNT))
 
     bank = RunningBank(tmp_path)
-    bank.run_steps(2 * STEPS_PER_EXPORT, deliver=deliver_export)
+    bank.run_steps(3 * STEPS_PER_EXPORT, deliver=deliver_export)
     assert bank.describe_incidents() == []

@@ -1,6 +1,7 @@
 """Standardized scores of a bank's appended transfers, per slot of the data's time.
 
     changes          the rows that a snapshot adds, however its files were rewritten
+    reloads          copies of the history, whose alarm lasts until they have left the window
     arrivals         how far the feed has been delivered, and the jumps of its clock
     sample, slots    a bounded sample of the new rows, in slots of about 5 minutes
     rows             each row's relation to earlier rows

@@ -37,3 +37,18 @@ def measure_amounts(rows: Rows, quantiles: Float64Array, exposure: Float64Array)
         )
     ]
     return Moments(np.maximum(np.maximum(*moved_counts), 0), exposure, _TAIL_SHARE * exposure)
+
+
+def compute_surge_factors(
+    rows: Rows, quantiles: Float64Array, min_counts: Float64Array
+) -> Float64Array:
+    """Return, per slot, the share of a surge's error that applies to `measure_amounts`.
+
+    A surge removes no rows. So the share is below 1 only if one half of the amounts has under a
+    quarter of its part of `min_counts`, the routine rows of the quietest nearby slot.
+    """
+    assert rows.transfers.amount is not None
+    amounts, median = np.abs(rows.transfers.amount), quantiles[1]
+    counts = np.minimum(rows.sum_by_slot(amounts <= median), rows.sum_by_slot(amounts >= median))
+    factors: Float64Array = np.minimum(8 * (counts + 1) / np.maximum(min_counts, 1), 1)
+    return factors

@@ -1,6 +1,6 @@
 """How far a feed with times of day has been delivered, which is ahead of the scored slots."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -110,6 +110,10 @@ class Arrivals(msgspec.Struct, kw_only=True):
         if is_split > _MIN_SPLIT_SHARE * self.last_row_count + _MIN_CLOCK_ROW_COUNT:
             self.split_until = self.end + _SPLIT_MEMORY_SECONDS
         if ends and ends[-1] - self.end >= SLOT_SECONDS / 2:
+            first_time = max(find_extent(recent)[0], self.end)
+            if ends[-1] - first_time > LATE_SECONDS >= self.end - self.last_start:
+                # No long export has shown yet whether its files arrive in one delivery.
+                self.split_until = max(self.split_until, ends[-1] + SLOT_SECONDS / 2)
             schedule.record_delivery(self.end, ends[-1])
             self.last_start, self.last_row_count = self.end, len(times)
         if ends:
@@ -121,6 +125,33 @@ class Arrivals(msgspec.Struct, kw_only=True):
             self._record_late_delivery(late_times, is_return, history_start)
         is_live = bool(ends) or bool(np.any(recent <= self.end))
         return is_live or is_return or self.latest_time < self.end
+
+    def record_parts(self, parts: Sequence[Float64Array]) -> None:
+        """Record a jump back between the `parts` of the last delivery, each as its sorted times.
+
+        Their rows overlap in time, so the delivery as a whole does not show it.
+        """
+        extents = [find_extent(each) for each in parts if len(each) >= _MIN_CLOCK_ROW_COUNT]
+        index = len(extents) - 1
+        while index > 0 and abs(extents[index][0] - extents[index - 1][1]) < 2 * SLOT_SECONDS:
+            index -= 1
+        if not 0 < index <= len(extents) - _MIN_SHIFTED_COUNT:
+            return
+        earlier_end, start, end = extents[index - 1][1], extents[index][0], extents[-1][1]
+        # A second series of parts for the same time, such as the inbound rows, ends with the first.
+        is_live = (
+            self.last_start < earlier_end <= self.end and abs(end - earlier_end) > SLOT_SECONDS / 2
+        )
+        if (
+            is_live
+            and start < earlier_end
+            and end <= self.end
+            and self._is_jump(start - earlier_end)
+        ):
+            self.jump, self.latest_time = start - earlier_end, end
+            if end < self.end:
+                self.late_count, self.late_start, self.late_end = len(extents) - index, start, end
+                self.late_count = min(self.late_count, _MIN_SHIFTED_COUNT + 1)
 
     def is_scored_ahead(self, times: Float64Array) -> BoolArray:
         """Return whether each of `times` is in a slot that was scored before `end` was set back."""
@@ -156,6 +187,8 @@ class Arrivals(msgspec.Struct, kw_only=True):
                 return
             if self._is_jump(gap := self.late_start - self.end):
                 self.jump = gap
+        elif self.latest_time < self.end and _estimate_start(times) > self.late_end + LATE_SECONDS:
+            self.jump = 0.0  # The feed has returned from the earlier time.
         if self.late_count >= _MIN_SHIFTED_COUNT:
             self.backfill_end, self.backfill_until = self.late_end, end + HOUR_SECONDS
         self.late_count, self.latest_time = 0, end
@@ -212,7 +245,10 @@ class Arrivals(msgspec.Struct, kw_only=True):
         self.late_end, has_rows = end, max(len(times), self.late_count) >= _MIN_CLOCK_ROW_COUNT
         # The coordinators ignore a jump unless `latest_time` changes in the same report.
         has_moved = abs(end - self.latest_time) >= SLOT_SECONDS or self.latest_time < self.end
-        if has_rows and (is_return or (self.late_count >= _MIN_SHIFTED_COUNT and has_moved)):
+        # A long export is the time of several deliveries, and the next may already reach `end`.
+        is_long = is_late and LATE_SECONDS < end - start < 1.5 * (self.end - self.last_start)
+        is_shifted = self.late_count >= _MIN_SHIFTED_COUNT or is_long
+        if has_rows and (is_return or (is_shifted and has_moved)):
             self.latest_time = end
             if self._is_jump(gap := self.late_start - self.end):
                 self.jump = gap

@@ -11,12 +11,12 @@ from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.signature.stream.keys import hash_columns, hash_payments
 from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, probe_times
+from fedspectra.signature.stream.reloads import MIN_RELOADED_SHARE
 from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
 from fedspectra.signature.stream.slots import HOUR_SECONDS, find_extent, is_calendar_time
 
 MAX_REWRITE_PERIOD = 6 * HOUR_SECONDS
 """Full windows that follow each other faster are a stream: consecutive ones hardly differ."""
-_MIN_RELOADED_SHARE = 0.05
 
 
 def list_parts(graph: Graph) -> list[TransferPart]:
@@ -52,7 +52,7 @@ def remove_reloaded_rows(
 ) -> Sample:
     """Return `added` without its rows up to the time `end`, if they are a reload of the history.
 
-    They are if they span more than `MAX_REWRITE_PERIOD` and reach `_MIN_RELOADED_SHARE` of
+    They are if they span more than `MAX_REWRITE_PERIOD` and reach `MIN_RELOADED_SHARE` of
     `snapshot`. The window tests decide those: a slot alarm would supersede the window's alarm,
     and end with the next healthy slots while the rows remain. Unless the last snapshot
     `was_export`, the window tests count copies only by their ids, so the ids must repeat too.
@@ -61,7 +61,7 @@ def remove_reloaded_rows(
     assert times is not None
     is_old = is_calendar_time(times) & (times <= end)
     old_count = np.count_nonzero(is_old & added.has_sampled_pair)
-    if old_count * stride < _MIN_RELOADED_SHARE * snapshot.snapshot_row_count:
+    if old_count * stride < MIN_RELOADED_SHARE * snapshot.snapshot_row_count:
         return added
     first_time, last_time = find_extent(np.sort(times[is_old]))
     if last_time - first_time <= MAX_REWRITE_PERIOD:
@@ -72,12 +72,12 @@ def remove_reloaded_rows(
 
 
 def _has_repeated_ids(graph: Graph, stride: int) -> bool:
-    """Return whether `_MIN_RELOADED_SHARE` of the rows repeat a payment together with its id."""
+    """Return whether `MIN_RELOADED_SHARE` of the rows repeat a payment together with its id."""
     rows = draw_sample(graph, 0, graph.row_count, stride).transfers
     if rows.transfer_key is None:
         return False
     keys = hash_columns(hash_payments(graph, rows), rows.transfer_key)[rows.transfer_key != 0]
-    return len(keys) - len(np.unique(keys)) >= _MIN_RELOADED_SHARE * len(rows)
+    return len(keys) - len(np.unique(keys)) >= MIN_RELOADED_SHARE * len(rows)
 
 
 def has_only_grown(previous: Graph, snapshot: Graph) -> bool:

@@ -36,6 +36,18 @@ def has_wrong_rows(deviations: Float64Array) -> BoolArray:
     return np.asarray((deviations >= _WRONG_ROW_DEVIATIONS).any(axis=1) & ~lacks_rows)
 
 
+def has_conclusive_wrong_rows(deviations: Float64Array, is_incomplete: BoolArray) -> bool:
+    """Return whether the slots of `deviations` that are not `is_incomplete` raise an alarm of
+    another kind than a drop."""
+    values = np.nan_to_num(deviations[~is_incomplete])
+    for statistic, column in zip(STREAM_STATISTICS, values.T, strict=True):
+        increments = np.minimum(column, statistic.max_deviation) - statistic.drift
+        total = np.cumsum(increments[::-1]).max(initial=0)
+        if statistic.kind != "drop" and total >= statistic.threshold:
+            return True
+    return False
+
+
 def list_deficits(deviations: Float64Array) -> list[int]:
     """Return the indices of the statistics whose `deviations` in one slot show missing rows."""
     return np.flatnonzero(deviations >= _DEFICIT_DEVIATIONS).tolist()

@@ -1,13 +1,14 @@
 """Measures how much of a closed incident's fault is left after the bank has corrected its rows."""
 
 from collections.abc import Sequence
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedspectra.arrays import Float64Array
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, Correction
+from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, SLOT_SECONDS, Correction
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, probe_times
 from fedspectra.signature.stream.state import MonitorState
@@ -21,6 +22,8 @@ _MEASURED_NAMES = {
     "amount_scale": ("scaled_amounts",),
 }
 """By kind: the statistics that show a fault in stored rows, and not only as the rows arrive."""
+_SHIFT_MARGIN = 6 * SLOT_SECONDS
+"""The error of the onset and the end of a time shift."""
 _MAX_DEVIATION = 6.0
 _HEALTHY_DEVIATION = 0.3
 """Healthy slots have a mean deviation below this."""
@@ -39,7 +42,7 @@ def list_correctable_incidents(
         if each.started_at is not None
         and (each.ended_at or window_start) > window_start
         and not each.is_accepted
-        and each.evidence.keys() & _MEASURED_NAMES.get(each.kind, ())
+        and (each.kind == "time_shift" or each.evidence.keys() & _MEASURED_NAMES.get(each.kind, ()))
     ]
     return correctable[-MAX_CORRECTION_COUNT:]
 
@@ -73,6 +76,8 @@ def measure_corrections(
         deviations = state.baseline.standardize(summaries, state.stratum_means).values
         is_affected = (summaries["end"] > start) & (summaries["start"] < end)
         share = _estimate_remaining_share(incident, deviations[is_affected])
+        if "clock_offset" in incident.evidence and _has_empty_time(history.rows.times, start, end):
+            share = 1.0
         if share <= _MAX_REMAINING_SHARE:
             corrections.append(Correction(start, end, round(share, 2)))
     return tuple(corrections)
@@ -81,13 +86,31 @@ def measure_corrections(
 def _estimate_remaining_share(incident: Incident, deviations: Float64Array) -> float:
     """Return the mean of `deviations` [slot, statistic] over its value during `incident`.
 
-    The statistic with the largest share counts. A slot without a score counts as still faulty.
+    The statistic with the largest share counts, of whatever kind, since an incident can have
+    several faults. A slot without a score counts as still faulty.
     """
     shares = []
-    for name in _MEASURED_NAMES[incident.kind] if len(deviations) else ():
+    own_names = _MEASURED_NAMES.get(incident.kind, ())
+    if own_names and all(
+        incident.evidence.get(name, 0) < _MIN_FAULTY_DEVIATION for name in own_names
+    ):
+        return 1.0
+    for name in chain(*_MEASURED_NAMES.values()) if len(deviations) else ():
         earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
         if earlier >= _MIN_FAULTY_DEVIATION:
             values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
             mean = np.nan_to_num(values, nan=earlier).mean()
             shares.append(max(mean - _HEALTHY_DEVIATION, 0.0) / (earlier - _HEALTHY_DEVIATION))
-    return float(max(shares, default=1.0))
+    return float(max(shares, default=incident.kind != "time_shift" or not len(deviations)))
+
+
+def _has_empty_time(times: Float64Array, start: float, end: float) -> bool:
+    """Return whether the sorted `times` leave a slot empty in or near the period `start` to `end`.
+
+    Shifted rows are missing from their true time. A bank that is that quiet shows no correction.
+    """
+    start, end = start - _SHIFT_MARGIN, min(end + _SHIFT_MARGIN, times[-1])
+    inner = times[(times > start) & (times < end)]
+    return bool(
+        start >= end or np.diff(inner, prepend=start, append=end).max() >= 0.9 * SLOT_SECONDS
+    )

@@ -18,6 +18,7 @@ from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.arrivals import Arrivals
+from fedspectra.signature.stream.reloads import Reload
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.slots import Clock
 from fedspectra.signature.stream.state import MonitorState
@@ -39,6 +40,7 @@ class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     incidents: tuple[Incident, ...] = ()
     has_changed_rows: bool = False
     """Earlier rows may have changed since the feed's corrections were measured."""
+    reload: Reload | None = None
     report: StreamReport = StreamReport()
     state: MonitorState | None = None
     history_digest: str = ""

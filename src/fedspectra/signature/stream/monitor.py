@@ -14,7 +14,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.abstention import find_freeze_time
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT
-from fedspectra.signature.stream.completeness import has_wrong_rows
+from fedspectra.signature.stream.completeness import has_conclusive_wrong_rows, has_wrong_rows
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, UnscoredRows
 from fedspectra.signature.stream.report import (
     create_empty_interval,
@@ -32,6 +32,8 @@ _MIN_SLOT_SECONDS = 200
 """A shorter batch waits for the next delivery, unless it has twice the rows of a slot."""
 _MIN_RATE_SHARE = 0.05
 """The share of its mean rate that a feed is expected to have even in its quietest hours."""
+_MAX_PART_COUNT = 8 * SLOTS_PER_DAY
+"""The last parts of one delivery that are searched for a jump of the clock."""
 _NO_ROWS = UnscoredRows(np.empty(0, np.uint32), np.empty(0))
 
 
@@ -47,6 +49,8 @@ class StreamMonitor:
 
     def __init__(self, state: MonitorState, reader: RowReader) -> None:
         self.state, self._reader, self._unscored = state, reader, _NO_ROWS
+        self._untested = _NO_ROWS
+        """The future-dated rows that were delivered since the last scored slot."""
 
     @classmethod
     def fit(
@@ -108,12 +112,13 @@ class StreamMonitor:
 
     def follow_expiry(self, expired_count: int) -> None:
         """Continue with a snapshot that lacks the first `expired_count` rows of the last one."""
-        rows, times = self._unscored.select_rows(self._unscored.rows >= expired_count)
-        self._unscored = UnscoredRows(rows - np.uint32(expired_count), times)
-        self.state.held_row_count *= bool(len(rows))
+        self._unscored = self._unscored.remove_expired_rows(expired_count)
+        self._untested = self._untested.remove_expired_rows(expired_count)
+        self.state.held_row_count *= bool(len(self._unscored.rows))
 
     def follow_rewrite(self, graph: Graph, new_sample: Sample) -> None:
         """Continue with a `graph` whose rows have been read again, of which `new_sample` is new."""
+        self._untested = _NO_ROWS
         if len(self._unscored.rows):
             rows = self._find_later_rows(graph, graph.row_count)
             self.state.held_row_count, self._unscored = 0, _NO_ROWS
@@ -170,6 +175,15 @@ class StreamMonitor:
                 partial(state.profile.calendar.predict_total_counts, min_row_count=min_row_count),
                 float(state.history["start"][:1].sum()),
             )
+            if row_count:
+                starts = rows.rows.searchsorted(
+                    [part.start for part in graph.transfer_parts[-_MAX_PART_COUNT:]]
+                )
+                arrivals.record_parts(
+                    [np.sort(each) for each in np.split(rows.times, np.unique(starts))[1:]]
+                )
+            untested = self._untested.append_rows(rows)
+            self._untested = untested.select_rows(untested.times > arrivals.end + LATE_SECONDS)
             intervals = self._score_batches(graph, arrivals, incidents)
         # The empty interval shows that the feed is alive while its slots wait.
         empty = create_empty_interval(self.state.clock.time, graph.snapshot)
@@ -236,14 +250,22 @@ class StreamMonitor:
                 self.state.clock = self.state.clock._replace(time=batch.start)
             is_due = self._unscored.times <= batch.end
             rows = self._unscored.select_rows(is_due)
-            scored = score_batch(self.state, self._reader, graph, rows, batch, incidents)
+            # The future-dated rows count with the last batch, which is as recent as their delivery.
+            future = self._untested if len(batches) == 1 else None
+            scored = score_batch(self.state, self._reader, graph, rows, batch, incidents, future)
             if scored and not is_final:
                 index = _find_first_open_slot(scored, arrivals)
                 if index is not None:
                     self._reader.index.roll_back()
                     if index == 0:
-                        if len(batches) < 2 or not _is_short(scored):
+                        if len(batches) < 2:
                             return intervals
+                        if not _is_short(scored):
+                            if not (
+                                is_final := self._has_waiting_fault(graph, arrivals, incidents)
+                            ):
+                                return intervals
+                            continue
                         batches[:2] = [batches[1]._replace(start=batch.start)]
                     else:
                         first = Batch(float(scored.edges[index]))
@@ -252,10 +274,27 @@ class StreamMonitor:
             if scored:
                 intervals += scored.create_intervals(graph.snapshot, incidents)
                 self.state, self._unscored = scored.state, self._unscored.select_rows(~is_due)
+                self._untested = self._untested if future is None else _NO_ROWS
             if not batches:
                 return intervals
             del batches[0]
             is_final = False
+
+    def _has_waiting_fault(
+        self, graph: Graph, arrivals: Arrivals, incidents: Sequence[Incident]
+    ) -> bool:
+        """Return whether the slots that wait have wrong rows that would open an incident."""
+        if get_open_incident(incidents):
+            return False
+        rows = self._unscored.select_rows(self._unscored.times <= arrivals.end)
+        batch = Batch(arrivals.end)
+        scored = score_batch(
+            self.state, self._reader, graph, rows, batch, incidents, self._untested
+        )
+        self._reader.index.roll_back()
+        return scored is not None and has_conclusive_wrong_rows(
+            scored.deviations.values, scored.is_incomplete
+        )
 
     def _score_dated_rows(
         self, graph: Graph, row_count: int | None, incidents: Sequence[Incident]

@@ -7,8 +7,13 @@ import msgspec
 import numpy as np
 
 from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.incident import Incident
-from fedspectra.signature.stream.amounts import fit_amount_quantiles, measure_amounts
+from fedspectra.signature.stream.amounts import (
+    compute_surge_factors,
+    fit_amount_quantiles,
+    measure_amounts,
+)
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.directions import (
     count_directions,
@@ -44,8 +49,8 @@ from fedspectra.signature.stream.volume import (
     measure_volume,
 )
 
-_SURGE_SENSITIVE_NAMES = ("reversed_roles", "reversed_pairs", "scaled_amounts")
-"""Salaries are large amounts from accounts that usually receive."""
+_SURGE_SENSITIVE_NAMES = ("reversed_roles", "reversed_pairs")
+"""Salaries come from accounts that usually receive."""
 
 
 class Profile(msgspec.Struct, kw_only=True):
@@ -66,6 +71,8 @@ class Profile(msgspec.Struct, kw_only=True):
     time_gaps: TimeGaps
     thinning: Thinning
     lacks_direction: bool
+    has_scheduled_rows: bool = False
+    """Whether the window had at least a slot's worth of future-dated rows."""
 
     @classmethod
     def fit(
@@ -151,12 +158,34 @@ class Profile(msgspec.Struct, kw_only=True):
         if self.id_sequence is not None:
             moments["id_gaps"] = self.id_sequence.measure_rows(sample, rows.slots)
         if self.amount_quantiles is not None and rows.transfers.amount is not None:
-            moments["scaled_amounts"] = measure_amounts(rows, self.amount_quantiles, exposure)
+            amounts = measure_amounts(rows, self.amount_quantiles, exposure)
+            error_factors: Float64Array | float = 1.0
+            if self.calendar is not None:
+                edges = rows.slots.edges
+                min_counts = (
+                    self.calendar.predict_lowest_counts(edges) * np.diff(edges) / SLOT_SECONDS
+                )
+                error_factors = compute_surge_factors(rows, self.amount_quantiles, min_counts)
+            moments["scaled_amounts"] = add_surge_variance(amounts, surges, error_factors)
         return moments | {
             key: add_surge_variance(values, surges)
             for key, values in moments.items()
             if key.startswith(_SURGE_SENSITIVE_NAMES)
         }
+
+    def measure_future_rows(self, future: Rows, rows: Rows) -> dict[str, Moments]:
+        """Return the moments of the copies and the pairs of `future`, one slot of future-dated
+        rows that were delivered together with `rows`."""
+        counts = rows.sum_by_slot(rows.is_current & ~rows.is_copy)
+        total = np.array([counts.sum() + np.count_nonzero(~future.is_copy)])
+        surges = compute_surges(
+            total, self._predict_usual_counts(rows.slots.edges, counts).sum(keepdims=True)
+        )
+        moments = measure_duplicates(future, surges)
+        # Where scheduled payments are routine, the live slots already have their share of them.
+        if not self.has_scheduled_rows:
+            moments |= self.novelty.measure_rows(future, self.novelty.split_strata(future), surges)
+        return moments
 
     def forget_gaps(self) -> None:
         """Discard the recent times and any pending pause, because the clock has been reset."""

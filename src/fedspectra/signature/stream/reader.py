@@ -70,6 +70,11 @@ class UnscoredRows(NamedTuple):
         """Return the rows for which `is_selected` holds."""
         return UnscoredRows(self.rows[is_selected], self.times[is_selected])
 
+    def remove_expired_rows(self, expired_count: int) -> "UnscoredRows":
+        """Return these rows in a snapshot that lacks the first `expired_count` rows of theirs."""
+        rows, times = self.select_rows(self.rows >= expired_count)
+        return UnscoredRows(rows - np.uint32(expired_count), times)
+
     def append_rows(self, later: "UnscoredRows") -> "UnscoredRows":
         """Return these rows followed by `later`."""
         return UnscoredRows(np.append(self.rows, later.rows), np.append(self.times, later.times))
@@ -153,6 +158,32 @@ class RowReader:
             return None
         slots = self._assign_slots(sample, batch.times, clock, end)
         return sample, self.index.add_rows(graph, sample, slots, frozen_at)
+
+    def read_future_rows(
+        self, graph: Graph, future: UnscoredRows, clock: Clock, frozen_at: float
+    ) -> Rows | None:
+        """Return the features of the `future` rows as one slot, without changing the index.
+
+        Return None if no pair is sampled.
+        """
+        sample = self._remove_new_columns(read_sample(graph, future.rows, self.plan.stride))
+        if not sample.has_sampled_pair.any():
+            return None
+        assert sample.transfers.timestamp is not None
+        order = np.argsort(future.times, kind="stable")
+        slots = Slots(
+            edges=np.array([clock.time, clock.time + SLOT_SECONDS]),
+            order=order,
+            indices=np.zeros(len(order), np.intp),
+            times=future.times[order],
+            is_timed=has_time_of_day(sample.transfers.timestamp)[order],
+            is_current=np.ones(len(order), np.bool_),
+            clock=clock,
+        )
+        self.index.begin_transaction()
+        rows = self.index.add_rows(graph, sample, slots, frozen_at)
+        self.index.roll_back()
+        return rows
 
     def _remove_new_columns(self, sample: Sample) -> Sample:
         """Return `sample` without the columns that the history of `plan` lacked."""

@@ -81,12 +81,17 @@ def score_batch(
     unscored: UnscoredRows,
     batch: Batch,
     incidents: Sequence[Incident],
+    future: UnscoredRows | None = None,
 ) -> ScoredBatch | None:
     """Score the rows `unscored` as `batch`, or return None if none has a sampled pair.
 
+    The future-dated rows `future` count for its deviations, but not for later baselines.
     `state` is not changed. To discard the result, call `reader.index.roll_back`.
     """
     frozen_at = find_freeze_time(incidents)
+    future_rows = None
+    if future is not None and len(future.rows):
+        future_rows = reader.read_future_rows(graph, future, state.clock, frozen_at)
     if not (result := reader.read_batch(graph, unscored, state.clock, batch.end, frozen_at)):
         return None
     (sample, rows), state = result, copy.copy(state)
@@ -95,7 +100,12 @@ def score_batch(
     moments = state.profile.measure_rows(sample, rows, get_open_incident(incidents))
     summaries = create_summaries(rows, moments)
     state.recent = [*state.recent, summaries]
-    deviations = state.baseline.standardize(summaries, state.stratum_means)
+    tested = summaries
+    if future_rows:
+        added = create_summaries(future_rows, state.profile.measure_future_rows(future_rows, rows))
+        tested = summaries.copy()
+        tested["moments"] += added["moments"] / len(tested)
+    deviations = state.baseline.standardize(tested, state.stratum_means)
 
     growth, time = graph.account_count / max(state.account_count, 1), state.clock.time
     lookback = time - SLOT_SECONDS * state.plan.lookback / state.plan.rows_per_slot, time

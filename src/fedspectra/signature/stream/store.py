@@ -31,6 +31,7 @@ from fedspectra.signature.stream.corrections import (
 from fedspectra.signature.stream.files import LogFiles, StreamLog
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, describe_columns, probe_times
+from fedspectra.signature.stream.reloads import Reload, find_reload, resume_reload, update_reload
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.sample import draw_sample
 from fedspectra.signature.stream.schedule import describe_initial_feed
@@ -86,6 +87,8 @@ class StreamStore:
                 scan.result()
             if incidents is not None:
                 report = self._log.report.apply_acceptances(incidents)
+                if report is not self._log.report:
+                    self._log = replace(self._log, reload=None)
                 incidents = tuple(list_row_incidents(incidents))
                 report = replace(report, cursor=cursor)
                 self._log = replace(self._log, incidents=incidents, report=report)
@@ -115,8 +118,14 @@ class StreamStore:
 
         log, monitor, window_start = self._log, self._monitor, float(np.quantile(times, 0.005))
         assert log is not None
-        intervals, is_export = self._add_new_rows(monitor, snapshot, incidents)
+        intervals, is_export, reload = self._add_new_rows(monitor, snapshot, incidents)
+        plan, time = monitor.state.plan, monitor.state.clock.time
+        if reload := reload.extend_earlier(log.reload) if reload else log.reload:
+            reload = update_reload(reload, snapshot, plan.stride, time)
+        intervals = reload.add_scores(intervals, plan.is_date_only) if reload else intervals
         log, corrections = _update_corrections(log, snapshot, incidents, window_start)
+        # The incident's period does not tell when its copies leave the window.
+        log = replace(log, reload=reload, has_changed_rows=log.has_changed_rows or bool(log.reload))
         feed = replace(monitor.describe_feed(window_start), corrections=corrections)
         report = replace(log.report.add_intervals(intervals), feed=feed)
         was_export = log.report.feed is not None and log.report.feed.max_pause is None
@@ -172,9 +181,9 @@ class StreamStore:
 
     def _add_new_rows(
         self, monitor: StreamMonitor, snapshot: Graph, incidents: Sequence[Incident]
-    ) -> tuple[Sequence[Interval], bool]:
-        """Return the intervals of the rows that `snapshot` has and the last snapshot lacks, and
-        whether it is a full export, after which no further rows are due."""
+    ) -> tuple[Sequence[Interval], bool, Reload | None]:
+        """Return the intervals of the rows that `snapshot` has and the last snapshot lacks,
+        whether it is a full export, after which no further rows are due, and any new reload."""
         previous, stride = self._graph, monitor.state.plan.stride
         assert previous is not None
         is_same = previous.snapshot_id == snapshot.snapshot_id
@@ -186,9 +195,9 @@ class StreamStore:
             sample = remove_moved_rows(previous, expired, snapshot, added)
             if sample is added:
                 monitor.follow_expiry(expired_count)
-                return monitor.add_sample(
-                    snapshot, sample, snapshot.row_count - start, incidents
-                ), False
+                reload = find_reload(previous, snapshot, sample, stride)
+                row_count = snapshot.row_count - start
+                return monitor.add_sample(snapshot, sample, row_count, incidents), False, reload
         else:
             sample = find_rewritten_rows(previous, self._stop, snapshot, stride)
         assert self._log is not None
@@ -196,13 +205,15 @@ class StreamStore:
         was_export = feed is None or feed.max_pause is None
         released = monitor.release_dated_rows(previous, incidents)
         monitor.follow_rewrite(snapshot, sample)
+        reload = find_reload(previous, snapshot, sample, stride)
         if not shared_count and (arrivals := monitor.state.arrivals):
             sample = remove_reloaded_rows(snapshot, sample, arrivals.end, stride, was_export)
         intervals = [*released, *monitor.add_sample(snapshot, sample, None, incidents)]
         is_slow = monitor.state.clock.time - earlier_time > MAX_REWRITE_PERIOD
         # A short period between two full exports does not imply that the next one is due as soon.
         is_export = is_slow or was_export
-        return intervals, is_export and not shared_count and not has_only_grown(previous, snapshot)
+        is_export = is_export and not shared_count and not has_only_grown(previous, snapshot)
+        return intervals, is_export, reload
 
     def _report_during_scan(self, snapshot: Graph) -> StreamReport:
         """Return the last report. Its feed stays live if `snapshot` has no rows that wait."""
@@ -245,7 +256,11 @@ class StreamStore:
                 monitor = StreamMonitor.resume(log.state, graph, row_count, incidents)
             elif len(probe_times(graph, 0, row_count)):
                 monitor, intervals = StreamMonitor.fit(graph, row_count, incidents, 0, log.state)
-                report = report if log.state else replace(report, intervals=(*intervals,))
+                if log.state is None:
+                    # The incidents may be from before a lost log.
+                    report = replace(report, intervals=(*intervals,))
+                    reload = resume_reload(incidents, monitor.state.profile.ceilings)
+                    log = replace(log, has_changed_rows=True, reload=reload)
             else:
                 return
             if stop is None:

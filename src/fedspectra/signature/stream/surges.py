@@ -40,7 +40,9 @@ def track_usual_counts(
     return np.minimum(levels, 1.5 * median_count)
 
 
-def add_surge_variance(moments: Moments, surges: Float64Array) -> Moments:
-    """Return `moments` with an error of the share of each slot's rows that `surges` has added."""
-    errors = surges / (1 + surges) * moments.exposure
+def add_surge_variance(
+    moments: Moments, surges: Float64Array, factors: Float64Array | float = 1.0
+) -> Moments:
+    """Return `moments` with an error of `factors` times the share of rows that `surges` added."""
+    errors = factors * surges / (1 + surges) * moments.exposure
     return moments._replace(variance=moments.variance + errors**2)

@@ -31,7 +31,10 @@ class Clock:
         if self.has_delivered and self.is_shifted:
             start_time = interval["start_time"]
             start_time = start_time and max(start_time, self.previous_feed.get("latest_time") or 0)
-            weight, self.shift_counted_at = int(now != self.shift_counted_at), now
+            last = self.shift_counted_at
+            is_same_jump = feed.get("clock_jump", 0) == self.previous_feed.get("clock_jump", 0)
+            weight = int(is_same_jump and (last is None or now - last >= max(period - 300, 1)))
+            self.shift_counted_at = now if weight else last
             return interval | {
                 "scores": {"feed_age": HEALTHY, "clock_offset": FAULTY},
                 "weight": weight,
@@ -70,8 +73,10 @@ class Clock:
         return not self.is_shifted and (has_advanced or now - self.delivered_at <= 3600)
 
     def align_offset(self, now: int) -> None:
+        earlier_pauses = self.pauses
         if self.has_delivered and (pause := now - self.delivered_at) > 0:
-            self.delivered_at, self.pauses = now, [*self.pauses, pause][-5:]
+            self.delivered_at = now
+            self.pauses = self.pauses if self.is_shifted else [*self.pauses, pause][-5:]
             self.longest_pause = max(self.longest_pause - pause // 24, pause)
         times = {feed.get("latest_time") for feed in (self.previous_feed, self.feed)}
         if len(times - {None}) < 2:
@@ -82,8 +87,15 @@ class Clock:
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
         has_jumped = jump != self.previous_feed.get("clock_jump", 0) and len(self.pauses) >= 4
         is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
-        self.is_shifted = abs(shift) >= 2700 and (self.is_shifted or is_explained)
+        period = statistics.median_low(self.pauses) if self.pauses else 0
+        is_near = period > 900 and abs(jump) >= 2700 and abs(shift - jump) <= period + 300
+        is_near = is_near and abs(shift) > 900 and shift * jump > 0
+        is_kept = self.is_shifted and jump == self.previous_feed.get("clock_jump", 0)
+        is_new = not self.is_shifted and has_jumped and jump < 0
+        is_large = abs(shift) >= 2700 and (self.is_shifted or is_explained)
+        self.is_shifted = is_large or (is_near and (is_kept or is_new))
         if self.is_shifted:
+            self.pauses = earlier_pauses
             return
         is_far = len(self.pauses) >= 4 and shift > 86_400 + 2 * self.longest_pause
         self.is_waiting = is_far and not self.is_waiting

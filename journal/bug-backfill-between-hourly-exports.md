@@ -1,0 +1,10 @@
+# A backfill between hourly exports was a time shift
+
+`detector4/backfill_between_hourly_exports_flagged`, found by a model testing the detector.
+
+- **How it showed.** Nine old parts between two punctual exports flagged a healthy bank for about 6 hours.
+- **Cause.** Each part counted as evidence of a shift, because the other feeds advanced the clock, and their pauses became the
+  bank's export period. The live export that ended the backfill counted too.
+- **Fix.** A shift counts once per export period, and not in a report that changes the jump. Pauses are not recorded while shifted.
+- **Cost.** A change of weighting rules 3.
+- **Test.** `test_backfill_between_two_hourly_exports_is_no_incident`.

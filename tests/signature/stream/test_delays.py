@@ -1,0 +1,93 @@
+"""Only a fault that late rows could explain waits for them, and only a lasting shift is flagged."""
+
+import polars as pl
+import pytest
+
+from tests.detection.test_open_regressions import deliver_periodically
+from tests.signature.stream.feeds import ACCOUNT_COUNT
+from tests.signature.stream.running_bank import DAY, SRC, TIME, RunningBank
+from tests.signature.stream.test_deliveries import delay_rows
+
+
+def write_without_poll(bank, rows):
+    bank.write_part(f"part-{bank.step:03}", rows)
+
+
+@pytest.mark.parametrize("fault", ["shift_ahead", "shift_behind"])
+def test_time_shift_is_flagged_with_its_fourth_part(tmp_path, fault):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    assert bank.run_steps(4, fault)[-1].flagged
+
+
+@pytest.mark.parametrize("fault", ["duplicate", "amount_scale"])
+def test_wrong_rows_do_not_wait_for_an_earlier_incomplete_slot(tmp_path, fault):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    bank.run_steps(1, "lost_inbound")
+    assert bank.run_steps(4, fault)[-1].flagged
+    assert bank.describe_incidents() == [(fault, True)]
+
+
+def test_first_late_rows_of_a_punctual_bank_differ_from_a_drop_only_after_the_limit(tmp_path):
+    late, faulty = (RunningBank(tmp_path / name) for name in ("late", "faulty"))
+    for bank in (late, faulty):
+        bank.run_steps(24)
+    deliver = delay_rows(lambda _: 4 * (SRC >= ACCOUNT_COUNT))
+    for _ in range(4):
+        late.run_steps(1, deliver=deliver)
+        faulty.run_steps(1, "lost_inbound")
+        name = f"part-{late.step}.parquet"
+        assert pl.read_parquet(late.parts / name).equals(pl.read_parquet(faulty.parts / name))
+    assert faulty.run_steps(3, "lost_inbound")[-1].flagged
+    late.run_steps(16, deliver=deliver)
+    assert late.describe_incidents() == []
+
+
+@pytest.mark.parametrize("shifted_count", [2, 8, 16])
+def test_shift_that_begins_while_the_client_is_stopped_is_a_time_shift(tmp_path, shifted_count):
+    def shift_rows(rows):
+        return rows.with_columns(TIME - 3600)
+
+    bank = RunningBank(tmp_path)
+    bank.run_steps(8)
+    bank.run_steps(12, deliver=write_without_poll, has_rounds=False)
+    bank.run_steps(shifted_count, shift_rows, write_without_poll, has_rounds=False)
+    bank.restart()
+    bank.run_round()
+    assert all(entry.flagged for entry in bank.run_steps(20, shift_rows)[4:])
+    assert bank.describe_incidents() == [("time_shift", True)]
+
+
+@pytest.mark.parametrize("series", ["inbound", "backfill"])
+def test_second_series_of_parts_in_one_ingest_is_no_incident(tmp_path, series):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(8)
+    fault = "lost_inbound" if series == "inbound" else "healthy"
+    bank.run_steps(12, fault, write_without_poll, has_rounds=False)
+    for step in range(9, 21):
+        rows = bank.get_rows(step)
+        is_inbound = series == "inbound"
+        rows = (
+            rows.filter(SRC >= ACCOUNT_COUNT) if is_inbound else rows.with_columns(TIME - 7 * DAY)
+        )
+        bank.write_part(f"second-{step:03}", rows)
+    bank.poll()
+    bank.run_round()
+    bank.run_steps(12)
+    assert bank.describe_incidents() == []
+
+
+def test_backfill_between_two_hourly_exports_is_no_incident(tmp_path):
+    bank, deliver = RunningBank(tmp_path, step_count=120), deliver_periodically(12)
+
+    def deliver_with_backfill(bank, rows):
+        if 0 < (index := bank.step % 12) < 10:
+            old_rows = pl.concat(bank.get_rows(12 * index - age) for age in range(12))
+            bank.append_part(f"old-{index}", old_rows.with_columns(TIME - 7 * DAY))
+        deliver(bank, rows)
+
+    bank.run_steps(72, deliver=deliver)
+    bank.run_steps(12, deliver=deliver_with_backfill)
+    bank.run_steps(36, deliver=deliver)
+    assert bank.describe_incidents() == []

@@ -1,0 +1,54 @@
+"""Future-dated rows are tested for copies and unknown pairs when they are delivered."""
+
+import polars as pl
+import pytest
+
+from tests.signature.stream.running_bank import DAY, DST, TIME, RunningBank, sample_share
+
+
+def create_phantoms(rows):
+    return sample_share(rows, 0.6).with_columns(DST ^ 7, TIME + 30 * DAY)
+
+
+def create_copies(rows):
+    return pl.concat([sample_share(rows, 0.3).with_columns(TIME + DAY)] * 2)
+
+
+@pytest.mark.parametrize("is_separate", [False, True])
+@pytest.mark.parametrize(
+    ("create_rows", "kind"), [(create_phantoms, "phantom"), (create_copies, "duplicate")]
+)
+def test_faulty_future_rows_are_one_incident(tmp_path, create_rows, kind, is_separate):
+    def deliver(bank, rows):
+        bank.write_part(f"future-{bank.step}", create_rows(rows))
+        if is_separate:
+            bank.poll()
+        bank.append_part(f"part-{bank.step}", rows)
+
+    bank = RunningBank(tmp_path)
+    bank.run_steps(6)
+    assert all(entry.flagged for entry in bank.run_steps(24, deliver=deliver)[12:])
+    bank.run_steps(20)
+    assert bank.describe_incidents() == [(kind, False)]
+
+
+def test_instalments_between_known_pairs_are_no_incident(tmp_path):
+    def add_instalments(rows):
+        first = sample_share(rows, 0.1)
+        return pl.concat([rows, *(first.with_columns(TIME + 30 * DAY * n) for n in range(1, 7))])
+
+    bank = RunningBank(tmp_path)
+    bank.run_steps(30, add_instalments)
+    assert bank.describe_incidents() == []
+
+
+def test_routine_scheduled_payments_to_new_payees_are_no_incident(tmp_path):
+    def add_scheduled_rows(rows):
+        return pl.concat([rows, sample_share(rows, 0.4).with_columns(DST + 50_000, TIME + DAY)])
+
+    def prepare_history(rows):
+        return pl.concat([rows, add_scheduled_rows(rows.tail(1000)).slice(1000)])
+
+    bank = RunningBank(tmp_path, prepare_history=prepare_history)
+    bank.run_steps(30, add_scheduled_rows)
+    assert bank.describe_incidents() == []
