@@ -51,3 +51,10 @@ def test_dead_feeds_at_most_banks_are_incidents():
     ]
     decide_consortium([*runs, copy.deepcopy(report_healthy_bank(0))], WeightingPolicy())
     assert all(run.flags[-1] for run in runs)
+
+
+@expect_failure("Drop delay: for 25 minutes, lost rows are the same files as late ones")
+def test_sudden_drop_is_flagged_within_15_minutes(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    assert bank.run_steps(4, "truncation")[-1].flagged

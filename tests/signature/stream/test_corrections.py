@@ -84,3 +84,15 @@ def test_correction_is_measured_again_after_a_lost_stream_state(tmp_path):
     bank.run_steps(2)
     bank.restart("stream")
     assert bank.run_steps(4)[-1].trust > 0.98
+
+
+@pytest.mark.xfail(
+    reason="detection/replaced_parts_keep_minimum_trust: silence is not measured again",
+    raises=AssertionError,
+    strict=True,
+)
+def test_trust_returns_with_the_true_rows_of_a_lost_shard(tmp_path):
+    bank = run_fault(tmp_path, lambda rows: rows.filter(pl.col("src") % 4 > 0))
+    assert not bank.run_steps(20)[-1].flagged
+    replace_parts(bank, FAULTY_STEPS)
+    assert bank.run_steps(2)[-1].trust > 0.98
