@@ -1,11 +1,17 @@
 """The operator's recoveries in docs/guarantees.md from a round that waits for training."""
 
+import contextlib
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
 from fedspectra.coordinator.pipeline import acceptor
+from fedspectra.coordinator.rounds.state import create_sealed_head
+from tests.coordinator.cluster import Cluster, encode_update
 from tests.coordinator.restore.steps import open_operator
-from tests.coordinator.test_untrained_updates import run_banks, set_training
+from tests.coordinator.test_unlabelled_race import submit_update
+from tests.coordinator.test_untrained_updates import PARAMETERS, run_banks, set_training
 from tests.polling import wait_until
 
 
@@ -46,3 +52,38 @@ async def test_rollback_ends_the_wait_after_a_diverged_model(tmp_path):
         for bank in banks:
             set_training(bank, "trained")
         await wait_for_training(cluster, version)
+
+
+@pytest.mark.parametrize(
+    ("result", "has_missed_round", "expected_statuses"),
+    [
+        ("failed", False, [409, 409]),
+        ("failed", True, [503, 409]),
+        ("unlabelled", False, [409, 409]),
+        ("unlabelled", True, [503, 503]),
+    ],
+)
+async def test_new_policy_makes_a_bank_with_a_held_update_train_again(
+    tmp_path, result, has_missed_round, expected_statuses
+):
+    async def send_held_update():
+        set_training(bank := SimpleNamespace(), result)
+        body = encode_update("d", int(not has_missed_round), bank.update)
+        return (await cluster.request_replica(0, "d", "POST", "/v1/updates", body)).status
+
+    options = {"min_contributors": 3, "round_deadline": 3600.0}
+    cluster = Cluster(tmp_path, dict.fromkeys("abcd", 1), 1, options, PARAMETERS)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(cluster.close)
+        await cluster.start_replicas(0)
+        for client_id in "abc":
+            await submit_update(cluster, client_id, "trained")
+        operator = await stack.enter_async_context(open_operator(cluster))
+        await cluster.replicas[0].metadata.seal_round(
+            view := cluster.replicas[0].metadata.view, create_sealed_head(view.state)
+        )
+        policy = (await cluster.wait_for_manifest(1)).policy
+        statuses = [await send_held_update()]
+        training = msgspec.structs.replace(policy.training, batch_size=8)
+        await operator.set_policy(msgspec.structs.replace(policy, training=training))
+        assert [*statuses, await send_held_update()] == expected_statuses

@@ -8,6 +8,7 @@ from fedspectra.coordinator.api.versions import check_known_version, get_number
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.pipeline import validation
 from fedspectra.coordinator.pipeline.acceptor import DeferredUpdateError
+from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.protocol.errors import UnavailableError
@@ -65,14 +66,25 @@ async def post_update(context: ApiContext, request: Request) -> Response:
     try:
         return create_json_response(await replica.acceptor.accept_deferred_update(update))
     except DeferredUpdateError as error:
-        # A bank that is slower than the rounds would be late again with each new update.
-        is_late = update.key.base_version < replica.state.version
-        deadline = replica.chain.latest.policy.rounds.round_deadline
-        if is_late and replica.driver.clock.get_age() < deadline:
+        if await _should_resend(replica, update):
             raise UnavailableError(
                 f"round {replica.state.round} cannot use this untrained update yet; send it again"
             ) from error
         raise
+
+
+async def _should_resend(replica: Replica, update: validation.ValidatedUpdate) -> bool:
+    """Return whether the bank should keep its deferred `update` instead of training again.
+
+    A bank that is slower than the rounds would be late again with each new update. But the
+    operator's version may remove the cause of failed training.
+    """
+    base, latest = await replica.read_header(update.key.base_version), replica.chain.latest
+    return (
+        base.round < latest.header.round
+        and replica.driver.clock.get_age() < latest.policy.rounds.round_deadline
+        and (update.untrained_reason != "failed" or latest.header.origin == "training")
+    )
 
 
 def _get_announced_length(context: ApiContext, request: Request) -> int:

@@ -8,9 +8,18 @@ import contextlib
 import logging
 import socket
 import ssl
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import NoReturn
 from weakref import WeakSet
+
+from fedspectra.coordinator.http.connection_limits import (
+    MAX_HANDSHAKE_COUNT,
+    ConnectionLimiter,
+    HandshakeLimiter,
+    shut_down_connection,
+)
+from fedspectra.pki.identity import get_peer_identity
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +44,9 @@ class TlsListener:
         self._create_protocol = create_protocol
         self._connections: WeakSet[socket.socket] = WeakSet()
         self._handshakes: set[asyncio.Task[None]] = set()
+        self._unauthenticated: OrderedDict[socket.socket, None] = OrderedDict()
+        self._handshake_limiter = HandshakeLimiter()
+        self._connection_limiter = ConnectionLimiter()
         listener.setblocking(False)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit it.
         listener.listen(_CONNECTION_BACKLOG)
@@ -45,9 +57,8 @@ class TlsListener:
             await self._wait_until_readable()
             try:
                 for _ in range(_CONNECTION_BACKLOG):
-                    self._connections.add(connection := self._listener.accept()[0])
-                    self._handshakes.add(task := asyncio.create_task(self._start_tls(connection)))
-                    task.add_done_callback(self._handshakes.discard)
+                    connection, (address, *_) = self._listener.accept()
+                    self._admit_connection(connection, address)
             except (BlockingIOError, ConnectionAbortedError):
                 pass
             except OSError as error:
@@ -58,8 +69,7 @@ class TlsListener:
         """Close the listener and end every connection. No protocol gets one afterwards."""
         self._listener.close()
         for connection in self._connections:
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
+            shut_down_connection(connection)
         if self._handshakes:
             await asyncio.wait(self._handshakes)
 
@@ -79,11 +89,26 @@ class TlsListener:
         finally:
             loop.remove_reader(descriptor)
 
-    async def _start_tls(self, connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            await asyncio.get_running_loop().connect_accepted_socket(
+    def _admit_connection(self, connection: socket.socket, address: str) -> None:
+        if not self._handshake_limiter.start_handshake(address):
+            connection.close()
+            return
+        self._connections.add(connection)
+        self._unauthenticated[connection] = None
+        if len(self._unauthenticated) > MAX_HANDSHAKE_COUNT:
+            shut_down_connection(self._unauthenticated.popitem(last=False)[0])
+        self._handshakes.add(task := asyncio.create_task(self._start_tls(connection, address)))
+        task.add_done_callback(self._handshakes.discard)
+
+    async def _start_tls(self, connection: socket.socket, address: str) -> None:
+        # A certificate without an identity raises ValueError here and in each request.
+        with contextlib.suppress(OSError, ValueError):
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                 self._create_protocol,
                 connection,
                 ssl=self._context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT,
             )
+            self._handshake_limiter.complete_handshake(address)
+            self._connection_limiter.add_connection(connection, get_peer_identity(transport))
+        self._unauthenticated.pop(connection, None)
