@@ -12,6 +12,12 @@ commits. A replica now reports the time of its latest version or audit record, a
 after the restore. This only adds a veto. Commits within the clocks' difference, plus a second, are still
 dropped.
 
+That remainder has no fix. Take two runs: in one, the unreachable replicas commit a version just before the restore;
+in the other just after it, with clocks that are behind by the difference and are set right before the partition heals. Every
+disk and every later message is the same in both, and the option must drop the version in the first. Comparing the
+clocks when the replicas meet would cover only a constant error, and the version's time is that of its aggregator, which
+may be gone. Without the option, the restore drops neither version.
+
 **Cost.** A clock that is ahead can keep a restore pending until `etcd/` is moved away.
 
 **Test.**

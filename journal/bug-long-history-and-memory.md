@@ -34,4 +34,11 @@ A later run of 120 appends, each with an ingest and an update, did examine it. F
 tracked objects, both in LRU caches: a `_classify_name` entry, and an empty list, probably of `_list_originals`.
 Each of those caches holds at most 131,072 file names.
 
-Neither bug has a test, because neither was reproduced as a defect.
+## Tests
+
+Neither was reproduced as a defect. Each suspected cause has a test, which passes:
+
+- `tests/coordinator/incidents/test_index_rebuild.py`: a replica starts, serves bundles and commits rounds while the rebuild
+  of its index makes no progress at all.
+- `tests/coordinator/test_heap_fragmentation.py`: with a replica's allocator settings, about 200 MiB of free blocks between
+  live ones return to the system at the next periodic collection. Free space within a page that is in use cannot.

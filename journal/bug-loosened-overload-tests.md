@@ -9,5 +9,33 @@ averages of 100 to 240 on 32 cores.
 The test that had replaced it stays. In 9 runs at those load averages, the round always committed, after 50, 50, 78,
 50, 50, 50, 55, 51 and 52 uploads. The logs of the last six show lost etcd leaders, timeouts and a replica that
 counted as slow, each of which makes banks repeat an upload. The three replicas, their links and the banks share
-one event loop there, so the runs do not separate the full link from the starved CPU. No fix was tried, and the test
-is expected to fail now and then.
+one event loop there, so the runs do not separate the full link from the starved CPU.
+
+## The cause, and a partial fix
+
+A trace of the links' queues showed two causes.
+
+- A probe's round trip is corrected by three times both event loops' lag. On a starved CPU that hid queues of a
+  second, the link counted as clear, and the windows kept doubling. **Fixed:** a probe that is 120 ms late with the lag
+  included now stops their growth, though it does not shrink them.
+- A burst starts with 512 KB in each window, and three of them share the aggregator's link. At 1 MB/s that alone
+  exceeds the election timeout. **Open.**
+
+The test's scenario, at load averages of 90 to 140 on 32 cores:
+
+| Variant | Uploads of 50 updates, by run | Longest queue of a run, s |
+|---|---|---|
+| Before | 50, 50, 50, 50, 50, 50, 51, 62, 66, 72 | 1.0 to 4.5 |
+| With the fix | 50, 50, 50, 50, 51, 51, 52, 52 | 0.9 to 1.4 |
+| Also 256 KB at first | 50, 50, 50, 50, 50, 50, 50, 52 | 0.5 to 1.4 |
+| Also 128 KB at first | 50, 50, 50, 50, 50, 50, 50, 57 | 0.5 to 1.0 |
+
+The smaller windows were undone. With 256 KB, the simulated link of 100 Mbit/s was used to 78%, where
+`test_window.py` requires 80%, and stalled banks blocked a clear link for longer than it allows.
+
+In most runs of every variant, etcd also lost its leader before any transfer: raft's relays share the event loop in which
+50 banks start. So the test is still expected to fail now and then.
+
+**Cost.** On a starved CPU, a window grows only after a prompt probe. That was not measured on separate machines.
+
+**Test.** `tests/coordinator/load/test_links.py::test_probe_that_the_lag_may_explain_stops_the_growth_of_a_window`

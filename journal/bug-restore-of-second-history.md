@@ -1,6 +1,7 @@
 # A restore on a second history discarded the real one
 
-`operator4/restore_of_second_history_discards_real`. Found by a model testing the operator's tools.
+`operator4/restore_of_second_history_discards_real`, `core4/restore_over_second_history_discards_survivor`. Found by two
+models, testing the operator's tools and the core.
 
 **Symptom.** A plain `restore` ran on a disk of a [second history](bug-second-history.md) with a later raft term.
 The two replicas with the real data discarded it and joined.

@@ -17,6 +17,11 @@ round trip, and no run of the product hit it.
 **Not fixed.** The 5 s are no setting of etcd. Restarting a member that knows a leader but does not serve would also
 interrupt one that is only slow, and could not be measured without a reproduction.
 
-The other two cases of K25, a disk of 20 IOPS and links of 10 Mbit/s, were not tried.
+A test now shows that cause on the product's own members. It delays one member's link by 0.2 s, and kills the leader when
+that member's etcd logs it. The member's announcement timed out in 3 of 3 runs, and in 0 of 2 without the kill. Nothing
+links it to the one stall of 19 s but its length.
 
-**Test.** None shows it.
+Of the other two cases of K25, the elections at 10 Mbit/s are [K41's](bug-loosened-overload-tests.md). The disk of 20 IOPS was
+not tried.
+
+**Test.** `tests/coordinator/etcd/test_lost_announcement.py`, expected to fail.

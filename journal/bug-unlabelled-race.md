@@ -14,6 +14,9 @@ updates count only if they are of the kind of the round's first update. The orde
 the same way at every replica, and the loser is admitted anew. Comparing all records in the transaction was not
 built: each note of a held update would have failed it.
 
+Two held updates of one bank, with different reasons, also replaced each other's note without a pause. Each now writes
+its note once per round.
+
 If the second bank then stops for good, the round waits for another bank with labels, like any round with one.
 
 **Cost.** One field in a batch and one value in a note, under head format 4. The loser of a race is stored twice.

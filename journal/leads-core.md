@@ -45,3 +45,11 @@ trigger and the cause. Each was reproduced at least twice, and its control passe
   recovery/backup_audit_ahead_of_enrollments. In the other, a `rollback` command was told a version that has another model
   than its source. Reading the code led to core2/repeated_rollback_names_other_model, which gives that violation. The
   record was not kept and that trigger is improbable in the run, so **its cause is unconfirmed.**
+
+## Tried again before release 0.3
+
+| Lead | Result |
+|---|---|
+| A quorum that is raised after a failed update was accepted | **Reproduced and fixed:** [bug-raised-quorum.md](bug-raised-quorum.md) |
+| etcd's NOSPACE alarm stays after space returns | **Not a consequence of a full disk.** etcd's source raises it only for a request that would exceed the database's quota. With a file size limit, etcd exited instead; after its restart, a write succeeded and no alarm was set (one run). The quota of 2 GB itself was not reached, and its alarm would stay. Compaction bounds the history, and the one [unbounded writer](bug-unlabelled-race.md) that reading found is fixed |
+| The `rollback` that was told a version with another model | **Still unconfirmed.** A second reading of each reply's path found no further route: the version is the one that the command has published, the one in its audit record or stored reply, or one whose model was compared. No new run was made for it |

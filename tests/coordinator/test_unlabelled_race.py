@@ -11,6 +11,7 @@ from fedspectra.coordinator.rounds.deferral import is_deferred
 from fedspectra.coordinator.rounds.records import Batch, Deferral
 from fedspectra.coordinator.rounds.sealing import can_seal
 from fedspectra.coordinator.rounds.state import apply_records
+from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.protocol.policy import RoundPolicy
 from tests.coordinator.cluster import Cluster
 from tests.coordinator.rounds.states import create_batch, create_state
@@ -115,3 +116,21 @@ def test_no_outdated_view_blocks_a_round_that_a_second_trained_update_would_comp
                 state, [create_record(state, policy, client_id, reasons[client_id])]
             )
         assert can_seal(state, policy) or list(reasons.values()).count(None) == 1
+
+
+async def test_two_held_updates_of_one_bank_write_a_bounded_number_of_notes(tmp_path, monkeypatch):
+    append_record, records = MetadataStore.append_record, []
+
+    async def append_counted_record(self, basis, record):
+        records.append(record)
+        await append_record(self, basis, record)
+
+    monkeypatch.setattr(MetadataStore, "append_record", append_counted_record)
+    monkeypatch.setattr("fedspectra.coordinator.pipeline.acceptor.DEFERRAL_TIMEOUT", 2.0)
+    cluster = Cluster(tmp_path, dict.fromkeys("abc", 1), 1, {"min_contributors": 3}, PARAMETERS)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(cluster.close)
+        await cluster.start_replicas(0)
+        held = [submit_update(cluster, "a", result) for result in ("failed", "unlabelled")]
+        await asyncio.gather(*held, return_exceptions=True)
+        assert 2 <= len(records) <= 10

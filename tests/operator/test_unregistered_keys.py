@@ -1,12 +1,13 @@
 """Changes of two dead replicas that have not registered their keys since a restore or upgrade."""
 
 import asyncio
+import logging
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.coordinator.certificates import _REPLICA_PREFIX
+from fedspectra.coordinator.certificates import _REPLICA_PREFIX, CertificateRegistry
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.operations import Delete
 from fedspectra.operator import replica_changes
@@ -19,7 +20,7 @@ from tests.operator.test_changes_beside_failures import (
     wait_until_ready,
 )
 from tests.operator.test_replica_changes import run_consortium
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 
 
 async def keep_registered_keys(cluster, *indices):
@@ -81,3 +82,28 @@ async def test_replica_that_returns_during_the_change_stays_admitted(
         configuration = await operator.get_configuration()
         assert sorted(configuration.keys.replica_keys) == sorted(configuration.names)
         await wait_until_ready(operator, 4 + is_move)
+
+
+async def test_removal_waits_for_a_running_replica_that_has_not_registered(
+    tmp_path, monkeypatch, caplog
+):
+    register_replica, may_register = CertificateRegistry.register_replica, asyncio.Event()
+
+    async def register_later(self):
+        await may_register.wait()
+        await register_replica(self)
+
+    caplog.set_level(logging.INFO, "fedspectra.operator")
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        await keep_registered_keys(cluster, 0, 1, 2)
+        await cluster.stop_replicas(3, 4)
+        monkeypatch.setattr(CertificateRegistry, "register_replica", register_later)
+        async with run_task(cluster.start_replicas(3)) as start:
+            await wait_until(lambda: 3 in cluster.replicas and cluster.replicas[3].member.is_ready)
+            await wait_until_ready(operator, 3)
+            async with run_task(remove_replica(operator, "replica-5")) as removal:
+                await wait_until(lambda: removal.done() or "replica-4 to become" in caplog.text)
+                assert not removal.done()
+                may_register.set()
+                await asyncio.wait_for(asyncio.gather(start, removal), TIMEOUT)
+        await wait_until_ready(operator, 4)

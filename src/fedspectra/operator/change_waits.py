@@ -12,7 +12,7 @@ import msgspec
 from fedspectra.operator.certificates import read_request, write_public_file
 from fedspectra.operator.change_rules import NotReadyError
 from fedspectra.operator.client import OperatorClient
-from fedspectra.operator.replica_kits import write_replica_kit
+from fedspectra.operator.replica_kits import find_registered_keys, write_replica_kit
 from fedspectra.pki.keys import compute_key_digest
 from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.base import Digest
@@ -95,6 +95,31 @@ async def wait_for_phase(operator: OperatorClient, current: Configuration) -> Co
             logger.info("Waiting: %s", logged_reason := reason)
         await asyncio.sleep(POLL_INTERVAL)
     return msgspec.structs.replace(current, membership_position=progress.membership_position)
+
+
+async def admit_returned_replicas(
+    operator: OperatorClient, current: Configuration, keys: KeySet, name: str
+) -> KeySet:
+    """Return `keys` with each replica but `name` that they omit although it is not down.
+
+    Such a replica may have become part of the only majority. One that runs is waited for, until it
+    has registered its key.
+    """
+    names, logged_names = set(current.names) - keys.replica_keys.keys() - {name}, None
+    while names and not current.keys.replica_keys:
+        running_names = {
+            each.name
+            for each in current.replicas
+            if each.name in names and not await operator.probe_peer_address(each)
+        }
+        found_keys = await find_registered_keys(operator, current.keys, names)
+        if not (awaited_names := sorted(running_names - found_keys.keys())):
+            return msgspec.structs.replace(keys, replica_keys=keys.replica_keys | found_keys)
+        if awaited_names != logged_names:
+            logged_names = awaited_names
+            logger.info("Waiting for %s to become ready, or be stopped.", ", ".join(awaited_names))
+        await asyncio.sleep(POLL_INTERVAL)
+    return keys
 
 
 async def _find_start_obstacle(

@@ -16,6 +16,7 @@ from fedspectra.operator.certificates import read_request
 from fedspectra.operator.change_rules import check_released_banks, plan_change
 from fedspectra.operator.change_waits import (
     POLL_INTERVAL,
+    admit_returned_replicas,
     apply_readiness_rule,
     wait_for_phase,
     wait_for_process,
@@ -23,7 +24,6 @@ from fedspectra.operator.change_waits import (
 )
 from fedspectra.operator.client import OperatorClient
 from fedspectra.operator.replica_kits import (
-    admit_returned_replicas,
     find_replica_keys,
     list_retained_names,
     revoke_replica_keys,

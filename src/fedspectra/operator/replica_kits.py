@@ -1,7 +1,7 @@
 """The operator's answer to a replica's certificate request, and the replicas' keys."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from cryptography import x509
@@ -14,7 +14,6 @@ from fedspectra.operator.client import OperatorClient
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate, verify_replica_certificate
 from fedspectra.pki.keys import compute_key_digest, encode_public_key
-from fedspectra.protocol.configuration import Configuration
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
@@ -125,26 +124,18 @@ async def list_retained_names(
     omitted_names = unknown_names.difference(await operator.list_ready_replicas())
     for omitted_name in sorted(omitted_names):
         logger.warning(
-            "The key of %s is unknown. Unless it becomes ready meanwhile, this change excludes it; "
+            "The key of %s is unknown. If it stays down, this change excludes it; "
             "then move or remove it afterwards.",
             omitted_name,
         )
     return other_names - omitted_names
 
 
-async def admit_returned_replicas(
-    operator: OperatorClient, current: Configuration, keys: KeySet, name: str
-) -> KeySet:
-    """Return `keys` with each replica but `name` that has registered since it was omitted.
-
-    While a change waits, such a replica may become part of the only majority.
-    """
-    omitted_names = set(current.names) - keys.replica_keys.keys() - {name}
-    if current.keys.replica_keys or not omitted_names:
-        return keys
-    named_keys = await _list_replica_keys(operator, current.keys)
-    returned_keys = {owner: key for owner, key in named_keys if owner in omitted_names}
-    return replace(keys, replica_keys=keys.replica_keys | returned_keys)
+async def find_registered_keys(
+    operator: OperatorClient, keys: KeySet, names: Collection[str]
+) -> dict[str, bytes]:
+    """Like `find_replica_keys`, but omit each replica whose key is unknown."""
+    return {name: key for name, key in await _list_replica_keys(operator, keys) if name in names}
 
 
 async def _find_admitted_keys(

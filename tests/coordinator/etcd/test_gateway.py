@@ -1,13 +1,16 @@
 import contextlib
+import itertools
 
 import pytest
 
 from fedspectra.coordinator.etcd.gateway import (
+    EtcdChecksumError,
     EtcdCompactedError,
     EtcdRejectedError,
     EtcdUnavailableError,
+    _decode_item,
 )
-from fedspectra.coordinator.etcd.operations import Compare, Delete, Get, Put
+from fedspectra.coordinator.etcd.operations import Compare, Delete, Get, Put, encode_key_range
 from tests.coordinator.etcd.member_cluster import MemberCluster
 
 
@@ -64,3 +67,12 @@ async def test_disabled_gateway_refuses_requests(gateway):
     gateway.disable()
     with pytest.raises(EtcdUnavailableError, match="not caught up"):
         await gateway.write_barrier()
+
+
+async def test_each_flipped_bit_in_the_revisions_of_a_new_key_is_noticed(gateway):
+    for operation in (Put("a", b"1"), Put("a", b"2"), Delete("a"), Put("a", b"3")):
+        await gateway.transact(success=[operation, Get("a")])
+    [item] = (await gateway.call("kv/range", encode_key_range("a", False)))["kvs"]
+    for name, bit in itertools.product(("create_revision", "mod_revision", "version"), range(63)):
+        with pytest.raises(EtcdChecksumError):
+            _decode_item(item | {name: str(int(item[name]) ^ 1 << bit)})

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import re
+from functools import partial
 
 import pytest
 
 from fedspectra.coordinator.etcd import admission, verification
 from fedspectra.coordinator.etcd.failures import EtcdExitedError, FailureRecord, record_failure
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.operations import Compare, Put
 from tests.coordinator.etcd.member_cluster import MemberCluster
 from tests.coordinator.etcd.test_member import install_failure_switch
 from tests.polling import wait_until
@@ -82,19 +84,24 @@ async def read_item(cluster, index):
 
 
 @pytest.mark.parametrize(
-    "is_compared",
+    ("is_compared", "write_count"),
     [
-        True,
+        (True, 3),
+        (False, 1),
         pytest.param(
-            False, marks=pytest.mark.xfail(reason="K5: no recorded digest covers the key")
+            False, 3, marks=pytest.mark.xfail(reason="K5: no recorded digest covers the key")
         ),
     ],
 )
-async def test_flipped_revision_does_not_spread_in_a_snapshot(tmp_path, monkeypatch, is_compared):
+async def test_flipped_revision_does_not_spread_in_a_snapshot(
+    tmp_path, monkeypatch, is_compared, write_count
+):
     monkeypatch.setattr(verification, "CHECK_INTERVAL", 0.5 if is_compared else 3600.0)
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.stop_members(2)
-        await cluster.write_key(0, "key", b"value")
+        for version in range(write_count):
+            put = [Compare("key", "version", "==", version)], [Put("key", b"value")]
+            await cluster.retry_request(partial(cluster.members[0].gateway.transact, *put))
         expected = await read_item(cluster, 0)
         # etcd keeps 5,000 entries before its latest snapshot, so member 2 will need that snapshot.
         for _ in range(105):

@@ -55,3 +55,12 @@ async def test_delay_counts_only_for_the_direction_that_caused_it(
     await peer.run_probes(5)
     assert await peer.run_probes(count, **delays) == expected
     assert await peer.run_probes(1) == (LinkState.CLEAR, LinkState.CLEAR)
+
+
+async def test_probe_that_the_lag_may_explain_stops_the_growth_of_a_window(monkeypatch):
+    peer = SimulatedPeer(monkeypatch)
+    await peer.run_probes(5)
+    await peer.run_probes(2, outbound=0.3, inbound=0.2, loop_lag=0.4)
+    assert peer.link.estimate_state("outbound") is LinkState.DELAYED
+    await peer.run_probes(1, loop_lag=0.02)
+    assert peer.link.estimate_state("outbound") is LinkState.CLEAR

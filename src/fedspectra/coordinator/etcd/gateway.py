@@ -191,13 +191,15 @@ def _decode_item(item: dict[str, str], is_deleted: bool = False) -> KeyValue:
     value = stored[:-CHECKSUM_BYTES]
     if not is_deleted and stored != append_checksum(key, value):
         raise EtcdChecksumError(f"etcd key {key[:100]!r} does not match its checksum")
-    return KeyValue(
-        key.decode(errors="replace"),
-        value,
-        int(item.get("create_revision", 0)),
-        int(item.get("mod_revision", 0)),
-        int(item.get("version", 0)),
-    )
+    created, modified = int(item.get("create_revision", 0)), int(item.get("mod_revision", 0))
+    version = int(item.get("version", 0))
+    # The checksum cannot cover these. They order the keys that are written once, such as batches.
+    if not is_deleted and (version == 1) != (created == modified):
+        raise EtcdChecksumError(
+            f"etcd key {key[:100]!r} has version {version}, but was created at revision {created} "
+            f"and modified at {modified}"
+        )
+    return KeyValue(key.decode(errors="replace"), value, created, modified, version)
 
 
 def _decode_events(line: bytearray) -> list[Event]:

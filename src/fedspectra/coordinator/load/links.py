@@ -39,6 +39,8 @@ class _Probe(NamedTuple):
     """Without the lag of the two event loops."""
     asymmetry: float
     """The request's delay minus the reply's, plus twice the offset between the two clocks."""
+    lag: float = 0.0
+    """What `round_trip` omits."""
 
 
 class LoadReport(Message, frozen=True, kw_only=True):
@@ -103,10 +105,14 @@ class PeerLink:
         return LinkState.CONGESTED if is_congested else LinkState.DELAYED
 
     def estimate_state(self, direction: Direction) -> LinkState:
-        """Like `get_measured_state`, but a late probe in progress counts for both directions."""
+        """Like `get_measured_state`, but a late probe in progress counts for both directions.
+
+        A probe that the event loops' lag may explain is no proof of a clear link.
+        """
         delay = self._get_pending_round_trip() - self._round_trip_limit
         pending_state = LinkState((delay > 0) + (delay > _LOSS_DELAY_LIMIT))
-        return max(self.get_measured_state(direction), pending_state)
+        lagging_state = LinkState(self._get_delay_with_lag(direction) > _LOSS_DELAY_LIMIT)
+        return max(self.get_measured_state(direction), pending_state, lagging_state)
 
     def estimate_round_trip(self) -> float:
         """Return the round trip that two recent probes exceeded, or the probe in progress has."""
@@ -137,7 +143,7 @@ class PeerLink:
         if report := self.report:
             lag = _LOOP_ITERATION_COUNT * (self._get_loop_lag() + report.loop_lag)
             asymmetry = 2 * report.sent_at - sent_at - now
-            self._probes.append(_Probe(now, now - sent_at - lag, asymmetry))
+            self._probes.append(_Probe(now, now - sent_at - lag, asymmetry, lag))
             if self._is_idle() and not report.is_transferring:
                 self._add_idle_probe(_Probe(now, now - sent_at, asymmetry))
             elif not self._idle_probes:
@@ -157,6 +163,16 @@ class PeerLink:
         shift = 0.0 if self._idle_asymmetry is None else probe.asymmetry - self._idle_asymmetry
         other_excess = shift if direction == "inbound" else -shift
         return 0.0 if other_excess > (delay + _QUEUE_DELAY_LIMIT) / 2 else delay
+
+    def _get_delay_with_lag(self, direction: Direction) -> float:
+        """Return by how much the latest probe or the one in progress is late, lag included."""
+        age = 0.0 if self._sent_at is None else time.monotonic() - self._sent_at
+        delay = age - self._round_trip_limit
+        if self.report and self._probes:
+            probe = self._probes[-1]
+            probe = probe._replace(round_trip=probe.round_trip + probe.lag)
+            delay = max(delay, self._get_queue_delay(probe, direction))
+        return delay
 
     def _get_pending_round_trip(self) -> float:
         age = 0.0 if self._sent_at is None else time.monotonic() - self._sent_at

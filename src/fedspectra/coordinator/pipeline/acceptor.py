@@ -131,12 +131,15 @@ class Acceptor:
             self._deferred_bytes < _MAX_DEFERRED_BYTES
         )
         self._deferred_bytes += len(update.body)
+        noted_round = None  # Two held updates of one bank must not replace each other's note.
         try:
             while True:
                 basis = await self._get_open_view()
                 if self._first_deferral[0] != basis.state.round:
                     self._first_deferral = basis.state.round, time.monotonic()
-                if basis.state.deferrals.get(client_id) != reason:
+                if basis.state.deferrals.get(client_id) == reason:
+                    noted_round = basis.state.round
+                if noted_round != basis.state.round:
                     await self._metadata.append_record(basis, Deferral(client_id, reason))
                 else:
                     await self._metadata.changed.wait(_DEFERRAL_POLL_INTERVAL)
