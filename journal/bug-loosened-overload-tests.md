@@ -34,7 +34,7 @@ The smaller windows were undone. With 256 KB, the simulated link of 100 Mbit/s w
 `test_window.py` requires 80%, and stalled banks blocked a clear link for longer than it allows.
 
 In most runs of every variant, etcd also lost its leader before any transfer: raft's relays share the event loop in which
-50 banks start. So the test is still expected to fail now and then.
+50 banks start. The test itself then failed in one of two runs, so it is still expected to fail now and then.
 
 **Cost.** On a starved CPU, a window grows only after a prompt probe. That was not measured on separate machines.
 
