@@ -34,6 +34,8 @@ class Network:
             for stop in range(72 + payee % 12, len(debits), 72):
                 credits[stop, :, payee] += batched[stop - 72 : stop, :, payee].sum(axis=0)
         self.counts = np.stack([debits, credits.swapaxes(1, 2)], axis=2)
+        self.enrolled = None
+        """The `members` that are not revoked, if some are."""
         self.clock_changes = {}
         """By bank: the step from which its clock is ahead, and by how many slots."""
 
@@ -59,6 +61,8 @@ class Network:
             return totals.Series(end=FIRST_SLOT // width + end, counts=encoded)
 
         keys = totals.compute_member_keys(self.members)
+        # The counts of a revoked member are those of an unknown one.
+        keys = {k: v + (k not in (self.enrolled or keys)) for k, v in keys.items()}
         return totals.ControlTotals(
             member_keys=np.array([*keys.values()], "<u4").tobytes(),
             complete_days=(FIRST_SLOT + len(counts)) // 288,
@@ -97,7 +101,7 @@ class Rounds:
         decisions = dict(zip(sent, decisions, strict=True))
         banks = {name: decision.bank for name, decision in decisions.items()}
         self.state = detector.advance_state(banks, accepted)
-        keys = totals.compute_member_keys(self.network.members)
+        keys = totals.compute_member_keys(self.network.enrolled or self.network.members)
         incidents = {name: bank.incidents for name, bank in banks.items()}
         self.reconciler.finish_round(create_round_input(self.version, sent, keys, incidents))
 

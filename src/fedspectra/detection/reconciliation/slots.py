@@ -85,6 +85,8 @@ def _move_rings(state: PairState, end: int) -> None:
 
 def _record_channel(state: PairState, bank: int, counts: Counts) -> None:
     """Note whether `bank` names the instant channel. A change makes its baseline invalid."""
+    if state.has_baseline[bank] and not state.can_replace_baseline(bank):
+        return
     has_channel = counts.instant is not None
     if counts.instant is not None and not state.has_channel[bank]:
         instant_count = np.nansum(decode_counts(counts.instant))

@@ -232,11 +232,21 @@ class PairState:
         """Forget what the counterparties counted under the former bank codes of `bank`."""
         self.slots.counts[..., bank] = self.days.counts[..., bank] = np.nan
         self.daily_sums[:, :, bank], self.normal_effects[bank] = 0, np.nan
-        # A baseline that is learned during a fault would close its incident, and flag its fix.
-        if not (self.fault_signs[bank].any() or self.is_suspected[bank]):
+        if self.can_replace_baseline(bank):
             first_slot, self.daily_faults[bank] = self.first_slots[bank], 0
             self.clear_baseline(bank)
             self.first_slots[bank] = first_slot  # The next totals count earlier slots again.
+
+    def can_replace_baseline(self, bank: int) -> bool:
+        """A baseline that is learned during a fault would close its incident, and flag its fix."""
+        return not (self.fault_signs[bank].any() or self.is_suspected[bank])
+
+    def suspend_bank(self, bank: int) -> None:
+        """Make the revoked `bank` one that has a baseline, but has never reported."""
+        self.clear_slots(bank)
+        self.days.clear_bank(bank)
+        self.reported_slots[bank] = self.reported_days[bank] = self.daily_sums[:, :, bank] = 0
+        self.explained_days[bank, self.fault_signs[bank]] = NEVER
 
     def clear_baseline(self, bank: int) -> None:
         """Make `bank` learn its normal ratios again, from the slots that follow."""
@@ -276,7 +286,15 @@ def create_state(member_keys: Mapping[ClientId, int]) -> PairState:
 
 
 def reindex_state(state: PairState, member_keys: Mapping[ClientId, int]) -> PairState:
-    """Return `state` for `member_keys`: without the members that left, and with the new ones."""
+    """Return `state` for `member_keys`: without the members that left, and with the new ones.
+
+    A bank that left with a fault or an acceptance is only suspended, since it may return.
+    """
+    has_record = state.fault_signs.any(axis=1) | (state.accepted_days != NEVER)
+    for bank in np.flatnonzero(has_record).tolist():
+        if (client_id := state.client_ids[bank]) not in member_keys:
+            member_keys = {**member_keys, client_id: state.member_keys.item(bank)}
+            state.suspend_bank(bank)
     if dict(zip(state.client_ids, state.member_keys.tolist(), strict=True)) == member_keys:
         return state
     result = create_state(member_keys)
