@@ -6,3 +6,6 @@
 - **Fix.** It has one, and damage rebuilds the graph store.
 - **Cost.** Format version 2 of that file. Version 1 is read unchecked.
 - **Test.** `tests/client/test_damaged_scores.py`
+
+The script demanded equal scores after the rebuild, but `volume_origin` is a random number that each graph store draws. Its
+replacement compares all the others.

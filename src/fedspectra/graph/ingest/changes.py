@@ -147,9 +147,26 @@ def compare_table(
         stored = {old.path: old for old in kept if old.path not in valid and old.row_count}
         usable = valid | {name: old.describe_file() for name, old in stored.items()}
         copied = {usable[name]: old for name, old in stored.items()}
-        files = tuple(usable[name] for name in current if name in usable)
-        return TableChange(ingested, (), files, copied=copied)
+        files = [usable[name] for name in current if name in usable]
+        if has_corrections(source, table):
+            for part, old in copied.items():
+                _restore_position(files, part, ingested[: ingested.index(old)])
+        return TableChange(ingested, (), tuple(files), copied=copied)
     return TableChange(tuple(expired), tuple(kept), tuple(added.values()), kept_files)
+
+
+def _restore_position(files: list[Part], copied: Part, earlier: Sequence[IngestedPart]) -> None:
+    """Move `copied` from the position of its invalid file to that of its stored time.
+
+    It stays after the unchanged ones of the `earlier` parts, which can be of another location.
+    """
+    earlier_times = {(old.path, old.modified_ns) for old in earlier}
+    files.pop(index := files.index(copied))
+    while index and (previous := files[index - 1]).modified_ns >= copied.modified_ns:
+        if (get_absolute_name(previous), previous.modified_ns) in earlier_times:
+            break
+        index -= 1
+    files.insert(index, copied)
 
 
 def get_absolute_name(part: Part) -> str:

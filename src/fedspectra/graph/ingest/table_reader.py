@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
-from functools import partial
+from functools import cached_property, partial
 from itertools import groupby
 
 import polars as pl
+from msgspec.structs import replace
 
 from fedspectra.graph.ingest.batches import (
     Batch,
@@ -153,7 +154,15 @@ class TableReader:
             raise PlanChangedError from error
         if self._name == "transfers":
             self._builder.finish_part(part.path, summaries)
+        if part.describe_file()[:4] in self._invalid_files:
+            # An earlier reader has accepted this very file. It must not count as read.
+            part = replace(part, changed_ns=part.changed_ns - 1)
         self._added.append(part)
+
+    @cached_property
+    def _invalid_files(self) -> set[tuple[object, ...]]:
+        """The absolute name, size and times of each file that is set aside."""
+        return {(get_absolute_name(part), *part[1:4]) for part in self._plan.invalid_parts}
 
     def _iter_tasks(self, part: Part) -> Iterator[Callable[[], _Result]]:
         def read_batch(read_chunk: Callable[[], Chunk]) -> _Result:
