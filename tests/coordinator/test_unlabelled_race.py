@@ -5,6 +5,9 @@ import contextlib
 import random
 from types import SimpleNamespace
 
+import pytest
+
+from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.coordinator.rounds.deferral import is_deferred
@@ -17,6 +20,12 @@ from tests.coordinator.cluster import Cluster
 from tests.coordinator.rounds.states import create_batch, create_state
 from tests.coordinator.test_untrained_updates import PARAMETERS, set_training
 from tests.polling import wait_until
+
+
+@pytest.fixture(autouse=True)
+def allow_concurrent_batches(monkeypatch):
+    """A replica on a busy test machine's disk would record only one batch at a time."""
+    monkeypatch.setattr(LoadMonitor, "is_disk_bound", lambda _: False)
 
 
 def submit_update(cluster, client_id, training_result):
@@ -86,9 +95,12 @@ async def test_unlabelled_updates_do_not_join_a_trained_one_that_was_admitted_be
         await wait_until(lambda: len(recorded_batches) > 1)
         accepted_clients = set(cluster.replicas[0].state.updates)
 
-        await asyncio.gather(submit_update(cluster, "e", "trained"), *unlabelled)
-        assert accepted_clients == {"d"}
+        await submit_update(cluster, "e", "trained")
         await cluster.wait_for_manifest(1)
+        for task in unlabelled:  # The round needs only one, and may have sealed before the others.
+            task.cancel()
+        await asyncio.wait(unlabelled)
+        assert accepted_clients == {"d"}
 
 
 def create_record(state, policy, client_id, reason):
