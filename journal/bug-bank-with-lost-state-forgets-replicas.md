@@ -15,4 +15,7 @@ operator.
 
 **Test:** `tests/client/test_participant_recovery.py::test_configuration_outlives_the_state_directory`.
 
-**Still open,** expected to fail: the read-only kit, in `tests/client/test_read_only_kit.py`.
+**Still open,** expected to fail: the read-only kit, in `tests/client/test_read_only_kit.py`. No fix is possible in
+the client. After the loss, it has only the kit's bytes, which are the same wherever the replicas went, and nothing answers at the
+kit's addresses. A copy in a cache directory would be one more state directory, usually on the same disk. Making the kit
+writable in the systemd unit was rejected as a default: the process could then replace its own trust anchor.

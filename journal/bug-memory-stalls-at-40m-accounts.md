@@ -17,4 +17,6 @@ real limit, so the stalls are not shown to be gone; the tests use a substituted 
 
 **Cost:** Such a `predict` runs at about the sweep's rate, which is tens of minutes at 40M.
 
-**Test:** `tests/client/test_memory.py`.
+**Test:** `tests/client/test_memory.py`. `tests/client/scoring/test_progress.py` shows on a running client that ingests, rounds and
+live scores advance while `predict` is blocked in either mode, so no lock stalls them, and that a client below its limit names its
+need, also at a restart, and continues. The page cache is not part of those tests.
