@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.signature import FaultKind
 
-MAX_INCIDENT_COUNT = 16
+MAX_INCIDENT_COUNT = 64
+"""A bank's record keeps this many, or two a day for a month. Trust follows only these."""
 SIDE_EFFECT_SHARE = 0.4
 """A finding with less than this share of the largest rate is a side effect of the fault."""
 KIND_PRECEDENCE: tuple[FaultKind, ...] = (
@@ -101,7 +102,7 @@ def update_incidents(
             started_at=cause.started_at,
             detected_at=data_time,
         )
-        return (*incidents[1 - MAX_INCIDENT_COUNT :], opened)
+        return (*_evict_incident(incidents), opened)
     if current.kind in ACCOUNT_KINDS and cause.kind not in ACCOUNT_KINDS:
         current = replace(current, kind=cause.kind, rate=cause.rate)
         if current.started_at is None and cause.started_at is not None:
@@ -121,6 +122,15 @@ def update_incidents(
     rate = cause.rate if cause.kind == kind and not cause.is_recovering else current.rate
     updated = replace(current, kind=kind, rate=rate, evidence=current.evidence | evidence)
     return (*incidents[:-1], updated)
+
+
+def _evict_incident(incidents: tuple[Incident, ...]) -> tuple[Incident, ...]:
+    """Return `incidents` with room for one more, but with the last accepted one of each kind."""
+    if len(incidents) < MAX_INCIDENT_COUNT:
+        return incidents
+    accepted = {each.kind: index for index, each in enumerate(incidents) if each.is_accepted}
+    oldest = min(set(range(len(incidents))) - set(accepted.values()))
+    return incidents[:oldest] + incidents[oldest + 1 :]
 
 
 def _has_fault_ended(incident: Incident, alarms: Sequence[Finding]) -> bool:

@@ -9,7 +9,7 @@ from fedspectra.protocol.base import Message
 SLOT_SECONDS = 300
 """The unit of accumulation, in the data's own time."""
 SLOTS_PER_DAY = 86_400 // SLOT_SECONDS
-MAX_CORRECTION_COUNT = 16
+MAX_CORRECTION_COUNT = 64
 MAX_INTERVAL_COUNT = 24
 MAX_DATA_TIME = 10**12
 

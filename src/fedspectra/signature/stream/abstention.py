@@ -9,6 +9,7 @@ from fedspectra.arrays import Float64Array
 from fedspectra.detection.incidents import compute_faulty_share, get_open_incident
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import Deviations
+from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.summaries import STATISTIC_INDICES
 
 _PAIR_NAMES = ("new_pairs", "dormant_pairs")
@@ -19,6 +20,7 @@ _DISTORTION_MULTIPLES = {"new_pairs": 2.0, "dormant_pairs": 4.0, "reversed_pairs
 """The largest rate that a statistic shows per share of faulty rows in the lookback."""
 _DELIVERY_NAMES = ("repeated_ids", "identical_rows", "near_copies", "time_gaps")
 _CLEAR_DEVIATION = 5.0
+_EXACT_ERROR = 2.0**-8
 
 
 def list_unreliable_statistics(
@@ -88,6 +90,22 @@ def _compute_distorted_share(
         or (each.kind == "phantom" and not each.is_open)
     ]
     return compute_faulty_share(distorting, start_time, end_time)
+
+
+def score_removed_columns(
+    deviations: Deviations, rows: Rows, incidents: Sequence[Incident]
+) -> None:
+    """Give `deviations` to the open incident's statistics whose column `rows` no longer have.
+
+    Without ids, near copies show a duplicate. Without amounts, none is scaled.
+    """
+    names = incident.evidence if (incident := get_open_incident(incidents)) else {}
+    if "repeated_ids" in names and rows.transfers.transfer_key is None:
+        for each in deviations:
+            each[:, STATISTIC_INDICES["repeated_ids"]] = each[:, STATISTIC_INDICES["near_copies"]]
+    if "scaled_amounts" in names and rows.transfers.amount is None:
+        index = STATISTIC_INDICES["scaled_amounts"]
+        deviations.values[:, index], deviations.standard_errors[:, index] = 0, _EXACT_ERROR
 
 
 def discard_unaffected_slots(deviations: Float64Array) -> None:

@@ -16,6 +16,7 @@ from fedspectra.signature.stream.abstention import (
     discount_deviations,
     find_freeze_time,
     list_unreliable_statistics,
+    score_removed_columns,
 )
 from fedspectra.signature.stream.arrivals import Batch
 from fedspectra.signature.stream.baseline import Deviations
@@ -114,6 +115,7 @@ def score_batch(
     deviations.values[:, unreliable] = np.nan
     gap_deviations = deviations.values[:, STATISTIC_INDICES["time_gaps"]]
     state.page_limit.weigh_gaps(gap_deviations, moments["time_gaps"].total, batch.row_count)
+    score_removed_columns(deviations, rows, incidents)
     discard_unaffected_slots(deviations.values)
     is_incomplete = find_incomplete_slots(deviations, state.lasting_deficits)
     if rows.is_current.any():

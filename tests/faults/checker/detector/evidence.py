@@ -204,7 +204,11 @@ class EvidenceRecord:
         if not was_flagged:
             names = {alarm.name for alarm in alarms}
             opened = Incident(cause.kind, cause.rate, names, cause.started_at)
-            self.incidents = [*self.incidents, opened][-16:]
+            if len(self.incidents) == 64:
+                kept = {each.kind: id(each) for each in self.incidents if each.is_accepted}
+                oldest = next(each for each in self.incidents if id(each) not in kept.values())
+                self.incidents = [each for each in self.incidents if each is not oldest]
+            self.incidents = [*self.incidents, opened]
             return
         incident = self.incidents[-1]
         if incident.kind in ACCOUNT_KINDS and cause.kind not in ACCOUNT_KINDS:
