@@ -128,6 +128,7 @@ class Replica:
                 tasks.create_task(self._follow_head())
                 tasks.create_task(self._recovery.save_heads())
                 await _retry_until_done("catching up", self._recovery.catch_up)
+                tasks.create_task(self._recovery.record_complete_versions())
                 await _retry_until_done("registering its key", self.certificates.register_replica)
                 await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)
                 tasks.create_task(self.incidents.run())

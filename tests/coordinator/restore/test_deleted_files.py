@@ -9,12 +9,20 @@ from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.server import serve_https
 from fedspectra.coordinator.storage.recovery import Recovery
+from fedspectra.coordinator.storage.state_files import read_catch_up_marker, read_restore_points
 from fedspectra.protocol.errors import InputError
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 
 LAST_VERSION = 4
+
+
+async def wait_for_records(cluster, version):
+    """Wait until the first replica has recorded `version` as its head, and as complete."""
+    disk = cluster.replicas[0].store.disk
+    await wait_until(lambda: version in [point.version for point in read_restore_points(disk)])
+    await wait_until(lambda: read_catch_up_marker(disk) == version + 1)
 
 
 @pytest.fixture
@@ -29,7 +37,7 @@ async def cluster(tmp_path):
         cluster.header = await cluster.replicas[0].read_header(LAST_VERSION - 1)
         cluster.header_digest = cluster.replicas[0].chain.get_header_digest(LAST_VERSION - 1)
         cluster.blob_directory = cluster.get_data_directory(0) / "blobs"
-        await cluster.replicas[0]._recovery._save_head()
+        await wait_for_records(cluster, LAST_VERSION)
         await stop_cluster(cluster)
         yield cluster
 
@@ -68,7 +76,7 @@ async def test_deleted_recent_file_drops_no_later_version(cluster, monkeypatch, 
 async def test_survivor_that_was_catching_up_needs_no_discard_option(tmp_path, monkeypatch):
     async with run_cluster(tmp_path, {"a": 1}, 3, staleness_limit=2) as cluster:
         await cluster.run_round(0, "a")
-        await cluster.replicas[0]._recovery.catch_up()
+        await wait_for_records(cluster, 1)
         await cluster.stop_replicas(0)
         for version in range(1, LAST_VERSION):
             await cluster.run_round(version, "a")
@@ -82,12 +90,36 @@ async def test_survivor_that_was_catching_up_needs_no_discard_option(tmp_path, m
         assert (await restore_cluster(cluster, 100)).version == 1
 
 
+async def test_ready_survivor_that_never_had_a_file_needs_no_discard_option(tmp_path, monkeypatch):
+    """The other two replicas are the majority that stores the model of version 2."""
+    async with run_cluster(tmp_path, {"a": 1}, 3, staleness_limit=2) as cluster:
+        await cluster.run_round(0, "a")
+        await wait_for_records(cluster, 1)
+        disk, has_version = cluster.replicas[0].store.disk, Recovery._has_version
+
+        async def skip_recovery(_):
+            pass
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Recovery, "_recover_new_versions", skip_recovery)
+            patch.setattr(Recovery, "_has_version", lambda r, v: v != 2 and has_version(r, v))
+            for version in (1, 2):
+                await cluster.run_round(version, "a")
+            await cluster.replicas[0].synchronize()
+            headers = [await cluster.replicas[0].read_header(each) for each in (2, 3)]
+            for digest in headers[1].blob_digests:
+                await cluster.replicas[0].store.read_blob(digest, must_store=True)
+            await stop_cluster(cluster, 1, 2)
+        (disk.head_directory.with_name("blobs") / headers[0].model_digest).unlink(missing_ok=True)
+        assert (await restore_cluster(cluster, 100)).version == 1
+
+
 @pytest.mark.parametrize("has_etcd_data", [True, False])
 async def test_deleted_header_restores_no_discarded_version(cluster, has_etcd_data):
     await restore_cluster(cluster, 100, "backup", discard_later_data=True)
     digest = cluster.replicas[0].chain.get_header_digest(2)
     await cluster.run_round(101, "a")
-    await cluster.replicas[0]._recovery._save_head()
+    await wait_for_records(cluster, 102)
     await stop_cluster(cluster)
     (cluster.blob_directory / digest).unlink()
     if not has_etcd_data:

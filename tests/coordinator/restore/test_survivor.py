@@ -9,7 +9,7 @@ import pytest
 
 from fedspectra.coordinator.restore import local_state, restore_replica, stopped_replicas
 from fedspectra.coordinator.storage.disk import DiskStore
-from fedspectra.coordinator.storage.state_files import write_catch_up_marker
+from fedspectra.coordinator.storage.state_files import move_catch_up_marker
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.wire import KNOWN_VERSION_HEADER, RejectedError
@@ -68,9 +68,7 @@ async def test_survivor_whose_etcd_has_compacted_its_complete_versions_is_restor
     await stop_cluster(cluster)
     if is_released:
         delete_release_files(cluster)
-    disk = DiskStore(cluster.data_directory)
-    disk.delete_head_files(4)
-    write_catch_up_marker(disk)  # As at a start before these versions.
+    move_catch_up_marker(DiskStore(cluster.data_directory), 3)  # It never had version 3.
     (cluster.data_directory / "blobs" / cluster.headers[3].manifest_digest).unlink()
     assert (await restore_cluster(cluster, 100)).version == 2
     await assert_has_versions(cluster, 2)

@@ -84,7 +84,7 @@ def _check_fallback(
 ) -> None:
     """Raise InputError if `fallback` drops an intact version, unless the replica was catching up.
 
-    Such a replica lacks only files from its downtime, and has no damaged one. It may have some of
+    Such a replica lacks only files that it never had, and has no damaged one. It may have some of
     the latest versions, but no pack of them and not all that a replica needs to serve one.
     """
     first_version = read_catch_up_marker(disk)

@@ -17,7 +17,7 @@ from fedspectra.coordinator.storage.packing import list_pack_ranges
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.coordinator.storage.state_files import (
     create_restore_point,
-    delete_catch_up_marker,
+    move_catch_up_marker,
     read_restore_points,
     retire_restore_point,
     save_restore_point,
@@ -62,6 +62,8 @@ class Recovery:
         self._chain = chain
         self._health = health
         self._recovered_version_count = 0
+        self._complete_version_count = 0
+        self._marker_lock = asyncio.Lock()
         self._saved_version = -1
         self._verified_packs: set[Digest] = set()
         self._previous_names: dict[str, str | None] = {}
@@ -74,7 +76,7 @@ class Recovery:
         self._segment_verified_at: dict[str, float] = {}
 
     async def record_start(self) -> None:
-        """Tell a restore that missing files are expected until `catch_up` has returned."""
+        """Tell a restore that a new data directory is expected to lack files."""
         with contextlib.suppress(OSError, StorageError):  # A restore then takes them for lost.
             await asyncio.to_thread(write_catch_up_marker, self._store.disk)
 
@@ -89,8 +91,7 @@ class Recovery:
         with contextlib.suppress(OSError, StorageError):  # The next start repeats it.
             await self._retire_abandoned_heads()
         await self._recover_new_versions()
-        with contextlib.suppress(OSError):  # A read-only disk must not prevent the start.
-            await asyncio.to_thread(delete_catch_up_marker, self._store.disk)
+        await self._advance_marker()
         await self._recover_totals()
         with contextlib.suppress(StorageError):  # `save_heads` repeats it.
             await self._save_head()
@@ -123,6 +124,28 @@ class Recovery:
             except StorageError as error:
                 logger.debug("saving the head will be repeated: %s", error)
                 await asyncio.sleep(_RECOVERY_INTERVAL)
+
+    async def record_complete_versions(self) -> None:
+        """Record which versions this disk has had, from after `catch_up` until cancelled."""
+        while True:
+            version_count = len(self._chain.versions)
+            await self._advance_marker()
+            if len(self._chain.versions) == version_count:
+                await self._chain.advanced.wait(_RECOVERY_INTERVAL)
+
+    async def _advance_marker(self) -> None:
+        versions, disk = self._chain.versions, self._store.disk
+        async with self._marker_lock:
+            # A failing disk must not stop the replica, and the next call repeats the attempt.
+            with contextlib.suppress(OSError, StorageError):
+                count = max(self._complete_version_count, self._recovered_version_count)
+                for version in versions[count:]:
+                    if not await asyncio.to_thread(self._has_version, version):
+                        break
+                    count += 1
+                if count > self._complete_version_count:
+                    await asyncio.to_thread(move_catch_up_marker, disk, versions[count - 1] + 1)
+                    self._complete_version_count = count
 
     async def _retire_abandoned_heads(self) -> None:
         """Keep a head of another branch from outranking this one in a restore without etcd."""

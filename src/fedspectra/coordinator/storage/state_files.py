@@ -3,8 +3,8 @@
 `heads/` has one `RestorePoint` per recent version. `operator-state` has the `OperatorState`. Both
 are written after the commit, so they may lag etcd but never name an uncommitted change.
 
-The empty file `heads/catching-up-from-N` exists from a start until the replica has every version.
-It tells files that were never copied, from version N on, from files that were lost.
+The empty file `heads/catching-up-from-N` says that the replica has had every version below N. It
+tells files that were lost from files that were never copied.
 """
 
 import contextlib
@@ -81,27 +81,30 @@ def retire_restore_point(disk: DiskStore, point: RestorePoint) -> None:
 
 
 def write_catch_up_marker(disk: DiskStore) -> None:
-    """Record durably that `disk` may lack the versions from its latest saved head on.
-
-    The marker of an earlier start that did not catch up stays.
-    """
+    """Create the marker of a data directory that has none, at its latest saved head."""
     if read_catch_up_marker(disk) is None:
         version = max((point.version for point in read_restore_points(disk)), default=0)
         disk.write_head_file(f"{_CATCH_UP_PREFIX}{version}", b"")
 
 
 def read_catch_up_marker(disk: DiskStore) -> int | None:
-    """Return the first version that an unfinished catch-up may not have copied, if there is one."""
+    """Return the first version whose files `disk` may never have had, or None if it is unknown."""
+    return max(_list_catch_up_markers(disk), default=None)
+
+
+def move_catch_up_marker(disk: DiskStore, version: int) -> None:
+    """Record durably that `disk` has had the files of every version below `version`."""
+    path = disk.head_directory / f"{_CATCH_UP_PREFIX}{version}"
+    path.touch()
+    for other_version in set(_list_catch_up_markers(disk)) - {version}:
+        path.with_name(f"{_CATCH_UP_PREFIX}{other_version}").unlink(missing_ok=True)
+    sync_directory(disk.head_directory)
+
+
+def _list_catch_up_markers(disk: DiskStore) -> list[int]:
     pattern = re.compile(f"{_CATCH_UP_PREFIX}([0-9]+)")
     matches = (pattern.fullmatch(path.name) for path in disk.head_directory.iterdir())
-    return max((int(match[1]) for match in matches if match), default=None)
-
-
-def delete_catch_up_marker(disk: DiskStore) -> None:
-    """Record durably that `disk` has had every version."""
-    if (version := read_catch_up_marker(disk)) is not None:
-        (disk.head_directory / f"{_CATCH_UP_PREFIX}{version}").unlink(missing_ok=True)
-        sync_directory(disk.head_directory)
+    return [int(match[1]) for match in matches if match]
 
 
 def save_operator_state(data_directory: Path, state: OperatorState) -> None:
