@@ -119,3 +119,25 @@ def test_refused_labels_do_not_block_the_first_ingest_after_an_upgrade(bank, mon
         assert graph.transfer_count == released.transfer_count + 100 * count
         assert graph.labels[2] == released.labels[2]
         assert "conflicting rows" in bank.store.read_problems()[0].message
+
+
+@pytest.mark.parametrize("layout", ["numbered", "generated", "partitioned"])
+@pytest.mark.parametrize("row_counts", [(20, 1), (1, 20)])
+def test_repeated_decision_wins_soon_after_its_first_part_has_expired(files, layout, row_counts):
+    names = [
+        create_name(files, "all" if layout == "generated" else f"day={day}", day)
+        for day in range(3)
+    ]
+    names = [f"{day}.csv" for day in range(3)] if layout == "numbered" else names
+    first, last = ([(2, 1), *((key, 0) for key in range(3, 2 + count))] for count in row_counts)
+    steps = [(names[0], first), (names[1], [(2, 0), *OTHER_ROWS]), (names[0], None)]
+    assert run_steps(files, [*steps, (names[2], last)], is_polled=True)[2] == 1
+
+
+def test_newest_export_wins_although_it_has_rows_of_several_deleted_ones(files):
+    exports = [[(key, label) for key in range(50)] for label in range(4)]
+    run_steps(files, [(f"{day}.csv", rows) for day, rows in enumerate(exports)], is_polled=True)
+    rows = [(key, key % 3) for key in range(50)]
+    steps = [*((f"{day}.csv", None) for day in range(3)), ("4.csv", rows)]
+    files.write_part("other.csv", [(key, 0) for key in range(100, 300)])
+    assert run_steps(files, steps, is_polled=False).tolist() == [label for _, label in rows]

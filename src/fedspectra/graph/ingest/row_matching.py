@@ -35,24 +35,23 @@ def describe_files(paths: Mapping[int, str]) -> pl.DataFrame:
 def remove_copies(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -> pl.DataFrame:
     """Return `earlier` without the rows that prove to be copies from files that are now deleted.
 
-    A job that overwrites a directory can write the new files before it deletes the old ones. Ids
-    in several of a directory's files show that it has deliveries, and was not overwritten.
+    A job that overwrites a directory can write the new files before it deletes the old ones.
     """
     directories = files.select("path_hash", "directory")
-    deleted = earlier.join(rows, "path_hash", "anti").join(directories, "path_hash")
-    directories = directories.join(deleted, "directory", "semi")
+    deleted = earlier.filter(~_has_path_of(rows)).join(directories, "path_hash")
+    directories = directories.join(deleted.select("directory").unique(), "directory", "semi")
     is_recent = pl.col("modified_ns") > int((time.time() - REWRITE_SECONDS) * 1e9)
-    recent = earlier.filter(is_recent, ~pl.col("is_moved")).join(directories, "path_hash")
-    recent = recent.join(rows, "path_hash", "semi")
+    recent = earlier.filter(is_recent, ~pl.col("is_moved"), _has_path_of(rows))
+    if (recent := recent.join(directories, "path_hash")).is_empty():
+        return earlier
     originals = deleted.group_by("row_hash", "directory").agg(original=pl.col("position").min())
     copies = recent.join(originals, ["row_hash", "directory"], "left")
     is_copy = (pl.col("original") < pl.col("position")).fill_null(False)
     copies = copies.filter(is_copy, is_copy.mean().over("path_hash") > 0.5)
     if copies.is_empty():
         return earlier
-    ids = rows.select("key", "path_hash").unique().join(directories, "path_hash")
-    overlapping = ids.filter(pl.struct("key", "directory").is_duplicated())
-    copies = copies.join(overlapping, "directory", "anti")
+    overlapping = _find_overlapping_directories(rows, directories)
+    copies = copies.filter(~pl.col("directory").is_in(overlapping.implode()))
     earlier = earlier.join(copies, "position", "anti", maintain_order="left")
     return earlier.with_columns(position=pl.int_range(pl.len(), dtype=pl.UInt32))
 
@@ -68,12 +67,12 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
     saved = earlier.select("position", "row_hash", "path_hash", "is_moved", "vanished_at")
     own = _match_own_rows(present, saved.drop("vanished_at"))
     # A row that left a file in an earlier ingest has moved only if that file has no rows.
-    has_file = pl.col("path_hash").is_in(present["path_hash"].unique().implode())
-    saved = saved.filter((pl.col("vanished_at") == 0) | ~has_file)
+    saved = saved.filter((pl.col("vanished_at") == 0) | ~_has_path_of(rows))
     moved = _match_moved_rows(
         present.join(own, "row", "anti", maintain_order="left"),
         saved.join(own, "position", "anti", maintain_order="left"),
         files,
+        rows,
     )
     matches = pl.concat(each.select("row", "position", "is_moved") for each in (own, moved))
     rows = rows.drop("is_moved").join(matches, "row", "left", maintain_order="left")
@@ -87,6 +86,8 @@ def follow_file_order(rows: pl.DataFrame) -> pl.DataFrame:
     shares the position of that one.
     """
     repeated = rows.filter(~pl.col("is_moved"), pl.struct(_ID_IN_FILE).is_duplicated())
+    if repeated.is_empty():
+        return rows
     matched = repeated.drop_nulls("position").with_columns(
         pl.col("position").sort().over("key", "path_hash")
     )
@@ -101,7 +102,7 @@ def select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
     Their file has no rows or mostly earlier ones, and no row that supersedes them.
     """
     vanished = earlier.join(rows, "position", "anti")
-    rows = rows.join(vanished, "path_hash", "semi", maintain_order="left")
+    rows = rows.filter(_has_path_of(vanished))
     # The last row of a truncated file can be incomplete, and so look like a changed value.
     truncated = vanished.group_by("path_hash").len().filter(pl.col("len") > 1)
     last_rows = rows.unique("path_hash", keep="last").join(truncated, "path_hash", "semi")
@@ -135,30 +136,57 @@ def _match_own_rows(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
 
 
 def _match_moved_rows(
-    rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame
+    rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame, all_rows: pl.DataFrame
 ) -> pl.DataFrame:
-    """Return the `rows` that a copy or a compaction has taken from the `earlier` ones."""
-    moved = _join_repeats(
-        rows.with_columns(target_count=pl.len().over("path_hash")),
-        earlier.reverse()
-        .rename({"path_hash": "source"})
-        .with_columns(source_count=pl.len().over("source")),
-        ["row_hash"],
+    """Return the `rows` that a copy or a compaction has taken from the `earlier` ones.
+
+    A compaction moves most of a file. A few equal rows in a new part are a repeated decision.
+    """
+    earlier = earlier.reverse().rename({"path_hash": "source"})
+    moved = _join_repeats(rows, earlier, ["row_hash"])
+    pairs = moved.group_by("path_hash", "source").agg(
+        count=pl.len(), has_vanished=pl.col("vanished_at").max() > 0
     )
-    # A compaction moves most of a file. A few equal rows in a new part are a repeated decision.
-    has_source_moved = 2 * pl.len().over("source") > pl.col("source_count")
-    pairs = moved.filter(has_source_moved).select("path_hash", "source").unique()
-    moved = moved.filter(
-        has_source_moved | (2 * pl.len().over("path_hash") > pl.col("target_count"))
-    )
-    # A file that replaces one delivery under a higher number is the next export.
+    pairs = pairs.join(rows.group_by("path_hash").len("target_count"), "path_hash")
+    pairs = pairs.join(earlier.group_by("source").len("source_count"), "source")
     pairs = pairs.join(files, "path_hash").join(
         files, left_on="source", right_on="path_hash", suffix="_source"
     )
+    pairs = pairs.with_columns(
+        is_source_moved=2 * pl.col("count").sum().over("source") > pl.col("source_count"),
+        is_target_moved=2 * pl.col("count").sum().over("path_hash") > pl.col("target_count"),
+    )
+    is_source_moved, is_target_moved = pl.col("is_source_moved"), pl.col("is_target_moved")
+    # The rows of an earlier deletion need more evidence, since a retention job deletes files too.
+    is_overwritten = pl.col("directory") == pl.col("directory_source")
+    doubtful = pairs.filter("has_vanished", is_target_moved, ~is_source_moved, is_overwritten)
+    overlapping = _find_overlapping_directories(all_rows, files.join(doubtful, "directory", "semi"))
+    is_overwritten &= ~pl.col("directory").is_in(overlapping.implode())
+    is_moved = (
+        pl.when("has_vanished")
+        .then(is_target_moved & (is_source_moved | is_overwritten))
+        .otherwise(is_target_moved | is_source_moved)
+    )
+    # A file with a higher number is the next export, unless it merges several deliveries.
     source_key = pl.col("sort_key_source")
     is_later = (pl.col("pattern") == pl.col("pattern_source")) & (pl.col("sort_key") > source_key)
-    exports = pairs.filter(is_later, source_key.n_unique().over("path_hash") == 1)
-    return moved.join(exports, "path_hash", "anti").with_columns(is_moved=True)
+    is_merged = source_key.filter(is_source_moved).n_unique().over("path_hash") > 1
+    pairs = pairs.filter(is_moved, is_merged | ~is_later)
+    return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
+
+
+def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl.Series:
+    """Return each `directory` in which several of `files` have `rows` of one id.
+
+    Those files are successive deliveries, and not the output of one job.
+    """
+    ids = rows.select("key", "path_hash").join(files.select("path_hash", "directory"), "path_hash")
+    ids = ids.unique(["key", "path_hash"])
+    return ids.filter(pl.struct("key", "directory").is_duplicated())["directory"].unique()
+
+
+def _has_path_of(rows: pl.DataFrame) -> pl.Expr:
+    return pl.col("path_hash").is_in(rows["path_hash"].unique().implode())
 
 
 def _join_repeats(rows: pl.DataFrame, earlier: pl.DataFrame, names: list[str]) -> pl.DataFrame:
