@@ -5,6 +5,6 @@
 - **How it showed.** Nine old parts between two punctual exports flagged a healthy bank for about 6 hours.
 - **Cause.** Each part counted as evidence of a shift, because the other feeds advanced the clock, and their pauses became the
   bank's export period. The live export that ended the backfill counted too.
-- **Fix.** A shift counts once per export period, and not in a report that changes the jump. Pauses are not recorded while shifted.
+- **Fix.** A shift counts once per export period, and not in a report that reverses or clears the jump. Pauses are not recorded while shifted.
 - **Cost.** A change of weighting rules 3.
 - **Test.** `test_backfill_between_two_hourly_exports_is_no_incident`.

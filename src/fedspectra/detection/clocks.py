@@ -80,7 +80,8 @@ def observe_feed(
             # A backfill delivers any number of parts within one export period, and then returns.
             counted_at = clock.shift_counted_at
             is_due = counted_at is None or now - counted_at >= max(period - SLOT_SECONDS, 1)
-            weight = float(is_due and not clock.has_jumped)
+            has_returned = clock.has_jumped and clock.jump * previous.jump <= 0
+            weight = float(is_due and not has_returned)
             onset = template.start_time and (
                 max(template.start_time, previous.latest_time or 0) - max(clock.jump, 0)
             )

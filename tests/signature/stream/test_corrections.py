@@ -3,7 +3,7 @@
 import polars as pl
 import pytest
 
-from tests.signature.stream.running_bank import FAULTS, RunningBank
+from tests.signature.stream.running_bank import FAULTS, RunningBank, sample_share
 
 FAULTY_STEPS = range(5, 29)
 
@@ -96,3 +96,15 @@ def test_trust_returns_with_the_true_rows_of_a_lost_shard(tmp_path):
     assert not bank.run_steps(20)[-1].flagged
     replace_parts(bank, FAULTY_STEPS)
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+@pytest.mark.parametrize("share", [0.3, 1.0])
+def test_trust_follows_the_refilled_share_of_an_outage(tmp_path, share):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(4)
+    bank.run_steps(36, pl.DataFrame.clear)
+    before = bank.run_steps(20)[-1]
+    assert bank.describe_incidents() == [("drop", False)] and before.trust < 0.7
+    bank.append_part("refill", sample_share(pl.concat(map(bank.get_rows, range(5, 41))), share))
+    trust = bank.run_steps(2)[-1].trust
+    assert trust > 0.98 if share == 1 else trust < 0.8

@@ -91,3 +91,14 @@ def test_backfill_between_two_hourly_exports_is_no_incident(tmp_path):
     bank.run_steps(12, deliver=deliver_with_backfill)
     bank.run_steps(36, deliver=deliver)
     assert bank.describe_incidents() == []
+
+
+@pytest.mark.parametrize("shift", [-7200, 7200])
+def test_second_equal_shift_after_an_acceptance_is_a_time_shift(tmp_path, shift):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    assert bank.run_steps(8, lambda rows: rows.with_columns(TIME + shift))[-1].flagged
+    bank.run_round(accepted_baselines=["0"])
+    assert not bank.run_steps(30, lambda rows: rows.with_columns(TIME + shift))[-1].flagged
+    bank.run_steps(8, lambda rows: rows.with_columns(TIME + 2 * shift))
+    assert bank.describe_incidents()[-1] == ("time_shift", True)

@@ -1,5 +1,6 @@
 """How far a feed with times of day has been delivered, which is ahead of the scored slots."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -8,6 +9,7 @@ import numpy as np
 
 from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.report import round_time
 from fedspectra.signature.stream.schedule import ExportSchedule
 from fedspectra.signature.stream.slots import (
     DAY_SECONDS,
@@ -148,7 +150,8 @@ class Arrivals(msgspec.Struct, kw_only=True):
             and end <= self.end
             and self._is_jump(start - earlier_end)
         ):
-            self.jump, self.latest_time = start - earlier_end, end
+            self._set_jump(start - earlier_end, is_new=True)
+            self.latest_time = end
             if end < self.end:
                 self.late_count, self.late_start, self.late_end = len(extents) - index, start, end
                 self.late_count = min(self.late_count, _MIN_SHIFTED_COUNT + 1)
@@ -186,7 +189,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
                 self.late_count, self.late_end, self.latest_time = _MIN_SHIFTED_COUNT, end, end
                 return
             if self._is_jump(gap := self.late_start - self.end):
-                self.jump = gap
+                self._set_jump(gap, is_new=False)
         elif self.latest_time < self.end and _estimate_start(times) > self.late_end + LATE_SECONDS:
             self.jump = 0.0  # The feed has returned from the earlier time.
         if self.late_count >= _MIN_SHIFTED_COUNT:
@@ -198,7 +201,8 @@ class Arrivals(msgspec.Struct, kw_only=True):
         gaps = np.diff(passed, prepend=self.end)
         if self._is_jump(gap := float(gaps.max())):
             gap_end = float(passed[gaps.argmax()])
-            self.jump, self.gap = gap, (gap_end - gap, gap_end)
+            self._set_jump(gap, is_new=True)
+            self.gap = gap_end - gap, gap_end
         elif self._is_jump(gap := _estimate_start(times) - self.end):
             self.jump = gap
 
@@ -249,14 +253,22 @@ class Arrivals(msgspec.Struct, kw_only=True):
         is_long = is_late and LATE_SECONDS < end - start < 1.5 * (self.end - self.last_start)
         is_shifted = self.late_count >= _MIN_SHIFTED_COUNT or is_long
         if has_rows and (is_return or (is_shifted and has_moved)):
-            self.latest_time = end
             if self._is_jump(gap := self.late_start - self.end):
-                self.jump = gap
+                self._set_jump(gap, is_new=self.latest_time >= self.end)
+            self.latest_time = end
         max_count = MAX_LATE_DELIVERY_COUNT if end >= history_start else SLOTS_PER_DAY
         if is_late and (is_return or self.late_count >= max_count):
             self.batches += [Batch(self.end), Batch(end, start=end)]
             self.end = self.latest_time = self.last_start = end
             self.late_count = 0
+
+    def _set_jump(self, gap: float, is_new: bool) -> None:
+        """Record a jump by `gap`. The coordinators know that it `is_new` only by a changed size."""
+        if is_new:
+            is_equal = round_time(gap) == round_time(self.jump)
+            self.jump = gap + is_equal * math.copysign(SLOT_SECONDS, gap)
+        elif abs(gap - self.jump) > 2 * SLOT_SECONDS:
+            self.jump = gap
 
     def _is_jump(self, gap: float) -> bool:
         return bool(

@@ -10,7 +10,9 @@ from fedspectra.arrays import Float64Array
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, SLOT_SECONDS, Correction
 from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, probe_times
+from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.state import MonitorState
 from fedspectra.signature.stream.summaries import STATISTIC_INDICES
 
@@ -24,6 +26,8 @@ _MEASURED_NAMES = {
 """By kind: the statistics that show a fault in stored rows, and not only as the rows arrive."""
 _SHIFT_MARGIN = 6 * SLOT_SECONDS
 """The error of the onset and the end of a time shift."""
+_MIN_USUAL_LEVEL = 0.9
+"""A period with this share of the calendar's rows counts as complete."""
 _MAX_DEVIATION = 6.0
 _HEALTHY_DEVIATION = 0.3
 """Healthy slots have a mean deviation below this."""
@@ -42,7 +46,7 @@ def list_correctable_incidents(
         if each.started_at is not None
         and (each.ended_at or window_start) > window_start
         and not each.is_accepted
-        and (each.kind == "time_shift" or each.evidence.keys() & _MEASURED_NAMES.get(each.kind, ()))
+        and _is_measurable(each)
     ]
     return correctable[-MAX_CORRECTION_COUNT:]
 
@@ -76,11 +80,36 @@ def measure_corrections(
         deviations = state.baseline.standardize(summaries, state.stratum_means).values
         is_affected = (summaries["end"] > start) & (summaries["start"] < end)
         share = _estimate_remaining_share(incident, deviations[is_affected])
+        if _is_outage(incident):
+            missing_share = _estimate_missing_share(
+                history.rows, state.profile.calendar, start, end
+            )
+            share = max(share, missing_share / max(incident.rate, 0.01))
         if "clock_offset" in incident.evidence and _has_empty_time(history.rows.times, start, end):
             share = 1.0
         if share <= _MAX_REMAINING_SHARE:
             corrections.append(Correction(start, end, round(share, 2)))
     return tuple(corrections)
+
+
+def _is_outage(incident: Incident) -> bool:
+    return incident.kind == "drop" and "missing_backlog" in incident.evidence
+
+
+def _is_measurable(incident: Incident) -> bool:
+    """Return whether stored rows can show the fault that names `incident`."""
+    names = _MEASURED_NAMES.get(incident.kind, ())
+    is_clear = any(incident.evidence.get(name, 0) >= _MIN_FAULTY_DEVIATION for name in names)
+    return is_clear or incident.kind == "time_shift" or _is_outage(incident)
+
+
+def _estimate_missing_share(
+    rows: Rows, calendar: Calendar | None, start: float, end: float
+) -> float:
+    """Return the share of the usual routine rows from `start` to `end` that `rows` lack."""
+    usual_count = calendar.predict_total_counts(start, np.array([end]), 0)[0] if calendar else 0
+    count = np.count_nonzero(rows.is_routine & (rows.times > start) & (rows.times <= end))
+    return float(max(1 - count / (_MIN_USUAL_LEVEL * usual_count), 0)) if usual_count else 1.0
 
 
 def _estimate_remaining_share(incident: Incident, deviations: Float64Array) -> float:
@@ -90,18 +119,13 @@ def _estimate_remaining_share(incident: Incident, deviations: Float64Array) -> f
     several faults. A slot without a score counts as still faulty.
     """
     shares = []
-    own_names = _MEASURED_NAMES.get(incident.kind, ())
-    if own_names and all(
-        incident.evidence.get(name, 0) < _MIN_FAULTY_DEVIATION for name in own_names
-    ):
-        return 1.0
     for name in chain(*_MEASURED_NAMES.values()) if len(deviations) else ():
         earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
         if earlier >= _MIN_FAULTY_DEVIATION:
             values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
             mean = np.nan_to_num(values, nan=earlier).mean()
             shares.append(max(mean - _HEALTHY_DEVIATION, 0.0) / (earlier - _HEALTHY_DEVIATION))
-    return float(max(shares, default=incident.kind != "time_shift" or not len(deviations)))
+    return float(max(shares, default=not len(deviations)))
 
 
 def _has_empty_time(times: Float64Array, start: float, end: float) -> bool:

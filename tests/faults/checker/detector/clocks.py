@@ -32,8 +32,9 @@ class Clock:
             start_time = interval["start_time"]
             start_time = start_time and max(start_time, self.previous_feed.get("latest_time") or 0)
             last = self.shift_counted_at
-            is_same_jump = feed.get("clock_jump", 0) == self.previous_feed.get("clock_jump", 0)
-            weight = int(is_same_jump and (last is None or now - last >= max(period - 300, 1)))
+            jump, earlier = (each.get("clock_jump", 0) for each in (feed, self.previous_feed))
+            is_same_sign = jump == earlier or jump * earlier > 0
+            weight = int(is_same_sign and (last is None or now - last >= max(period - 300, 1)))
             self.shift_counted_at = now if weight else last
             return interval | {
                 "scores": {"feed_age": HEALTHY, "clock_offset": FAULTY},
