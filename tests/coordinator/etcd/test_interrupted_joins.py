@@ -4,10 +4,15 @@ import time
 
 import pytest
 
+from fedspectra.coordinator.etcd import membership, verification
 from fedspectra.coordinator.etcd.decisions import Resume, decide_start
 from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.operations import Put
-from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_lost_second_voter
+from fedspectra.coordinator.etcd.restore_rule import (
+    create_restored_state,
+    has_later_data,
+    has_lost_second_voter,
+)
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.status import MemberData, MemberState, describe_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
@@ -87,3 +92,70 @@ def test_third_member_starts_once_it_has_recorded_the_fourth_voter(
     answers = {name: statuses[name] for name in answering_names}
     decision = decide_start("2", answers, configuration, awaits_silent_replicas=False)
     assert (decision == Resume()) == expected
+
+
+async def restore_member(config, *, is_complete=False):
+    async with open_member_storage(config.data_directory) as storage:
+        state = create_restored_state(
+            storage.read_data(), time.time_ns(), is_complete=is_complete, discard_later_data=False
+        )
+        storage.reset_data(state)
+        async with run_standalone_member(config, storage) as gateway:
+            await gateway.transact(success=[Put("/fedspectra/audit/restored-0", b"restored")])
+
+
+async def test_learner_that_a_rolled_back_founder_has_forgotten_joins_again(tmp_path, monkeypatch):
+    async def skip_promotion(*_):
+        attempts.append(None)
+
+    cluster, attempts = MemberCluster(tmp_path, 3), []
+    await restore_member(cluster.configs[0])
+    cluster.save_disk(0)
+    monkeypatch.setattr(verification, "CATCH_UP_TIMEOUT", 6.0)
+    monkeypatch.setattr(verification, "_PEER_QUERY_TIMEOUT", 3.0)
+    try:
+        with monkeypatch.context() as patches:
+            patches.setattr(membership, "promote_learner", skip_promotion)
+            cluster.start_members(0, 1)
+            await wait_until(lambda: attempts)
+            await cluster.stop_members(0)
+        cluster.roll_back_disk(0)
+        cluster.start_members(0, 2)
+        await cluster.wait_until_ready()
+    finally:
+        await cluster.stop_members(*cluster.members)
+
+
+@pytest.mark.parametrize("has_version", [False, True])
+async def test_voter_that_has_not_confirmed_a_restore_reports_its_versions(
+    tmp_path, monkeypatch, has_version
+):
+    confirm_epoch, cluster = MemberVerifier._confirm_epoch, MemberCluster(tmp_path, 3)
+
+    async def confirm_except_last(verifier, majority):
+        is_last = verifier._config.name == cluster.configs[2].name
+        return not is_last and await confirm_epoch(verifier, majority)
+
+    async def read_status(index):
+        async with open_member_storage(cluster.configs[index].data_directory) as storage:
+            data = storage.read_data()
+        return describe_member(data, FailureRecord(), is_active=False, has_leader=False)
+
+    monkeypatch.setattr(MemberVerifier, "_confirm_epoch", confirm_except_last)
+    await restore_member(cluster.configs[0])
+    try:
+        cluster.start_members(0, 1, 2)
+        members = cluster.members
+        await wait_until(lambda: members[0].is_ready and members[1].is_ready)
+        await wait_until(lambda: members[2].has_leader)
+        await cluster.stop_members(1)
+        await cluster.write_key(0, "head", b'"header_digest"' if has_version else b"")
+    finally:
+        await cluster.stop_members(*cluster.members)
+    await restore_member(cluster.configs[1], is_complete=True)
+    assert (status := await read_status(2)).replaced_term
+    assert has_later_data(status, await read_status(1)) == has_version
+
+    if has_version:
+        await restore_member(cluster.configs[2], is_complete=True)
+        assert not has_later_data(await read_status(0), await read_status(2))

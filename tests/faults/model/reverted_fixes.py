@@ -168,6 +168,11 @@ REVERTED_FIXES = {
         Bounds(3, 1, ("move", "rollback")),
         "can be elected without a committed version",
     ),
+    "voter that has not confirmed a restore reports no version": (
+        {"status.MemberData.has_unconfirmed_change": lambda _: False},
+        Bounds(3, 2, ("discarding restore", "restore")),
+        "discards a committed version",
+    ),
     "3 voters start as if they were 4": (
         {"decisions.select_counted_members": count_every_member},
         Bounds(3, 1, ("add", "rollback")),

@@ -31,7 +31,7 @@ def create_restored_state(
     only: replicas that resume without the restore must elect a leader, which starts a later one.
     """
     state = data.state
-    if state.replaced_term is None or state.is_joining:
+    if state.replaced_term is None or state.is_joining or data.has_unconfirmed_change:
         log = data.log if data.log and not state.is_joining else LogSummary(0)
         state = MemberState(
             replaced_term=EpochTerm(state.epoch, log.position.term),

@@ -7,6 +7,8 @@ from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
 from fedspectra.protocol.base import Message
 
 MAX_LOG_INDEX = 2**63 - 1
+_RESTORE_TERM = 2
+"""The raft term of a restore's own writes, which is that of a new cluster's first leader."""
 
 
 class EpochTerm(NamedTuple):
@@ -84,6 +86,15 @@ class MemberData(NamedTuple):
     is_damaged: bool = False
     """Whether the state file or the WAL has invalid content, or belongs to another replica."""
 
+    @property
+    def has_unconfirmed_change(self) -> bool:
+        """Whether the state is tentative, but the log has a version or an operator's change.
+
+        The others have then confirmed the restore without this member, which votes already.
+        """
+        is_voter = bool(self.state.replaced_term) and not self.state.is_joining
+        return is_voter and self.log is not None and self.log.latest_change.term > _RESTORE_TERM
+
 
 class MemberStatus(
     Message, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=False
@@ -158,7 +169,9 @@ def describe_member(
     position = NO_LOG if is_damaged else log.position
     is_unknown = has_leader or data.is_damaged
     latest_change = None if is_unknown else EpochPosition(state.epoch, *log.latest_change)
-    if state.replaced_term:
+    change_time = log.latest_change_time
+    if state.replaced_term and not data.has_unconfirmed_change:
+        change_time = 0
         latest_change = state.replaced_change or EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
     return MemberStatus(
         epoch=state.epoch,
@@ -180,6 +193,6 @@ def describe_member(
         commit_index=log.commit_index,
         commit_term=log.commit_term,
         latest_change=latest_change,
-        latest_change_time=0 if state.replaced_term else log.latest_change_time,
+        latest_change_time=change_time,
         configuration_sequence=configuration_sequence,
     )

@@ -183,10 +183,11 @@ class MemberVerifier:
 
     async def _has_leader(self) -> bool:
         try:
-            await self._gateway.call("maintenance/status", {})
+            status = await self._gateway.call("maintenance/status", {})
         except EtcdError:
             return False
-        return True
+        # A learner never campaigns, so it keeps a leader that has forgotten it.
+        return not status.get("isLearner")
 
     def _check_identity(self, member_id: int, members: Sequence[ClusterMember]) -> None:
         """Raise ForeignMemberError if the data, which names no replica, is that of a peer."""
@@ -220,7 +221,7 @@ class MemberVerifier:
     async def _confirm_epoch(self, majority: int) -> bool:
         """Record that the member's epoch is in effect, and return whether a majority has done so.
 
-        No version may commit before that, because a tentative member reports none. Once raft's
+        No version may commit before that, because a tentative epoch can give way. Once raft's
         quorum is full, a majority must also have recorded that, so that any start hears of it.
         """
         self._storage.update_state(is_founder=False, replaced_term=None)

@@ -1,0 +1,19 @@
+# A second restore discarded a version of an unconfirmed voter
+
+Found by the exhaustive search of two restores on 3 replicas, and reproduced with the logs of real etcd members.
+
+**Symptom.** Two replicas had confirmed a restore. The third had its vote, and committed a version with the first, before it
+had recorded that confirmation. With the first silent, a restore on the second made the third discard the version.
+
+**Cause.** Until it confirms, a member reported only the latest change of the log that the restore had replaced, on the
+assumption that a tentative epoch has no version. That holds for the epoch, but one member can lag. Since a restore also
+accounts for the epochs before its predecessor, that old change no longer vetoed it.
+
+**Fix.** A restore writes only in raft term 2, so a change in a later term proves that a majority has confirmed it. A voter
+with such a change reports it like any member, and a restore on that voter accounts for its log. One whose WAL is unreadable
+still reports the replaced change.
+
+**Cost.** None.
+
+**Test.** `tests/coordinator/etcd/test_interrupted_joins.py::test_voter_that_has_not_confirmed_a_restore_reports_its_versions`,
+and a reverted fix in `tests/faults/test_rejoin_model.py`
