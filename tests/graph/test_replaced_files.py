@@ -141,3 +141,49 @@ def test_newest_export_wins_although_it_has_rows_of_several_deleted_ones(files):
     steps = [*((f"{day}.csv", None) for day in range(3)), ("4.csv", rows)]
     files.write_part("other.csv", [(key, 0) for key in range(100, 300)])
     assert run_steps(files, steps, is_polled=False).tolist() == [label for _, label in rows]
+
+
+def create_export(cleared_count):
+    """Return the labels of all accounts: fraud for 0 to 9, except the first `cleared_count`."""
+    return [(key, int(cleared_count <= key < 10)) for key in range(50)]
+
+
+@pytest.mark.parametrize("names", [("export-1.csv", "export-2.csv"), ("old.csv", "new.csv")])
+@pytest.mark.parametrize("is_appended", [False, True])
+def test_correction_wins_although_a_replaced_export_had_its_rows(files, names, is_appended):
+    earlier_rows = OTHER_ROWS if is_appended else []
+    steps = [(names[0], create_export(0)), ("manual.csv", [(49, 0), *earlier_rows])]
+    run_steps(files, steps, is_polled=False)
+    steps = [(names[1], create_export(4)), (names[0], None)]
+    assert run_steps(files, steps, is_polled=False).sum() == 6
+    steps = [("manual.csv", [(49, 0), *earlier_rows, *FRAUD_ROWS[:4]])]
+    assert run_steps(files, steps, is_polled=False).sum() == 10
+
+
+@pytest.mark.parametrize("pattern", ["{day}/part-{shard}.csv", "export-{day}-part{shard}.csv"])
+@pytest.mark.parametrize("is_polled", [False, True])
+def test_newest_sharded_export_wins(files, pattern, is_polled):
+    generator = np.random.default_rng(0)
+    for day, cleared_count in enumerate([0, 4, 0]):
+        (files.directory / str(day)).mkdir()
+        shards = np.array_split(generator.permutation(create_export(cleared_count)), 2)
+        steps = [(pattern.format(day=day, shard=i), each.tolist()) for i, each in enumerate(shards)]
+        steps += [(pattern.format(day=0, shard=i), None) for i in range(2) if day == 2]
+        assert run_steps(files, steps, is_polled=is_polled).sum() == 10 - cleared_count
+
+
+def test_newest_export_wins_over_a_rotated_one(files):
+    for cleared_count in (0, 4, 0, 4, 4, 0):
+        if (path := files.directory / "current.csv").exists():
+            path.rename(path.with_stem("previous"))
+        steps = [("current.csv", create_export(cleared_count))]
+        assert run_steps(files, steps, is_polled=False).sum() == 10 - cleared_count
+
+
+@pytest.mark.parametrize("name", ["2026.csv", "2027-02.csv", "archive/all.csv"])
+def test_compaction_that_writes_before_it_deletes_keeps_corrections(files, name):
+    (files.directory / "archive").mkdir()
+    parts = {"2026-11.csv": FRAUD_ROWS[:5], "2026-12.csv": FRAUD_ROWS[5:]}
+    run_steps(files, [*parts.items(), ("2027-01.csv", CLEARED_ROWS + OTHER_ROWS)], is_polled=True)
+    steps = [(name, FRAUD_ROWS), *((each, None) for each in parts)]
+    assert run_steps(files, steps, is_polled=True)[:10].sum() == 6

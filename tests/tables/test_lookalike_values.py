@@ -43,13 +43,24 @@ def read_account_parts(directory, name, parts):
 
 
 @pytest.mark.parametrize("name", ["op_type", "operation", "action"])
-@pytest.mark.parametrize("parts", [["IUD"], ["II", "D"], [["insert", "delete"]]])
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ["IUD"],
+        ["II", "D"],
+        [["insert", "delete"]],
+        ["cud"],
+        [["READ", "CREATE", "DELETE"]],
+        [["INSERT", "PK UPDATE", "DELETE"]],
+        [["ADD", "CHANGE", "DELETE"]],
+    ],
+)
 def test_deleted_accounts_are_refused_under_a_generic_name(tmp_path, name, parts):
     with pytest.raises(InputError, match="deletion"):
         read_account_parts(tmp_path, name, parts)
 
 
-@pytest.mark.parametrize("parts", [["ABD"], ["D", "AB"], ["IU"]])
+@pytest.mark.parametrize("parts", [["ABD"], ["D", "AB"], ["IU"], ["CD"], ["ACD"]])
 def test_feature_with_the_name_of_an_operation_is_read(tmp_path, parts):
     assert len(read_account_parts(tmp_path, "op_type", parts)) == sum(map(len, parts))
 

@@ -11,7 +11,7 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import FileContext, ValueTest
 from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.row_kinds import MIN_MIRRORED_COUNT
 from fedspectra.tables.text import is_missing, normalize_value
@@ -21,7 +21,9 @@ Check = Callable[[pl.Series, pl.DataFrame, FileContext], None]
 
 _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
 _DELETION_WORDS = r"d|-[ud]|update_?(preimage|before)|deleted?|remove"
-_OPERATION_WORDS = rf"[iudkrt]|\+i|insert\w*|upsert|created?|{_CHANGE_WORDS}"
+_OPERATION_WORDS = (
+    rf"[iudkrt]|\+i|insert\w*|upsert|created?|read|add|change|pk.update|{_CHANGE_WORDS}"
+)
 _GENERIC_NAME = r"action|event(name|type)|operation|op(eration)?(type|code|flag)"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
@@ -88,13 +90,28 @@ def _reject_deletions_among_operations(
     """Refuse deletions, unless the column has other values than operations, as a feature does."""
     if not _match_values(text, _DELETION_WORDS).any():
         return
-    values = map(normalize_value, text.unique().drop_nulls())
-    if not any(map(_is_category, values)) and not context.table.has_value(text.name, _is_category):
+    values = [*map(normalize_value, text.unique().drop_nulls())]
+
+    def has_value(test: ValueTest) -> bool:
+        return any(map(test, values)) or context.table.has_value(text.name, test)
+
+    # C is Debezium's "create" beside its U or R, and otherwise a credit or a grade.
+    if not has_value(_is_category) and (
+        not has_value(_is_letter_c) or has_value(_is_letter_u_or_r)
+    ):
         _reject_changes(_DELETION_WORDS, text, accounts, context)
 
 
 def _is_category(value: str) -> bool:
-    return not is_missing(value) and not re.fullmatch(_OPERATION_WORDS, value)
+    return not is_missing(value) and not re.fullmatch(f"c|{_OPERATION_WORDS}", value)
+
+
+def _is_letter_c(value: str) -> bool:
+    return value == "c"
+
+
+def _is_letter_u_or_r(value: str) -> bool:
+    return value in ("u", "r")
 
 
 def _check_operations(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:

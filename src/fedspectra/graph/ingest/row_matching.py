@@ -17,42 +17,40 @@ REWRITE_SECONDS = 3600
 """The longest time between the removal of a row and its return, in either order."""
 _GENERATED_NAME = re.compile(r"(?<=/)[^/]*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}[^/]*$")
 """A file name with the UUID of a write, whose numbers say nothing about the order of delivery."""
+_SHARD_NUMBER = re.compile(r"(?i)(part|shard|chunk)[-_]?\d+(?=[^/]*$)")
 _ID_IN_FILE = ("id_hash", "path_hash")
 
 
 def describe_files(paths: Mapping[int, str]) -> pl.DataFrame:
-    """Return the `directory`, the `pattern` without numbers and the `sort_key` by `path_hash`."""
+    """Return the forms of each path that are compared, by `path_hash`.
+
+    `pattern` has no numbers, and `export` no shard number.
+    """
     names = [_GENERATED_NAME.sub("", path) for path in paths.values()]
     columns = {
         "directory": [str(PurePath(path).parent) for path in paths.values()],
         "pattern": [re.sub(r"\d+", "0", name) for name in names],
+        "export": [_SHARD_NUMBER.sub("", name) for name in names],
         "sort_key": [*map(compute_sort_key, names)],
     }
     files = pl.DataFrame(columns, dict.fromkeys(columns, pl.String))
-    return files.select(pl.all().rank("dense"), path_hash=pl.Series([*paths], dtype=pl.UInt64))
+    return files.with_columns(
+        pl.col("directory").hash(), path_hash=pl.Series([*paths], dtype=pl.UInt64)
+    )
 
 
 def remove_copies(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -> pl.DataFrame:
     """Return `earlier` without the rows that prove to be copies from files that are now deleted.
 
-    A job that overwrites a directory can write the new files before it deletes the old ones.
+    A job that overwrites a directory, or merges files, can write before it deletes.
     """
-    directories = files.select("path_hash", "directory")
-    deleted = earlier.filter(~_has_path_of(rows)).join(directories, "path_hash")
-    directories = directories.join(deleted.select("directory").unique(), "directory", "semi")
     is_recent = pl.col("modified_ns") > int((time.time() - REWRITE_SECONDS) * 1e9)
+    deleted = earlier.filter(~_has_path_of(rows))
     recent = earlier.filter(is_recent, ~pl.col("is_moved"), _has_path_of(rows))
-    if (recent := recent.join(directories, "path_hash")).is_empty():
+    if deleted.is_empty() or recent.is_empty():
         return earlier
-    originals = deleted.group_by("row_hash", "directory").agg(original=pl.col("position").min())
-    copies = recent.join(originals, ["row_hash", "directory"], "left")
-    is_copy = (pl.col("original") < pl.col("position")).fill_null(False)
-    copies = copies.filter(is_copy, is_copy.mean().over("path_hash") > 0.5)
-    if copies.is_empty():
-        return earlier
-    overlapping = _find_overlapping_directories(rows, directories)
-    copies = copies.filter(~pl.col("directory").is_in(overlapping.implode()))
-    earlier = earlier.join(copies, "position", "anti", maintain_order="left")
+    copies = [_find_overwrites(rows, recent, deleted, files), _find_unions(recent, deleted)]
+    earlier = earlier.filter(~pl.col("position").is_in(pl.concat(copies).implode()))
     return earlier.with_columns(position=pl.int_range(pl.len(), dtype=pl.UInt32))
 
 
@@ -73,6 +71,7 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
         saved.join(own, "position", "anti", maintain_order="left"),
         files,
         rows,
+        earlier,
     )
     matches = pl.concat(each.select("row", "position", "is_moved") for each in (own, moved))
     rows = rows.drop("is_moved").join(matches, "row", "left", maintain_order="left")
@@ -102,6 +101,11 @@ def select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
     Their file has no rows or mostly earlier ones, and no row that supersedes them.
     """
     vanished = earlier.join(rows, "position", "anti")
+    # A file that took the other rows of a deleted one has superseded those that it has changed.
+    changed = rows.filter(pl.col("position").is_null(), _has_path_of(rows.filter("is_moved")))
+    vanished = vanished.filter(
+        _has_path_of(rows) | ~pl.col("id_hash").is_in(changed["id_hash"].implode())
+    )
     rows = rows.filter(_has_path_of(vanished))
     # The last row of a truncated file can be incomplete, and so look like a changed value.
     truncated = vanished.group_by("path_hash").len().filter(pl.col("len") > 1)
@@ -114,6 +118,39 @@ def select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
     vanished = vanished.filter((pl.col("position") > pl.col("latest")).fill_null(True))
     now = pl.lit(int(time.time()), pl.UInt32)
     return vanished.drop("latest").with_columns(pl.col("vanished_at").replace(0, now))
+
+
+def _find_overwrites(
+    rows: pl.DataFrame, recent: pl.DataFrame, deleted: pl.DataFrame, files: pl.DataFrame
+) -> pl.Series:
+    """Return the positions of the `recent` rows of files that mostly copy their directory's."""
+    directories = files.select("path_hash", "directory")
+    deleted = deleted.join(directories, "path_hash")
+    directories = directories.join(deleted.select("directory").unique(), "directory", "semi")
+    originals = deleted.group_by("row_hash", "directory").agg(original=pl.col("position").min())
+    copies = recent.join(directories, "path_hash").join(
+        originals, ["row_hash", "directory"], "left"
+    )
+    is_copy = (pl.col("original") < pl.col("position")).fill_null(False)
+    copies = copies.filter(is_copy, is_copy.mean().over("path_hash") > 0.5)
+    overlapping = _find_overlapping_directories(rows, directories.join(copies, "directory", "semi"))
+    return copies.filter(~pl.col("directory").is_in(overlapping.implode()))["position"]
+
+
+def _find_unions(recent: pl.DataFrame, deleted: pl.DataFrame) -> pl.Series:
+    """Return the positions of the `recent` rows of files that unite several `deleted` ones."""
+    if deleted["path_hash"].n_unique() < 2:
+        return recent["position"].clear()
+    deleted = deleted.select(
+        "row_hash", source="path_hash", original="position", source_count=pl.len().over("path_hash")
+    )
+    copies = recent.select("row_hash", "path_hash", "position", count=pl.len().over("path_hash"))
+    copies = copies.unique(["row_hash", "path_hash"], keep="last").join(deleted, "row_hash")
+    copies = copies.filter(pl.col("original") < pl.col("position"))
+    pairs = copies.group_by("path_hash", "source", "count", "source_count").len()
+    pairs = pairs.filter(pl.col("len") == pl.col("source_count"))
+    is_union = (pl.col("len").sum() == pl.col("count")) & (pl.len() > 1)
+    return recent.join(pairs.filter(is_union.over("path_hash")), "path_hash", "semi")["position"]
 
 
 def _match_own_rows(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
@@ -136,19 +173,24 @@ def _match_own_rows(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
 
 
 def _match_moved_rows(
-    rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame, all_rows: pl.DataFrame
+    rows: pl.DataFrame,
+    earlier: pl.DataFrame,
+    files: pl.DataFrame,
+    all_rows: pl.DataFrame,
+    all_earlier: pl.DataFrame,
 ) -> pl.DataFrame:
     """Return the `rows` that a copy or a compaction has taken from the `earlier` ones.
 
     A compaction moves most of a file. A few equal rows in a new part are a repeated decision.
+    `all_rows` and `all_earlier` include the rows that have stayed in their files.
     """
     earlier = earlier.reverse().rename({"path_hash": "source"})
     moved = _join_repeats(rows, earlier, ["row_hash"])
     pairs = moved.group_by("path_hash", "source").agg(
         count=pl.len(), has_vanished=pl.col("vanished_at").max() > 0
     )
-    pairs = pairs.join(rows.group_by("path_hash").len("target_count"), "path_hash")
-    pairs = pairs.join(earlier.group_by("source").len("source_count"), "source")
+    pairs = pairs.join(all_rows.group_by("path_hash").len("target_count"), "path_hash")
+    pairs = pairs.join(all_earlier.group_by(source="path_hash").len("source_count"), "source")
     pairs = pairs.join(files, "path_hash").join(
         files, left_on="source", right_on="path_hash", suffix="_source"
     )
@@ -170,7 +212,14 @@ def _match_moved_rows(
     # A file with a higher number is the next export, unless it merges several deliveries.
     source_key = pl.col("sort_key_source")
     is_later = (pl.col("pattern") == pl.col("pattern_source")) & (pl.col("sort_key") > source_key)
-    is_merged = source_key.filter(is_source_moved).n_unique().over("path_hash") > 1
+    delivery = (
+        pl.when(pl.col("directory") != pl.col("directory_source"))
+        .then(pl.col("directory_source").cast(pl.String))
+        .when(pl.col("export") != pl.col("export_source"))
+        .then("export_source")
+        .otherwise(source_key)
+    )
+    is_merged = delivery.filter(is_source_moved).n_unique().over("path_hash") > 1
     pairs = pairs.filter(is_moved, is_merged | ~is_later)
     return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
 
