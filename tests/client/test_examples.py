@@ -85,6 +85,13 @@ def test_open_incident_hides_examples_until_it_is_accepted(tmp_path, pinned):
     assert compute_delta(restarted, accepted) == compute_delta(pinned)
 
 
+def test_revoked_incident_hides_examples_until_it_is_accepted(tmp_path, pinned):
+    revoked = replace(OPEN_INCIDENT, closed_version=2, ended_at=get_time(27), is_revoked=True)
+    restarted = restart_and_ingest(tmp_path, 56, revoked)
+    assert compute_delta(restarted, revoked) != compute_delta(pinned)
+    assert compute_delta(restarted, replace(revoked, is_accepted=True)) == compute_delta(pinned)
+
+
 def test_closed_incident_deletes_examples(tmp_path, pinned):
     restart_and_ingest(
         tmp_path, 56, replace(OPEN_INCIDENT, closed_version=2, ended_at=get_time(27))

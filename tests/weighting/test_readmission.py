@@ -11,7 +11,7 @@ START_TIME = 10**9
 WINDOW_SLOT_COUNT = 200
 
 
-def send_slots(consortium, slot_count, is_faulty, **changes):
+def send_slots(consortium, slot_count, is_faulty, age=0, **changes):
     """Return the entry after `slot_count` rounds with one slot each, and `changes` in the first."""
     for _ in range(slot_count):
         end_time = START_TIME + SLOT_SECONDS * consortium.version
@@ -20,7 +20,7 @@ def send_slots(consortium, slot_count, is_faulty, **changes):
             snapshot=1,
             start_time=end_time - SLOT_SECONDS,
             end_time=end_time,
-            scores={"repeated_ids": Score(10, 0.01, 0.5) if is_faulty else Score(0, 0.01)},
+            scores={"repeated_ids": Score(10, 0.01, 0.5, age) if is_faulty else Score(0, 0.01)},
         )
         contribution = create_contribution(
             "bank",
@@ -68,3 +68,13 @@ def test_fault_that_outlasts_a_revocation_is_a_new_incident():
     closed = send_slots(consortium, 1, False).incidents
     assert create_round_input(consortium.version, {}, {}, {"bank": closed}).recovered_banks == ()
     assert [each.is_open for each in send_slots(consortium, 5, True).incidents] == [False, True]
+
+
+def test_acceptance_covers_the_part_of_a_change_before_a_revocation():
+    consortium = Consortium(0)
+    send_slots(consortium, 20, True)
+    revoke_bank(consortium)
+    first, second = send_slots(consortium, 5, True, age=20).incidents
+    assert second.started_at == first.ended_at
+    send_slots(consortium, 1, True, accepted_baselines=["bank"])
+    assert send_slots(consortium, 1, False).trust == 1

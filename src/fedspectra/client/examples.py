@@ -36,16 +36,17 @@ def record_examples(
 ) -> Examples:
     """Advance `store` from the snapshot `previous`, if it is available, to `snapshot`.
 
-    Only a closed incident deletes examples, because an operator may still accept an open one. They
-    cannot be rebuilt, so without an onset it deletes only those of its flagged snapshots.
+    Only a fixed incident deletes examples, because an operator may still accept an open or revoked
+    one. They cannot be rebuilt, so without an onset it deletes only those of its flagged snapshots.
     """
     model = model_version.policy.model
+    fixed = [
+        each for each in _list_incidents(model_version) if not (each.is_open or each.is_revoked)
+    ]
     closed = [
         (incident.started_at, incident.ended_at)
-        for incident in _list_incidents(model_version)
-        if not incident.is_open
-        and incident.started_at is not None
-        and incident.ended_at is not None
+        for incident in fixed
+        if incident.started_at is not None and incident.ended_at is not None
     ]
 
     def advance_store(stored: Examples | None) -> Examples:
@@ -59,7 +60,7 @@ def record_examples(
             return stored  # A killed process has recorded the next snapshot already.
         stored = migrate_keys(stored or Examples(), snapshot)
         stored = _record_faulty_snapshots(stored, model_version)
-        examples = _remove_faulty_snapshots(stored, model_version)
+        examples = _remove_faulty_snapshots(stored, fixed)
         if count := stored.count_examples() - examples.count_examples():
             logger.info("Deleting %d training examples of a closed incident's snapshots", count)
         return advance_examples(examples, snapshot, previous, model, closed, settings)
@@ -71,7 +72,7 @@ def exclude_incidents(examples: Examples | None, model_version: ModelVersion) ->
     """Return `examples` with the bank's incidents as of `model_version`, which training skips."""
     if examples is None:
         return None
-    examples = _remove_faulty_snapshots(examples, model_version)
+    examples = _remove_faulty_snapshots(examples, _list_incidents(model_version))
     periods: list[Interval] = []
     cutoffs: list[Interval] = []
     for incident in _list_incidents(model_version):
@@ -114,9 +115,9 @@ def _record_faulty_snapshots(examples: Examples, model_version: ModelVersion) ->
     return replace(examples, origin=origin)
 
 
-def _remove_faulty_snapshots(examples: Examples, model_version: ModelVersion) -> Examples:
-    """Return `examples` without those that show the flagged snapshots of a closed incident."""
-    for incident in _list_incidents(model_version):
+def _remove_faulty_snapshots(examples: Examples, incidents: list[Incident]) -> Examples:
+    """Return `examples` without those that show the flagged snapshots of the closed `incidents`."""
+    for incident in incidents:
         period = _get_faulty_periods(examples).get(incident.opened_version)
         if period and not incident.is_open:
             examples = examples.remove_sources(period)

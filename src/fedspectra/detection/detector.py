@@ -16,7 +16,12 @@ from fedspectra.detection.accumulation import (
     list_findings,
 )
 from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
-from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
+from fedspectra.detection.incidents import (
+    Finding,
+    accept_open_incident,
+    get_open_incident,
+    update_incidents,
+)
 from fedspectra.detection.signatures import SignatureDetector, create_first_banks
 from fedspectra.detection.source_changes import ROW_SOURCES, transfer_alarms_to_window
 from fedspectra.detection.state import BankState, DetectorState
@@ -100,14 +105,8 @@ class Detector:
         if client_id in accepted_baselines:
             bank.accumulators, bank.clock = {}, None
             self._signatures.accept_bank(bank)
-            if incident := get_open_incident(bank.incidents):
-                accepted = replace(
-                    incident,
-                    closed_version=self._context.version,
-                    ended_at=bank.data_time,
-                    is_accepted=True,
-                )
-                bank.incidents = (*bank.incidents[:-1], accepted)
+            version = self._context.version
+            bank.incidents = accept_open_incident(bank.incidents, version, bank.data_time)
         return bank
 
     def _decide_contribution(

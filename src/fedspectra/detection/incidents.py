@@ -93,13 +93,16 @@ def update_incidents(
         for name, deviation in alarm.evidence.items()
     }
     if current is None:
+        started_at = cause.started_at
+        if started_at is not None and incidents and incidents[-1].is_revoked:
+            started_at = max(started_at, incidents[-1].ended_at or 0)
         opened = Incident(
             kind=cause.kind,
             rate=cause.rate,
             evidence=evidence,
             first_snapshot=cause.first_snapshot,
             opened_version=version,
-            started_at=cause.started_at,
+            started_at=started_at,
             detected_at=data_time,
         )
         return (*_evict_incident(incidents), opened)
@@ -122,6 +125,19 @@ def update_incidents(
     rate = cause.rate if cause.kind == kind and not cause.is_recovering else current.rate
     updated = replace(current, kind=kind, rate=rate, evidence=current.evidence | evidence)
     return (*incidents[:-1], updated)
+
+
+def accept_open_incident(
+    incidents: tuple[Incident, ...], version: int, data_time: int | None
+) -> tuple[Incident, ...]:
+    """Return `incidents` with the open one accepted, and its parts before any revocations."""
+    if (current := get_open_incident(incidents)) is None:
+        return incidents
+    incidents = (*incidents[:-1], replace(current, closed_version=version, ended_at=data_time))
+    first = len(incidents) - 1
+    while first and incidents[first - 1].is_revoked and incidents[first - 1].kind == current.kind:
+        first -= 1
+    return (*incidents[:first], *(replace(each, is_accepted=True) for each in incidents[first:]))
 
 
 def _evict_incident(incidents: tuple[Incident, ...]) -> tuple[Incident, ...]:

@@ -48,7 +48,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         return bank
 
     def revoke(self, version: int) -> "BankState":
-        """Return the record without accumulators, cursors, clock and norm, as of `version`.
+        """Return the record without accumulators, cursors and norm, as of `version`.
 
         A stream's accepted changes and faulty periods are recorded only in its incidents.
         """
@@ -58,6 +58,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
             incidents = (*earlier, msgspec.structs.replace(closed, is_revoked=True))
         return BankState(
             data_time=self.data_time,
+            clock=self.clock,
             window=self.window,
             accounts=self.accounts,
             incidents=incidents,

@@ -52,6 +52,7 @@ class Incident:
     started_at: int | None
     ended_at: int | None = None
     is_accepted: bool = False
+    is_revoked: bool = False
 
 
 def clip_value(value: float, low: float, high: float) -> float:
@@ -204,6 +205,8 @@ class EvidenceRecord:
         if not was_flagged:
             names = {alarm.name for alarm in alarms}
             opened = Incident(cause.kind, cause.rate, names, cause.started_at)
+            if self.incidents and self.incidents[-1].is_revoked and opened.started_at is not None:
+                opened.started_at = max(opened.started_at, self.incidents[-1].ended_at or 0)
             if len(self.incidents) == 64:
                 kept = {each.kind: id(each) for each in self.incidents if each.is_accepted}
                 oldest = next(each for each in self.incidents if id(each) not in kept.values())

@@ -45,9 +45,12 @@ class Detector:
         settings, entries = manifest["policy"]["weighting"], manifest["contributors"]
         for client in manifest["revoked_clients"]:
             if bank := self._banks.pop(client, None):
-                bank.update_incident([], bank.data_time)
+                if bank.is_flagged:
+                    bank.update_incident([], bank.data_time)
+                    bank.incidents[-1].is_revoked = True
                 self._revoked_banks[client] = Bank(
                     data_time=bank.data_time,
+                    clock=bank.clock,
                     incidents=bank.incidents,
                     window=bank.window,
                     accounts=bank.accounts,
@@ -159,6 +162,10 @@ def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
     if bank.is_flagged:
         bank.incidents[-1].is_accepted, bank.is_flagged = True, False
         bank.accepted_version = version
+        for earlier in reversed(bank.incidents[:-1]):
+            if not earlier.is_revoked or earlier.kind != bank.incidents[-1].kind:
+                break
+            earlier.is_accepted = True
 
 
 def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, factor: float):
