@@ -10,3 +10,5 @@
 - **Cost.** Rewriting `labels-v1` as `labels-v2` makes its rows new, as in 0.2. An export without a number in its path
   that mostly equals one deleted at about the same time still counts as its copy: the files of the two cases are equal.
 - **Test.** `tests/graph/test_replaced_files.py::test_newest_export_wins_although_it_equals_the_deleted_one`
+
+journal/bug-dated-export-loses-to-older.md narrows that limit.

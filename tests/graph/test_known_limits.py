@@ -15,3 +15,16 @@ def test_correction_survives_a_copy_of_unnumbered_files_without_times_and_state(
     files.write_part("review.csv", [(2, 0)])
     files.write_part("alerts.csv", [(4, 1), (2, 1)])
     assert files.ingest_labels()[2] == 0
+
+
+@pytest.mark.xfail(
+    reason="bank5/dated_export_loses_to_older: the export equals a rewrite of the older file",
+    raises=AssertionError,
+    strict=True,
+)
+def test_newest_export_wins_if_it_reuses_the_name_of_an_equal_one(bank):
+    files = LabelFiles(bank)
+    for name, label in (("a.csv", 1), ("b.csv", 0), ("a.csv", 1)):
+        files.write_part(name, [(2, label), *((key, 0) for key in range(10, 30))])
+        labels = files.ingest_labels()
+    assert labels[2] == 1

@@ -187,3 +187,37 @@ def test_compaction_that_writes_before_it_deletes_keeps_corrections(files, name)
     run_steps(files, [*parts.items(), ("2027-01.csv", CLEARED_ROWS + OTHER_ROWS)], is_polled=True)
     steps = [(name, FRAUD_ROWS), *((each, None) for each in parts)]
     assert run_steps(files, steps, is_polled=True)[:10].sum() == 6
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        [f"labels-{day}-{uuid.UUID(int=9 - day)}.csv" for day in range(3)],
+        ["30.01.2027.csv", "31.01.2027.csv", "01.02.2027.csv"],
+        ["30Jan2027/all.csv", "31Jan2027/all.csv", "01Feb2027/all.csv"],
+    ],
+)
+@pytest.mark.parametrize("is_polled", [False, True])
+def test_export_that_mostly_repeats_the_previous_one_wins_under_any_name(files, names, is_polled):
+    for name in names:
+        (files.directory / name).parent.mkdir(exist_ok=True)
+    run_steps(files, [(names[0], create_export(0)), (names[1], create_export(4))], is_polled=True)
+    steps = [(names[0], None), (names[2], create_export(0))]
+    assert run_steps(files, steps, is_polled=is_polled).sum() == 10
+
+
+def test_overwritten_partition_of_an_earlier_export_stays_earlier(files):
+    old, latest, new = (create_name(files, f"day={n % 2}", n) for n in range(3))
+    run_steps(files, [(old, create_export(0)), (latest, create_export(4))], is_polled=True)
+    steps = [(old, None), (new, create_export(0)[:-1])]
+    assert run_steps(files, steps, is_polled=False)[:10].sum() == 6
+
+
+def test_delta_deletion_from_an_earlier_export_keeps_it_earlier(bank):
+    source = replace(bank.source, labels=bank.directory / "labels")
+    for rows in (create_export(0), create_export(4)[:-1]):
+        frame = pl.DataFrame(rows, ["account_id", "label"], orient="row")
+        write_deltalake(source.labels, frame, mode="append")
+        bank.store.ingest(source)
+    DeltaTable(source.labels).delete("account_id = 49")
+    assert bank.store.ingest(source).labels[:10].sum() == 6

@@ -11,6 +11,7 @@ from pathlib import PurePath
 
 import polars as pl
 
+from fedspectra.tables.delta_rewrites import find_rewritten_files
 from fedspectra.tables.listing import compute_sort_key
 
 REWRITE_SECONDS = 3600
@@ -24,7 +25,8 @@ _ID_IN_FILE = ("id_hash", "path_hash")
 def describe_files(paths: Mapping[int, str]) -> pl.DataFrame:
     """Return the forms of each path that are compared, by `path_hash`.
 
-    `pattern` has no numbers, and `export` no shard number.
+    `pattern` has no numbers, and `export` no shard number. `is_rewritten` is whether a Delta
+    table's log shows that the file has replaced others.
     """
     names = [_GENERATED_NAME.sub("", path) for path in paths.values()]
     columns = {
@@ -34,6 +36,9 @@ def describe_files(paths: Mapping[int, str]) -> pl.DataFrame:
         "sort_key": [*map(compute_sort_key, names)],
     }
     files = pl.DataFrame(columns, dict.fromkeys(columns, pl.String))
+    rewritten = {*find_rewritten_files([*paths.values()])}
+    is_rewritten = pl.Series([path in rewritten for path in paths.values()], dtype=pl.Boolean)
+    files = files.with_columns(is_rewritten=is_rewritten)
     return files.with_columns(
         pl.col("directory").hash(), path_hash=pl.Series([*paths], dtype=pl.UInt64)
     )
@@ -220,8 +225,34 @@ def _match_moved_rows(
         .otherwise(source_key)
     )
     is_merged = delivery.filter(is_source_moved).n_unique().over("path_hash") > 1
-    pairs = pairs.filter(is_moved, is_merged | ~is_later)
+    # So is a file that mostly repeats remaining ones, whatever its name, unless Delta wrote it.
+    remaining = all_earlier.join(earlier, "position", "anti")
+    pairs = pairs.join(_count_repeated_rows(rows, remaining, files, pairs), "path_hash")
+    is_same_directory = pl.col("directory") == pl.col("directory_source")
+    is_single = pl.col("source").filter(is_source_moved).n_unique().over("path_hash") <= 1
+    is_repeated = ~pl.col("is_rewritten") & (
+        pl.when(is_same_directory)
+        .then(is_single & (2 * pl.col("in_directory") > pl.col("target_count")))
+        .otherwise(2 * pl.col("in_table") > pl.col("target_count"))
+    )
+    pairs = pairs.filter(is_moved, is_merged | ~(is_later | is_repeated))
     return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
+
+
+def _count_repeated_rows(
+    rows: pl.DataFrame, remaining: pl.DataFrame, files: pl.DataFrame, targets: pl.DataFrame
+) -> pl.DataFrame:
+    """Return how many `rows` of each of `targets` equal `remaining` ones, by `path_hash`.
+
+    `in_table` counts those of any file, and `in_directory` those of the target's directory.
+    """
+    directories, names = files.select("path_hash", "directory"), ["row_hash", "directory"]
+    rows = rows.filter(_has_path_of(targets)).join(directories, "path_hash")
+    remaining = remaining.select("row_hash", "path_hash").join(directories, "path_hash")
+    others = remaining.join(rows, "row_hash", "semi").select(names).unique()
+    rows = rows.join(others.with_columns(in_directory=True), names, "left")
+    rows = rows.with_columns(in_table=pl.col("row_hash").is_in(others["row_hash"].implode()))
+    return rows.group_by("path_hash").agg(pl.col("in_table", "in_directory").sum())
 
 
 def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl.Series:
