@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from pathlib import Path
 from typing import Literal, NoReturn
 
 import msgspec
+from msgspec.structs import replace
 from yarl import URL
 
 from fedspectra.client.health import Health
@@ -14,7 +16,7 @@ from fedspectra.detection.incident_reports import create_reports, list_notificat
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.kit import read_kit
-from fedspectra.protocol.notification import Notification
+from fedspectra.protocol.notification import IncidentReport, Notification
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import write_atomically
 from fedspectra.transport import Transport
@@ -29,6 +31,45 @@ class _Deliveries(msgspec.Struct, kw_only=True):
     ids: set[str] = set()
     receiver: Digest | None = None
     """The digest of the webhook's URL, which may hold a secret. Release 0.2 did not write it."""
+    open_reports: dict[str, IncidentReport] = {}
+    """The incidents that are open at the webhook, by incident id."""
+
+    def list_pending_events(
+        self, reports: list[IncidentReport], version: int
+    ) -> list[Notification]:
+        """Return the events that bring the webhook to the `reports` of `version`.
+
+        A restore can drop the version that closed an incident, which then opens with other event
+        ids, or the version that opened it, which then closes as lost.
+        """
+        lost_ids = self.open_reports.keys() - {report.incident_id for report in reports}
+        lost = [_close_lost_report(self.open_reports[each], version) for each in sorted(lost_ids)]
+        events: list[Notification] = []
+        for report in (*lost, *reports):
+            suffixes = itertools.chain([""], (f"-again-{count}" for count in itertools.count(1)))
+            suffix = next(s for s in suffixes if f"{report.incident_id}-closed{s}" not in self.ids)
+            if not suffix or report.ended_at is None or report.incident_id in self.open_reports:
+                events += (replace(e, id=e.id + suffix) for _, e in list_notifications(report))
+        return [event for event in events if event.id not in self.ids]
+
+    def add_event(self, event: Notification) -> None:
+        """Record that the webhook has confirmed the incident event `event`."""
+        assert event.incident is not None
+        self.ids.add(event.id)
+        if event.event == "incident_opened":
+            self.open_reports[event.incident.incident_id] = event.incident
+        else:
+            self.open_reports.pop(event.incident.incident_id, None)
+
+
+def _close_lost_report(report: IncidentReport, version: int) -> IncidentReport:
+    return replace(
+        report,
+        ended_at=time.time(),
+        closed_version=version,
+        resolution="lost",
+        commit_times=(*report.commit_times, "ended_at"),
+    )
 
 
 class Notifier:
@@ -37,15 +78,16 @@ class Notifier:
     def __init__(self, kit_directory: Path, state_directory: Path, health: Health) -> None:
         self._kit_directory, self._health = kit_directory, health
         self._path = state_directory / "notifications.json"
-        self._events: list[Notification] = []
+        self._reports: list[IncidentReport] = []
+        self._version = 0
         self._has_events = asyncio.Event()
         self._outage_times: dict[str, int] = {}
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Queue the events of the bank's recent incidents. Delivered ones are skipped."""
-        if model_version.entry and model_version.entry.incidents:
-            reports = create_reports(model_version.entry, time.time())
-            self._events = [event for report in reports for _, event in list_notifications(report)]
+        if model_version.entry:
+            self._reports = create_reports(model_version.entry, time.time())
+            self._version = model_version.version
             self._has_events.set()
 
     async def run(self, url: URL) -> NoReturn:
@@ -65,9 +107,9 @@ class Notifier:
             while True:
                 await self._has_events.wait()
                 self._has_events.clear()
-                for event in [each for each in self._events if each.id not in deliveries.ids]:
+                for event in deliveries.list_pending_events(self._reports, self._version):
                     await deliver_notification(url, event)
-                    deliveries.ids.add(event.id)
+                    deliveries.add_event(event)
                     await self._save_deliveries(deliveries)
 
     async def _save_deliveries(self, deliveries: _Deliveries) -> None:

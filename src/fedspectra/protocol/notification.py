@@ -8,9 +8,11 @@ from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.operator import OperationId
 from fedspectra.protocol.signature import FaultKind
 
-Resolution = Literal["fixed", "accepted", "revoked"]
+Resolution = Literal["fixed", "accepted", "revoked", "lost"]
 IncidentTime = Literal["started_at", "detected_at", "ended_at"]
-NotificationEvent = Literal["incident_opened", "incident_closed", "round_stalled", "replica_down"]
+NotificationEvent = Literal[
+    "incident_opened", "incident_closed", "versions_lost", "round_stalled", "replica_down"
+]
 
 
 class Acknowledgement(Message, frozen=True, kw_only=True):

@@ -3,15 +3,14 @@
 import asyncio
 import logging
 import time
-from operator import itemgetter
 from typing import NoReturn
 
 from yarl import URL
 
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.operations import Put
+from fedspectra.coordinator.incidents.events import list_events, list_restore_events
 from fedspectra.coordinator.replica import Replica
-from fedspectra.detection.incident_reports import list_notifications
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.notification import Notification
@@ -57,7 +56,7 @@ class Notifier:
         """Deliver the events after the cursor. A new one precedes the oldest open incident."""
         log = self._replica.incidents
         await log.wait_until_current()
-        version, reports = log.version, log.list_reports()
+        version, reports, versions = log.version, log.list_reports(), self._replica.chain.versions
         cursor, receiver = await self._read_cursor()
         if cursor is not None and receiver is None:
             await self._write_cursor(cursor)
@@ -65,15 +64,14 @@ class Notifier:
             open_versions = [each.opened_version for each in reports if each.closed_version is None]
             # What the previous webhook has not confirmed goes to the new one.
             first_version = version + 1 if cursor is None else cursor + 1
-            await self._write_cursor(cursor := min([*open_versions, first_version]) - 1)
-        events = [
-            event
-            for report in reports
-            if (report.closed_version or report.opened_version) > cursor
-            for event in list_notifications(report)
-            if event[0] > cursor
-        ]
-        for _, notification in sorted(events, key=itemgetter(0)):
+            new_cursor = min([*open_versions, first_version]) - 1
+            # A backup without a cursor does not prove that the webhook is new.
+            restores = list_restore_events(versions)
+            if cursor is None and restores and max(restores) <= new_cursor:
+                await deliver_notification(self._url, restores[max(restores)])
+            await self._write_cursor(cursor := new_cursor)
+        events = list_events(reports, versions, cursor, version)
+        for notification in events:
             await deliver_notification(self._url, notification)
         if events:
             await self._write_cursor(version)

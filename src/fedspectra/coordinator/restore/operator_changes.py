@@ -23,7 +23,7 @@ from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.wire import decode_message
+from fedspectra.protocol.wire import VersionHeader, decode_message
 
 
 def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]) -> OperatorState:
@@ -53,6 +53,34 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
         operation_ids=tuple(sorted({each for state in states for each in state.operation_ids})),
         notification_cursors=dict(ChainMap(*(state.notification_cursors for state in states))),
     )
+
+
+def remove_foreign_amendments(
+    disk: DiskStore,
+    restored: RestorePoint,
+    local_head: RestorePoint,
+    states: Sequence[OperatorState],
+) -> list[OperatorState]:
+    """Return the replica's `states`, without each `set-policy` and `rollback` of a second history.
+
+    Such a history has its own version 0, so its records name versions that `restored` never had.
+    """
+    filtered_states = []
+    for state in states:
+        records = (
+            each for each in state.audit_log if each.action not in ("set-policy", "rollback")
+        )
+        filtered_states.append(replace(state, audit_log=tuple(records)))
+    if filtered_states != states:
+        roots = {_find_initial_header(disk, point) for point in (restored, local_head)}
+        if len(roots - {None}) == 2:
+            return filtered_states
+    return list(states)
+
+
+def _find_initial_header(disk: DiskStore, point: RestorePoint) -> VersionHeader | None:
+    headers = iterate_headers(disk, point.header_digest)
+    return next((header for header in headers if header.version == 0), None)
 
 
 def _count_acceptances(

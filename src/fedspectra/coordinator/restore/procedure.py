@@ -30,7 +30,11 @@ from fedspectra.coordinator.restore.local_state import (
     UnreadableDataError,
     read_local_states,
 )
-from fedspectra.coordinator.restore.operator_changes import find_amendments, merge_operator_states
+from fedspectra.coordinator.restore.operator_changes import (
+    find_amendments,
+    merge_operator_states,
+    remove_foreign_amendments,
+)
 from fedspectra.coordinator.restore.record import RestoreRecord, create_restore_entries
 from fedspectra.coordinator.restore.stopped_replicas import check_replicas_are_stopped
 from fedspectra.coordinator.revocations import NOTIFICATION_PREFIX
@@ -108,7 +112,6 @@ async def restore_replica(
                 disk, backup, backup_directory, local_points, local_audit_log, discard_later_data
             )
             _check_version_floor(version_floor, candidates)
-            states.append(backup.extract_part(OperatorState))
         elif local_points and states:
             candidates = add_scanned_points(disk, local_points, local_audit_log)
         else:
@@ -120,6 +123,10 @@ async def restore_replica(
             )
         elif version_floor > (limit := point.version + MAX_SKIPPED_VERSION_COUNT):
             raise ConfigurationError(f"--version-floor is {version_floor}; use at most {limit}.")
+        if backup:
+            if local_points:
+                states = remove_foreign_amendments(disk, point, local_points[0], states)
+            states.append(backup.extract_part(OperatorState))
         operator_state = merge_operator_states(config, states)
         amendments, lost_changes = find_amendments(
             disk, point, local_points, operator_state.audit_log

@@ -101,6 +101,8 @@ class Head(Message, frozen=True, kw_only=True):
     """The operator's baseline acceptances that a seal has passed on to the detector."""
     dropped_clients: tuple[ClientId, ...] = ()
     """The revocations that a seal has passed on to the detector."""
+    pending_revocations: tuple[ClientId, ...] = ()
+    """Revocations that the next seal passes on, even if the client is enrolled again by then."""
     totals: TotalsHead | msgspec.UnsetType = msgspec.UNSET
 
     @property

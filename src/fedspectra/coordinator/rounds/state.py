@@ -155,16 +155,18 @@ def create_sealed_head(state: RoundState) -> Head:
         > head.baseline_acceptance_counts.get(client_id, 0)
     }
     dropped_clients = enrollments.keys() - state.account_counts.keys()
+    revoked_clients = dropped_clients.difference(head.dropped_clients)
     seal = Seal(
         account_counts=state.account_counts,
         accepted_baselines=tuple(sorted(acceptance_counts)),
-        revoked_clients=tuple(sorted(dropped_clients.difference(head.dropped_clients))),
+        revoked_clients=tuple(sorted(revoked_clients.union(head.pending_revocations))),
     )
     return msgspec.structs.replace(
         head,
         seal=seal,
         baseline_acceptance_counts=head.baseline_acceptance_counts | acceptance_counts,
         dropped_clients=tuple(sorted(dropped_clients)),
+        pending_revocations=(),
     )
 
 
@@ -180,7 +182,16 @@ def create_reopened_head(head: Head) -> Head:
         dropped_clients=tuple(
             key for key in head.dropped_clients if key not in seal.revoked_clients
         ),
+        pending_revocations=tuple(sorted({*head.pending_revocations, *seal.revoked_clients})),
     )
+
+
+def create_readmission_head(state: RoundState, client_id: ClientId) -> Head | None:
+    """Return the head that keeps the revocation of `client_id`, or None if a seal has it."""
+    head = state.head
+    if not state.is_upgraded or client_id in (*head.dropped_clients, *head.pending_revocations):
+        return None
+    return msgspec.structs.replace(head, pending_revocations=(*head.pending_revocations, client_id))
 
 
 def create_committed_head(

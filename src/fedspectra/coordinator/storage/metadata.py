@@ -39,7 +39,12 @@ from fedspectra.coordinator.rounds.records import (
     Head,
     RoundRecord,
 )
-from fedspectra.coordinator.rounds.state import RoundState, apply_head, apply_records
+from fedspectra.coordinator.rounds.state import (
+    RoundState,
+    apply_head,
+    apply_records,
+    create_readmission_head,
+)
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.configuration import SignedConfiguration
@@ -218,6 +223,10 @@ class MetadataStore:
             compare = basis.compare_guards(_ENROLLMENT_KEY)
             if current and current.account_count != changed.account_count:
                 compare.append(basis.compare_untrained_batches())
+            if current and current.revoked and not changed.revoked:
+                compare += basis.compare_guards(_HEAD_KEY)
+                if head := create_readmission_head(basis.state, client_id):
+                    operations.append(_put_json(_HEAD_KEY, head))
             await self._transact(compare, [*operations, *audit_operations])
 
     async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, StoredHeartbeat]:

@@ -1,0 +1,37 @@
+"""A bank's webhook after a restore has dropped the versions that opened or closed its incident."""
+
+import dataclasses
+
+from msgspec.structs import replace
+
+from fedspectra.client.health import Health
+from fedspectra.client.participant import Participant
+from tests.client.test_notifier import run_notifier
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.incidents.rounds import BANKS, run_round
+from tests.polling import wait_until
+from tests.webhooks import run_receiver
+
+
+async def test_webhook_follows_an_incident_through_restores(tmp_path):
+    async with (
+        run_cluster(tmp_path, BANKS) as cluster,
+        run_receiver() as receiver,
+        Participant(cluster.get_kit_directory("a"), tmp_path / "state") as participant,
+    ):
+        await run_round(cluster, 0, is_faulty=True)
+        opened = await participant.fetch_version()
+        await run_round(cluster, 1, is_faulty=False)
+        closed = await participant.fetch_version()
+        lost = dataclasses.replace(opened, entry=replace(opened.entry, incidents=()))
+
+        async with run_notifier(cluster, receiver, Health()) as instance:
+            for count, version in enumerate([opened, closed, opened, closed, opened, lost], 1):
+                instance.observe_version(version)
+                await wait_until(lambda count=count: len(receiver.notifications) >= count)
+
+        events = receiver.notifications
+        assert [each["event"] for each in events] == ["incident_opened", "incident_closed"] * 3
+        assert len({each["id"] for each in events}) == 6
+        assert len({each["incident"]["incident_id"] for each in events}) == 1
+        assert events[-1]["incident"]["resolution"] == "lost"
