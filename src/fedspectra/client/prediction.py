@@ -16,6 +16,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.explanation import Explanation, explain_score
 from fedspectra.client.scoring.scorer import AccountScorer, resolve_account_ids
+from fedspectra.graph.permutations import Permutation, find_permutation
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import ConfigurationError, translate_os_errors
@@ -61,16 +62,22 @@ def _get_id_options(graph: Graph) -> TableOptions:
 
 def _create_scorer(
     graph: Graph, model_version: ModelVersion, state_directory: Path | None
-) -> AccountScorer:
-    """Return the scorer of `graph`, with the examples and the repair in `state_directory`."""
+) -> tuple[AccountScorer, Permutation | None]:
+    """Return the scorer of `graph`, with the examples and the repair in `state_directory`.
+
+    Sampling depends on the order of the rows. So if the stored graph has the rows of `graph`, the
+    scorer uses that graph, as `predict` does, and the permutation between the two is returned.
+    """
     if state_directory is None:
-        return AccountScorer(graph, model_version, None)
+        return AccountScorer(graph, model_version, None), None
     if not state_directory.is_dir():
         raise ConfigurationError(f"state_directory {state_directory} is not a directory.")
     examples = open_example_store(state_directory).load_examples()
-    if stored := ScoredGraphs.open_current(state_directory):
-        graph = project_repair(stored.graph, graph)
-    return AccountScorer(graph, model_version, examples, state_directory)
+    permutation = None
+    if graph.overlay is None and (stored := ScoredGraphs.open_current(state_directory)):
+        permutation = find_permutation(stored.graph, graph)
+        graph = stored.graph if permutation else project_repair(stored.graph, graph)
+    return AccountScorer(graph, model_version, examples, state_directory), permutation
 
 
 def score_accounts(
@@ -87,8 +94,13 @@ def score_accounts(
     """
     directory = None if state_directory is None else Path(state_directory)
     with translate_os_errors():
-        scorer = _create_scorer(graph, model_version, directory)
-        scores = compute_scores(scorer, directory, account_ids, _get_id_options(graph))
+        scorer, permutation = _create_scorer(graph, model_version, directory)
+        account_ids = None if account_ids is None else [*account_ids]
+        scores = compute_scores(scorer, directory, account_ids, options := _get_id_options(graph))
+    if permutation:
+        rows = None if account_ids is None else resolve_account_ids(graph, account_ids, options)
+        scores = scores[permutation.reference_accounts] if rows is None else scores
+        scores = scores.with_columns(account_id=graph.read_account_ids(rows))
     return scores.drop("model_version", "scored_at")
 
 
@@ -105,8 +117,9 @@ def explain_account(
     """
     directory = None if state_directory is None else Path(state_directory)
     with translate_os_errors():
-        scorer = _create_scorer(graph, model_version, directory)
-        return explain_score(scorer, account_id, count, _get_id_options(graph))
+        scorer, permutation = _create_scorer(graph, model_version, directory)
+        original = (graph, permutation) if permutation else None
+        return explain_score(scorer, account_id, count, _get_id_options(graph), original)
 
 
 def compute_scores(

@@ -1,7 +1,7 @@
-"""The node keys that releases 0.1 and 0.2 gave to bank-qualified ids.
+"""The node keys that ids had in an earlier release, or before `id_matching` became "loose".
 
-Those releases hashed such an id as its file spelled it, and now all spellings share one key. An
-alias is a row of the earlier key and the present one. No earlier key is also a present one.
+Release 0.2 hashed a bank-qualified id as its file spelled it, and now all spellings share one key.
+An alias is a row of the earlier key and the present one. No earlier key is also a present one.
 """
 
 import numpy as np

@@ -28,6 +28,7 @@ from fedspectra.graph.ingest.changes import (
     has_corrections,
     is_merged,
 )
+from fedspectra.graph.ingest.migration import migrate_source
 from fedspectra.graph.ingest.part_order import restore_part_order, save_part_order
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.ingest.problems import (
@@ -43,7 +44,7 @@ from fedspectra.graph.memory import check_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
 from fedspectra.graph.storage.compaction import Compaction, estimate_compaction_bytes
 from fedspectra.graph.storage.layout import (
-    MIN_COPIED_READER_VERSION,
+    MIN_SUMMARIZED_READER_VERSION,
     READER_VERSION,
     iter_references,
 )
@@ -105,9 +106,9 @@ class GraphStore:
             record = self._read_latest_record()
             if is_confirmed := self._confirmation_path.exists():
                 self._plan = None
-            ingested = IngestedSource()
-            if record and record.layout.reader_version >= MIN_COPIED_READER_VERSION:
-                ingested = record.source
+            ingested = record.source if record else IngestedSource()
+            if record and record.layout.reader_version < MIN_SUMMARIZED_READER_VERSION:
+                ingested = migrate_source(ingested)
             self._plan = plan = IngestPlan(source, ingested, self._plan)
             plan.must_reread = record is not None and record.retention.is_reread_due()
             plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}

@@ -1,10 +1,9 @@
 """Applies a stored repair to a graph that was built from the same transfers in memory."""
 
-from typing import Any
-
 import numpy as np
 import polars as pl
 
+from fedspectra.graph.permutations import hash_transfers
 from fedspectra.graph.transfers import ALL_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.repair.changes import Change, apply_changes
@@ -19,14 +18,7 @@ def project_repair(repaired: Graph, graph: Graph) -> Graph:
     if repaired.overlay is None or graph.overlay is not None:
         return graph
     columns = [name for name in ALL_COLUMNS if repaired.has_column(name) and graph.has_column(name)]
-
-    def hash_rows(snapshot: Graph) -> pl.DataFrame:
-        rows = snapshot.slice_transfers(0, snapshot.snapshot_row_count, columns)
-        values: dict[str, Any] = {name: getattr(rows, name) for name in columns}
-        values |= {"src": snapshot.node_keys[rows.src], "dst": snapshot.node_keys[rows.dst]}
-        return pl.DataFrame({"hash": pl.DataFrame(values).hash_rows(), "row": rows.row})
-
-    stored, own = hash_rows(repaired), hash_rows(graph)
+    stored, own = hash_transfers(repaired, columns), hash_transfers(graph, columns)
     is_same = stored["hash"].sort().equals(own["hash"].sort())
     hidden = stored[repaired.overlay.removed_rows]
     stored, own = (

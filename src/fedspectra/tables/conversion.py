@@ -13,7 +13,7 @@ from fedspectra.tables.features import (
     plan_features,
     select_feature_columns,
 )
-from fedspectra.tables.identifiers import convert_account_ids, convert_references
+from fedspectra.tables.identifiers import apply_id_matching, convert_ids, convert_references
 from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.labels import convert_labels
 from fedspectra.tables.marker_columns import find_deletion_check, find_marker_check
@@ -23,6 +23,7 @@ from fedspectra.tables.row_kinds import reject_double_entries, reject_split_entr
 from fedspectra.tables.source import (
     ACCOUNT_ROLES,
     BANK_ROLES,
+    EXACT_CODE_COLUMN,
     PARTIAL_ROLES,
     REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
@@ -118,7 +119,7 @@ class Converter:
             labels = convert_labels(batch[self.roles["label"]], context)
         else:
             labels = pl.repeat(None, batch.height, dtype=pl.Int16, eager=True)
-        ids, *written_ids = self._convert_ids(batch, "account_id", "account_bank", context)
+        ids, *other_ids = self._convert_ids(batch, "account_id", "account_bank", context)
         if ids.has_nulls():
             context.reject_values(raw_ids, ids.is_null(), _EMPTY_ID)
         if ids.dtype == pl.String:
@@ -127,7 +128,7 @@ class Converter:
         if "labelled_at" in self.roles:
             times = convert_timestamps(batch[self.roles["labelled_at"]], context)
             values.append(times.alias("labelled_at"))
-        return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values, *written_ids])
+        return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values, *other_ids])
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         src, *written_src = self._convert_ids(batch, "src", "src_bank", context)
@@ -157,13 +158,20 @@ class Converter:
     def _convert_ids(
         self, batch: pl.DataFrame, role: str, bank_role: str, context: FileContext
     ) -> list[pl.Series]:
-        """Return the ids of `role`, and then its column of `WRITTEN_ID_COLUMNS` if that differs."""
-        ids = convert_account_ids(batch[self.roles[role]], context)
-        if not context.options.columns.get("account_bank"):
-            return [ids]
-        banks = batch[self.roles[bank_role]]
-        ids, written = qualify_ids(ids, banks), qualify_written_ids(ids, banks)
-        return [ids] if written.equals(ids) else [ids, written.alias(WRITTEN_ID_COLUMNS[role])]
+        """Return the ids of `role`, and then the columns of its other spellings that differ."""
+        exact_ids = convert_ids(batch[self.roles[role]], context)
+        ids, others = apply_id_matching(exact_ids, context), []
+        has_exact_codes = role == "account_id" and ids is not exact_ids
+        if context.options.columns.get("account_bank"):
+            banks = batch[self.roles[bank_role]]
+            ids, written = qualify_ids(ids, banks), qualify_written_ids(ids, banks)
+            if not written.equals(ids):
+                others.append(written.alias(WRITTEN_ID_COLUMNS[role]))
+            if has_exact_codes:
+                exact_ids = qualify_ids(exact_ids, banks)
+        if has_exact_codes:
+            others.append(pl.Series(EXACT_CODE_COLUMN, encode_ids(exact_ids)))
+        return [ids, *others]
 
 
 def _convert_attribute(role: str, values: pl.Series, context: FileContext) -> pl.Series:

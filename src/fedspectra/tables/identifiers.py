@@ -43,7 +43,11 @@ def convert_ids(values: pl.Series, context: FileContext) -> pl.Series:
 
 def convert_account_ids(values: pl.Series, context: FileContext) -> pl.Series:
     """Return `convert_ids` of an `account_id`, `src` or `dst` column under `id_matching`."""
-    ids = convert_ids(values, context)
+    return apply_id_matching(convert_ids(values, context), context)
+
+
+def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
+    """Return the results of `convert_ids` as `id_matching` spells them."""
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
     text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")

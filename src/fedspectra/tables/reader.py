@@ -20,6 +20,7 @@ from fedspectra.tables.parts import Part, check_unchanged
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.source import (
     ACCOUNT_ROLES,
+    EXACT_CODE_COLUMN,
     TRANSFER_ROLES,
     WRITTEN_ID_COLUMNS,
     BankSource,
@@ -103,7 +104,9 @@ def _iter_frames(table: Table) -> Iterator[pl.DataFrame]:
             for chunk in chunks.iter_next_stream():
                 if len(chunk.frame):
                     formats.add_file(part.name, chunk.formats)
-                yield chunk.frame.drop(WRITTEN_ID_COLUMNS.values(), strict=False)
+                yield chunk.frame.drop(
+                    *WRITTEN_ID_COLUMNS.values(), EXACT_CODE_COLUMN, strict=False
+                )
             check_unchanged(part)
 
 

@@ -15,6 +15,7 @@ from fedspectra.tables.labels import UNLABELLED
 from fedspectra.tables.routing import CHANNEL_TYPE, encode_bank_codes
 from fedspectra.tables.source import (
     BANK_ROLES,
+    EXACT_CODE_COLUMN,
     LABEL_ROLES,
     REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
@@ -47,13 +48,16 @@ def extract_account_rows(frame: pl.DataFrame, origin: str) -> Rows:
     if frame.schema.get("labelled_at") == pl.Float32:
         roles.remove("labelled_at")  # The model has a feature of this name.
     written_name = WRITTEN_ID_COLUMNS["account_id"]
-    features = pl.DataFrame([each for each in frame if each.name not in (*roles, written_name)])
+    excluded = (*roles, written_name, EXACT_CODE_COLUMN)
+    features = pl.DataFrame([each for each in frame if each.name not in excluded])
     if set(features.dtypes) != {pl.Float32}:
         features = features.cast(pl.Float32)
     ids = frame.get_column(written_name, default=frame["account_id"])
     columns = {**_encode_id_columns(frame, ["account_id"], origin), "label": labels}
     if ids.name == written_name:
         columns[written_name] = encode_ids(ids)
+    if EXACT_CODE_COLUMN in frame.columns:
+        columns[EXACT_CODE_COLUMN] = frame[EXACT_CODE_COLUMN].to_numpy(writable=True)
     if "labelled_at" in roles:
         columns["labelled_at"] = _extract_times(frame["labelled_at"])
     return Rows(

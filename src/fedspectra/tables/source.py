@@ -27,6 +27,8 @@ TRANSFER_ROLES = (
 )
 TRANSFER_ID_ROLES = ("src", "dst", "transfer_id", "end_to_end_id")
 REQUIRED_ROLES = ("account_id", "src", "dst")
+EXACT_CODE_COLUMN = "code of the exact account_id"
+"""Under loose matching, the code that each `account_id` has under exact matching."""
 WRITTEN_ID_COLUMNS = {role: f"{role} as written" for role in ("account_id", "src", "dst")}
 """By role, the frame's column of bank-qualified ids in the file's spelling, if any is respelled."""
 PARTIAL_ROLES = ("labelled_at", "end_to_end_id", "channel")

@@ -10,6 +10,8 @@ from fedspectra.client.scoring.transfer_details import (
     convert_float,
     describe_transfers,
 )
+from fedspectra.graph.permutations import Permutation
+from fedspectra.graph.version import Graph
 from fedspectra.learning.attribution import Attribution
 from fedspectra.tables import TableOptions
 
@@ -53,9 +55,16 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def explain_score(
-    scorer: AccountScorer, account_id: AccountId, count: int, options: TableOptions
+    scorer: AccountScorer,
+    account_id: AccountId,
+    count: int,
+    options: TableOptions,
+    original: tuple[Graph, Permutation] | None = None,
 ) -> Explanation:
-    """Return at most `count` reasons of each kind. `options` are those of the graph's files."""
+    """Return at most `count` reasons of each kind. `options` are those of the graph's files.
+
+    The result names the ids and rows of `original`, a permutation of the scorer's graph, if given.
+    """
     graph, model_version = scorer.graph, scorer.model_version
     account_rows = resolve_account_ids(graph, [account_id], options)
     attribution = Attribution(scorer.predictor, model_version.policy.model, account_rows[0])
@@ -65,7 +74,16 @@ def explain_score(
     transfer_effects = _select_largest([*map(attribution.measure_transfers, rows[:, None])], count)
     partner_effects = _select_largest([*map(attribution.measure_transfers, groups)], count)
     described_rows = [*rows[[*transfer_effects]], *(groups[index][-1] for index in partner_effects)]
-    details = describe_transfers(graph, described_rows, options)
+    details, own_id = {}, graph.read_account_ids(account_rows)[0]
+    if original:
+        source, (reference_accounts, transfer_rows) = original
+        own_id = source.read_account_ids(np.flatnonzero(reference_accounts == account_rows[0]))[0]
+        source_rows = {
+            row: transfer_rows[row] for row in described_rows if row < len(transfer_rows)
+        }
+        found = describe_transfers(source, source_rows.values(), options)
+        details = {row: found[source_row] for row, source_row in source_rows.items()}
+    details |= describe_transfers(graph, {*described_rows} - details.keys(), options)
 
     def describe_partner(index: int, effect: float) -> CounterpartyReason:
         row, transfer = graph.account_rows[partners[index]], details[groups[index][-1]]
@@ -86,7 +104,7 @@ def explain_score(
 
     feature_effects = _select_largest([feature.effect for feature in features], count)
     return Explanation(
-        account_id=graph.read_account_ids(account_rows)[0],
+        account_id=own_id,
         score=attribution.score,
         model_version=model_version.version,
         transfers=[

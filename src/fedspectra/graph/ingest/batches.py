@@ -14,7 +14,7 @@ from fedspectra.graph.key_aliases import create_aliases
 from fedspectra.graph.row_summary import RowSummary, summarize_rows
 from fedspectra.tables.keys import export_values, mix_codes
 from fedspectra.tables.rows import Rows, extract_account_rows, extract_transfer_rows
-from fedspectra.tables.source import WRITTEN_ID_COLUMNS
+from fedspectra.tables.source import EXACT_CODE_COLUMN, WRITTEN_ID_COLUMNS
 
 KEY_COLUMNS = {"transfer_id": "transfer_key", "end_to_end_id": "end_to_end_key"}
 """The roles that are stored under another name."""
@@ -79,8 +79,10 @@ def convert_label_batch(frame: pl.DataFrame, origin: str) -> LabelBatch:
 def _select_labels(rows: Rows, origin: str) -> LabelBatch:
     keys = mix_codes(rows.columns["account_id"])
     aliases, times = None, rows.columns.get("labelled_at")
-    if (written_codes := rows.columns.get(WRITTEN_ID_COLUMNS["account_id"])) is not None:
-        aliases = create_aliases(mix_codes(written_codes), keys)
+    if names := sorted(rows.columns.keys() & {WRITTEN_ID_COLUMNS["account_id"], EXACT_CODE_COLUMN}):
+        aliases = np.concatenate(
+            [create_aliases(mix_codes(rows.columns[name]), keys) for name in names]
+        )
     return LabelBatch(origin, len(rows), keys, rows.columns["label"], times, aliases=aliases)
 
 

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.index.node_table import Lookup
 from fedspectra.graph.ingest.batches import (
+    KEY_COLUMNS,
     AccountBatch,
     Batch,
     LabelBatch,
@@ -15,11 +16,17 @@ from fedspectra.graph.ingest.batches import (
 )
 from fedspectra.graph.ingest.changes import IngestedSource, TableName
 from fedspectra.graph.key_aliases import create_aliases, resolve_aliases
-from fedspectra.graph.storage.layout import MIN_CANONICAL_READER_VERSION, ArrayReference
+from fedspectra.graph.row_summary import summarize_rows
+from fedspectra.graph.storage.layout import (
+    MIN_CANONICAL_READER_VERSION,
+    MIN_SUMMARIZED_READER_VERSION,
+    ArrayReference,
+)
 from fedspectra.graph.storage.snapshot import LoadedSnapshot
 from fedspectra.tables import TableOptions
-from fedspectra.tables.keys import compute_node_keys, export_values
+from fedspectra.tables.keys import compute_node_keys, export_values, recover_codes
 from fedspectra.tables.routing import canonicalize_qualified_ids
+from fedspectra.tables.source import TRANSFER_ROLES
 
 _BATCH_ROW_COUNT = 1 << 20
 
@@ -33,11 +40,11 @@ class StoredRows:
         self._snapshot, self._source = snapshot, source
         self._aliases = np.empty((0, 2), np.uint64)
         """Those of the accounts, if `snapshot` has their earlier keys."""
-        is_earlier = snapshot.layout.reader_version < MIN_CANONICAL_READER_VERSION
-        if is_earlier and options.columns.get("account_bank") and len(snapshot.account_nodes):
-            keys = compute_node_keys(
-                canonicalize_qualified_ids(snapshot.account_ids.read_ids(None))
-            )
+        is_qualified = options.columns.get("account_bank")
+        version = MIN_CANONICAL_READER_VERSION if is_qualified else MIN_SUMMARIZED_READER_VERSION
+        if snapshot.layout.reader_version < version and len(snapshot.account_nodes):
+            ids = snapshot.account_ids.read_ids(None)
+            keys = compute_node_keys(canonicalize_qualified_ids(ids) if is_qualified else ids)
             aliases = create_aliases(snapshot.node_keys[snapshot.account_nodes], keys)
             self._aliases = aliases[aliases[:, 0].argsort()]
 
@@ -94,7 +101,13 @@ class StoredRows:
         )
         codes = [*snapshot.layout.bank_codes]
         bank_codes = {name: codes for name in columns if name in ("src_bank", "dst_bank")}
-        summaries = [] if part_index is None else [snapshot.layout.parts[part_index].rows]
+        if snapshot.layout.reader_version < MIN_SUMMARIZED_READER_VERSION:
+            values = {role: columns.get(KEY_COLUMNS.get(role, role)) for role in TRANSFER_ROLES}
+            values["src"], values["dst"] = (recover_codes(each.missing_keys) for each in (src, dst))
+            present = {role: array for role, array in values.items() if array is not None}
+            summaries = summarize_rows(present, [len(src.nodes)])
+        else:
+            summaries = [] if part_index is None else [snapshot.layout.parts[part_index].rows]
         return TransferBatch(path, len(src.nodes), src, dst, columns, bank_codes, summaries)
 
     def _read_times(self, array: ArrayReference | None, rows: slice) -> NDArray[np.float64] | None:

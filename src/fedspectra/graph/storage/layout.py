@@ -15,8 +15,8 @@ from fedspectra.graph.transfers import Direction
 
 READER_VERSION = 3
 """Increase it when the same files can give other values. A store then reads its files again."""
-MIN_COPIED_READER_VERSION = 2
-"""That read keeps the stored rows of unusable files if their reader's version is at least this."""
+MIN_SUMMARIZED_READER_VERSION = 2
+"""An earlier reader has stored no `parts`, and its key of any text id depends on the spelling."""
 MIN_CANONICAL_READER_VERSION = 3
 """An earlier reader's key of a bank-qualified id depends on the id's spelling."""
 

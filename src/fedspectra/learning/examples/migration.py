@@ -1,7 +1,6 @@
-"""Converts the node keys in the examples that release 0.2 has stored."""
+"""Converts the node keys of examples from release 0.2, or from before loose id matching."""
 
 from dataclasses import replace
-from itertools import compress
 
 import numpy as np
 
@@ -16,14 +15,13 @@ def migrate_keys(examples: Examples, graph: Graph) -> Examples:
     """Return `examples` with the present key of each id that the tables of `graph` respell.
 
     An id can return to the tables at any time, as when a deleted account's label is corrected. So
-    this applies to each snapshot, while examples without a `source_time` remain.
+    this applies to each snapshot.
     """
     segments, entries = examples.segments, examples.log.entries.copy()
-    is_earlier = [not each.examples["source_time"].all() for each in segments]
-    if not (tables := graph.read_key_aliases()) or (examples.origin and not any(is_earlier)):
+    if not (tables := graph.read_key_aliases()):
         return examples
     keys = [entries["key"]]
-    for segment in compress(segments, is_earlier):
+    for segment in segments:
         keys += (segment.subgraph.node_keys, segment.evidence["key"])
     aliases = select_aliases(np.concatenate(tables), np.concatenate(keys))
     if not len(aliases):

@@ -1,0 +1,25 @@
+"""Completes the record of the files that release 0.1 has ingested."""
+
+import msgspec
+from msgspec.structs import replace
+
+from fedspectra.graph.ingest.changes import TABLE_NAMES, IngestedPart, IngestedSource
+from fedspectra.tables import TableOptions
+from fedspectra.tables.parts import stat_part
+from fedspectra.tables.source import encode_options
+
+
+def migrate_source(source: IngestedSource) -> IngestedSource:
+    """Return `source` with the defaults of later options, and each unchanged file's change time."""
+    values = msgspec.json.decode(encode_options(TableOptions())) | msgspec.json.decode(
+        source.options
+    )
+    options = msgspec.json.encode(values, order="deterministic").decode()
+    tables = (tuple(map(_add_change_time, source.get_parts(name))) for name in TABLE_NAMES)
+    return IngestedSource(options, *tables)
+
+
+def _add_change_time(part: IngestedPart) -> IngestedPart:
+    file = stat_part(part.path)
+    is_unchanged = (file.size, file.modified_ns) == (part.size, part.modified_ns)
+    return replace(part, changed_ns=file.changed_ns) if is_unchanged else part

@@ -1,0 +1,106 @@
+"""Stored examples stay reachable after a bank sets `id_matching = "loose"`."""
+
+import numpy as np
+import polars as pl
+import pytest
+from typer.testing import CliRunner
+
+from fedspectra.cli.main import app
+from fedspectra.client.config import load_client_config
+from fedspectra.client.examples import open_example_store
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.tables.keys import compute_node_keys
+from tests.client.test_examples import create_version
+from tests.learning.examples.streams import MODEL, get_time
+
+ACCOUNT_COUNT, FRAUD_COUNT, EXTERNAL_NUMBER = 200, 24, 1000
+CONFIG = '[input]\naccounts = "accounts"\ntransfers = "transfers"\nlabels = "labels"\n'
+BANK_COLUMNS = 'columns = { account_bank = "bank", src_bank = "bank", dst_bank = "bank2" }\n'
+
+
+def list_ids(numbers):
+    return [f"ac-{number:04}" for number in numbers]
+
+
+class Bank:
+    def __init__(self, directory, is_qualified):
+        self.directory, self.config_path = directory, directory / "bank.toml"
+        self.prefix = "12/" * is_qualified
+        self.config_path.write_text(CONFIG + BANK_COLUMNS * is_qualified)
+        self.write_accounts(range(ACCOUNT_COUNT))
+        self.write_labels("0", range(FRAUD_COUNT), 1)
+        src = np.arange(28 * ACCOUNT_COUNT) % ACCOUNT_COUNT
+        dst = np.random.default_rng(0).permutation(src)
+        dst[::ACCOUNT_COUNT] = EXTERNAL_NUMBER
+        times = np.linspace(get_time(0), get_time(28), len(src)).astype(int)
+        self.write_part("transfers/0", src=list_ids(src), dst=list_ids(dst), timestamp=times)
+        self.ingest_files()
+
+    def write_part(self, name, **columns):
+        (path := self.directory / f"{name}.parquet").parent.mkdir(exist_ok=True)
+        pl.DataFrame({**columns, "bank": "12", "bank2": "12"}).write_parquet(path)
+
+    def write_accounts(self, numbers):
+        features = dict.fromkeys(MODEL.feature_names, np.sin(numbers))
+        self.write_part("accounts/0", account_id=list_ids(numbers), **features)
+
+    def write_labels(self, name, numbers, label):
+        ids = list_ids(numbers)
+        self.write_part(f"labels/{name}", account_id=ids, label=label, labelled_at=get_time(20))
+
+    def set_loose_matching(self):
+        self.config_path.write_text(f'{self.config_path.read_text()}id_matching = "loose"\n')
+
+    def ingest_files(self):
+        config = load_client_config(self.config_path)
+        graphs = ScoredGraphs.open_or_reset(config.state_directory)
+        graphs.ingest_snapshot(config.source, create_version())
+
+    def load_examples(self):
+        return open_example_store(self.directory / "state").load_examples()
+
+    def compute_keys(self, numbers, *, is_loose):
+        ids = [f"AC{number:04}" for number in numbers] if is_loose else list_ids(numbers)
+        return compute_node_keys(self.prefix + pl.Series(ids))
+
+
+@pytest.fixture(params=[False, True], ids=["plain", "qualified"])
+def bank(tmp_path, request):
+    return Bank(tmp_path, request.param)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_correction_reaches_the_examples_of_exact_ids(bank, is_deleted):
+    if is_deleted:
+        bank.write_accounts(range(6, ACCOUNT_COUNT))
+        bank.write_labels("0", range(6, FRAUD_COUNT), 1)
+    bank.set_loose_matching()
+    bank.ingest_files()
+    bank.write_labels("1", range(6), 0)
+    bank.ingest_files()
+
+    entries = (examples := bank.load_examples()).log.entries
+    expected = bank.compute_keys(range(6, FRAUD_COUNT), is_loose=True)
+    assert set(entries["key"][entries["label"] > 0]) == set(expected)
+    exact_keys = bank.compute_keys(range(ACCOUNT_COUNT), is_loose=False)
+    assert not examples.find_stored_keys(exact_keys).any()
+
+
+@pytest.mark.parametrize("is_ingested", [False, True])
+def test_erase_reaches_the_examples_of_exact_ids(bank, is_ingested):
+    numbers = [*range(6), EXTERNAL_NUMBER]
+    keys = np.concatenate([bank.compute_keys(numbers, is_loose=each) for each in (False, True)])
+    bank.write_accounts(range(3, ACCOUNT_COUNT))
+    bank.write_labels("0", range(3, FRAUD_COUNT), 1)
+    bank.set_loose_matching()
+    if is_ingested:
+        bank.ingest_files()
+    assert bank.load_examples().find_stored_keys(keys).sum() >= len(numbers)
+
+    ids = [bank.prefix + each for each in list_ids(numbers)]
+    if is_ingested:  # These accounts are in the tables, and `predict` prints their loose ids.
+        ids[3:6] = (f"{bank.prefix}AC{number:04}" for number in range(3, 6))
+    result = CliRunner().invoke(app, ["erase", str(bank.config_path), *ids])
+
+    assert "No label or example" not in result.output
+    assert not bank.load_examples().find_stored_keys(keys).any()
