@@ -8,3 +8,9 @@
 - **Fix.** A shift counts once per export period, and not in a report that reverses or clears the jump. Pauses are not recorded while shifted.
 - **Cost.** A change of weighting rules 3.
 - **Test.** `test_backfill_between_two_hourly_exports_is_no_incident`.
+
+## A short backfill at a bank with 5-minute parts
+
+`detector5/short_backfill_opens_time_shift`, found by a model testing the lower threshold of `clock_offset`. Six old parts between two punctual
+ones opened an incident if the other feeds advanced once, because the first count needed no advance. It now needs one too, from the report that
+shifted the clock. Test: `test_backfill_between_two_punctual_parts_is_no_incident`.

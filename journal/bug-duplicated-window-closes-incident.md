@@ -31,3 +31,12 @@ because that alarm had superseded the window's.
 - **Cost.** A sample of the window per hour during such an incident, and one for a delivery of 5% of the window; not timed. One
   optional field of the stream log.
 - **Test.** `tests/signature/stream/test_reloads.py`, and the case `without_ids`, which now passes.
+
+## Two gaps of the second fix
+
+Found by a model testing it.
+
+- `detector5/reload_in_several_ingests_cleared`: a rerun in 12 parts never reached 5% in one ingest. Copies of old rows now add up from 0.2% of
+  the window per ingest, at the cost of a sample of the window for each such backfill. Test: `test_copies_in_many_ingests_add_up`.
+- `detector5/deleted_originals_stay_flagged`: deleted originals looked like an expiry, so the rate was kept for an hour. It is now measured
+  again when the window has shrunk by 1%. Test: `test_incident_ends_soon_after_the_originals_are_deleted`.

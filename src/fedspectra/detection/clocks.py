@@ -48,7 +48,7 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     has_unconfirmed_lead: bool = False
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
-    """The time of the last report that counted as evidence of a shift."""
+    """The time of the last report that began a shift, or counted as evidence of it."""
 
 
 def observe_feed(
@@ -175,7 +175,8 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     shift = clock.latest_time - now - clock.offset
     if _is_shifted(clock, shift):
         # The parts of a backfill do not show the export period.
-        return replace(clock, is_shifted=True, pauses=earlier_pauses)
+        counted_at = clock.shift_counted_at if clock.is_shifted else clock.reported_at
+        return replace(clock, is_shifted=True, pauses=earlier_pauses, shift_counted_at=counted_at)
     if _is_implausible_lead(clock, shift) and not clock.has_unconfirmed_lead:
         return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.

@@ -108,3 +108,21 @@ def test_trust_follows_the_refilled_share_of_an_outage(tmp_path, share):
     bank.append_part("refill", sample_share(pl.concat(map(bank.get_rows, range(5, 41))), share))
     trust = bank.run_steps(2)[-1].trust
     assert trust > 0.98 if share == 1 else trust < 0.8
+
+
+def test_correction_in_a_snapshot_that_was_not_scored_is_measured(tmp_path):
+    bank = run_fault(tmp_path, "amount_scale")
+    bank.run_steps(20)
+    for step in FAULTY_STEPS:
+        bank.write_part(f"part-{step}", bank.get_rows(step))
+    assert bank.graphs.ingest(bank.source), "a background scan skips this snapshot"
+    assert bank.run_steps(3)[-1].trust > 0.98
+
+
+def test_correction_of_phantoms_outlasts_a_later_full_read(tmp_path):
+    bank = run_fault(tmp_path, "wrong_mapping")
+    bank.run_steps(20)
+    replace_parts(bank, FAULTY_STEPS)
+    assert bank.run_steps(24)[-1].trust > 0.98
+    bank.restart("graphs")
+    assert bank.run_steps(2)[-1].trust > 0.98

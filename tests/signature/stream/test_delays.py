@@ -102,3 +102,29 @@ def test_second_equal_shift_after_an_acceptance_is_a_time_shift(tmp_path, shift)
     assert not bank.run_steps(30, lambda rows: rows.with_columns(TIME + shift))[-1].flagged
     bank.run_steps(8, lambda rows: rows.with_columns(TIME + 2 * shift))
     assert bank.describe_incidents()[-1] == ("time_shift", True)
+
+
+@pytest.mark.parametrize("advance_index", range(6))
+def test_backfill_between_two_punctual_parts_is_no_incident(tmp_path, advance_index):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    for index in range(6):
+        rows = pl.concat(bank.get_rows(12 * index + step) for step in range(1, 13))
+        bank.append_part(f"old-{index}", rows.with_columns(TIME - 7 * DAY))
+        bank.step += index == advance_index
+        bank.run_round()
+    bank.append_part("part-13", bank.get_rows(13))
+    bank.run_steps(8)
+    assert bank.describe_incidents() == []
+
+
+@pytest.mark.xfail(
+    reason="Shift after a pause: the pause shortens the jump that the bank sees",
+    raises=AssertionError,
+    strict=True,
+)
+def test_backward_shift_after_a_pause_without_backlog_is_flagged(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    bank.run_steps(12, pl.DataFrame.clear)
+    assert bank.run_steps(30, lambda rows: rows.with_columns(TIME - 7200))[-1].flagged

@@ -86,3 +86,23 @@ def test_incident_outlasts_a_lost_stream_state(tmp_path):
     bank.run_steps(6)
     bank.restart("stream")
     assert all(entry.flagged for entry in bank.run_steps(24))
+
+
+def test_copies_in_many_ingests_add_up(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(6)
+    for index, rows in enumerate(bank.get_rows(0).head(30_000).iter_slices(2500)):
+        bank.append_part(f"rerun-{index}", rows)
+    assert all(entry.flagged for entry in bank.run_steps(24)[4:])
+
+
+def test_incident_ends_soon_after_the_originals_are_deleted(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(6)
+    path = min(bank.parts.glob("day-*"))
+    bank.append_part("compacted", pl.read_parquet(path))
+    bank.run_steps(1)
+    path.unlink()
+    bank.poll()
+    bank.graphs.confirm_shrinkage()
+    assert not bank.run_steps(14)[-1].flagged

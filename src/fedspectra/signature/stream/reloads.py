@@ -21,6 +21,8 @@ from fedspectra.signature.stream.slots import HOUR_SECONDS, is_calendar_time
 
 MIN_RELOADED_SHARE = 0.05
 _MIN_REMAINING_SHARE = 0.01
+_MIN_FOLLOWED_SHARE = 0.002
+"""Copies of old rows are added up from this share of the window, as a rerun can have many parts."""
 _MIN_COPY_COUNT = 100
 _DEVIATION = 10.0
 
@@ -34,14 +36,15 @@ class Reload(msgspec.Struct, frozen=True, kw_only=True):
     rate: float = 0.0
     """The remaining copies over the other rows of the window."""
     measured_at: float = 0.0
-    """The data time of the measurement of `rate`."""
+    row_count: int = 0
+    """The data time and the snapshot's rows at the measurement of `rate`."""
+    is_alarmed: bool = False
+    """Whether `rate` has reached `MIN_RELOADED_SHARE`."""
 
     def extend_earlier(self, earlier: "Reload | None") -> "Reload":
         """Return this reload together with the `earlier` one, whose copies are not usual."""
         return (
-            Reload(end=max(self.end, earlier.end), usual_share=earlier.usual_share)
-            if earlier
-            else self
+            replace(earlier, end=max(self.end, earlier.end), measured_at=0.0) if earlier else self
         )
 
     def add_scores(self, intervals: Sequence[Interval], is_date_only: bool) -> list[Interval]:
@@ -49,20 +52,27 @@ class Reload(msgspec.Struct, frozen=True, kw_only=True):
         name = "near_copies" if is_date_only else "identical_rows"
         scores = {name: Score(_DEVIATION, 2**-4, round(min(self.rate, 1.0), 2))}
         return [
-            replace(each, scores=each.scores | scores) if each.weight else each
+            replace(each, scores=each.scores | scores) if each.weight and self.is_alarmed else each
             for each in intervals
         ]
 
 
-def find_reload(previous: Graph, snapshot: Graph, added: Sample, stride: int) -> Reload | None:
+def find_reload(
+    previous: Graph, snapshot: Graph, added: Sample, stride: int, old_end: float
+) -> Reload | None:
     """Return the reload, if the `added` rows of `snapshot` are mostly copies of rows of
-    `previous`, and these reach `MIN_RELOADED_SHARE` of it."""
+    `previous`, and these reach `MIN_RELOADED_SHARE` of it, or `_MIN_FOLLOWED_SHARE` before the
+    time `old_end`."""
     rows = _select_timed_rows(added)
-    min_count = max(MIN_RELOADED_SHARE * previous.snapshot_row_count / stride, _MIN_COPY_COUNT)
+    assert rows.timestamp is not None
+    window_count = previous.snapshot_row_count / stride
+    min_count = max(_MIN_FOLLOWED_SHARE * window_count, _MIN_COPY_COUNT)
+    if np.count_nonzero(rows.timestamp < old_end) < min_count:
+        min_count = max(MIN_RELOADED_SHARE * window_count, _MIN_COPY_COUNT)
     if len(rows) < min_count:
         return None
     earlier_rows = _select_timed_rows(draw_sample(previous, 0, previous.row_count, stride))
-    assert rows.timestamp is not None and earlier_rows.timestamp is not None
+    assert earlier_rows.timestamp is not None
     earlier_keys = _hash_rows(previous, earlier_rows)
     times = rows.timestamp[np.isin(_hash_rows(snapshot, rows), earlier_keys)]
     if len(times) < max(min_count, np.count_nonzero(rows.timestamp <= times.max(initial=0)) / 2):
@@ -79,22 +89,26 @@ def resume_reload(incidents: Sequence[Incident], ceilings: Mapping[str, float]) 
     incident, ceiling = get_open_incident(incidents), ceilings.get("identical_rows")
     if not (incident and incident.started_at and ceiling and "identical_rows" in incident.evidence):
         return None
-    return Reload(end=incident.started_at, usual_share=ceiling)
+    return Reload(end=incident.started_at, usual_share=ceiling, is_alarmed=True)
 
 
 def update_reload(reload: Reload, snapshot: Graph, stride: int, time: float) -> Reload | None:
     """Return `reload` with its rate in `snapshot`, or None if its copies are gone.
 
-    While the bank only appends, the rate is measured once per hour of the data's `time`.
+    While the window only grows or slides, the rate is measured once per hour of the data's `time`.
     """
-    if snapshot.new_row_start and abs(time - reload.measured_at) < HOUR_SECONDS:
+    has_shrunk = snapshot.row_count < (1 - _MIN_REMAINING_SHARE) * reload.row_count
+    if snapshot.new_row_start and not has_shrunk and abs(time - reload.measured_at) < HOUR_SECONDS:
         return reload
     rows = _select_timed_rows(draw_sample(snapshot, 0, snapshot.row_count, stride))
     assert rows.timestamp is not None
     keys = _hash_rows(snapshot, rows)[rows.timestamp <= reload.end]
     count = len(keys) * (_compute_copy_share(keys) - reload.usual_share) / (1 - reload.usual_share)
     rate = count / max(len(rows) - count, 1)
-    return replace(reload, rate=rate, measured_at=time) if rate >= _MIN_REMAINING_SHARE else None
+    if rate < (_MIN_REMAINING_SHARE if reload.is_alarmed else _MIN_FOLLOWED_SHARE / 2):
+        return None
+    reload = replace(reload, rate=rate, measured_at=time, row_count=snapshot.row_count)
+    return replace(reload, is_alarmed=reload.is_alarmed or rate >= MIN_RELOADED_SHARE)
 
 
 def _select_timed_rows(sample: Sample) -> Transfers:

@@ -35,6 +35,7 @@ from fedspectra.signature.stream.reloads import Reload, find_reload, resume_relo
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.sample import draw_sample
 from fedspectra.signature.stream.schedule import describe_initial_feed
+from fedspectra.signature.stream.slots import DAY_SECONDS, LATE_SECONDS
 from fedspectra.signature.stream.summaries import list_row_incidents
 from fedspectra.system.allocator import retain_freed_memory
 
@@ -118,6 +119,8 @@ class StreamStore:
 
         log, monitor, window_start = self._log, self._monitor, float(np.quantile(times, 0.005))
         assert log is not None
+        if self._graph and self._graph.snapshot < snapshot.snapshot - 1:
+            log = replace(log, has_changed_rows=True)  # A scan has skipped the snapshots between.
         intervals, is_export, reload = self._add_new_rows(monitor, snapshot, incidents)
         plan, time = monitor.state.plan, monitor.state.clock.time
         if reload := reload.extend_earlier(log.reload) if reload else log.reload:
@@ -125,7 +128,8 @@ class StreamStore:
         intervals = reload.add_scores(intervals, plan.is_date_only) if reload else intervals
         log, corrections = _update_corrections(log, snapshot, incidents, window_start)
         # The incident's period does not tell when its copies leave the window.
-        log = replace(log, reload=reload, has_changed_rows=log.has_changed_rows or bool(log.reload))
+        has_changed_rows = log.has_changed_rows or bool(log.reload and log.reload.is_alarmed)
+        log = replace(log, reload=reload, has_changed_rows=has_changed_rows)
         feed = replace(monitor.describe_feed(window_start), corrections=corrections)
         report = replace(log.report.add_intervals(intervals), feed=feed)
         was_export = log.report.feed is not None and log.report.feed.max_pause is None
@@ -186,6 +190,9 @@ class StreamStore:
         whether it is a full export, after which no further rows are due, and any new reload."""
         previous, stride = self._graph, monitor.state.plan.stride
         assert previous is not None
+        old_end = monitor.state.clock.time - (
+            LATE_SECONDS if monitor.state.arrivals else DAY_SECONDS
+        )
         is_same = previous.snapshot_id == snapshot.snapshot_id
         if shared_count := previous.row_count if is_same else snapshot.count_shared_rows(previous):
             expired_count = previous.row_count - shared_count
@@ -195,7 +202,7 @@ class StreamStore:
             sample = remove_moved_rows(previous, expired, snapshot, added)
             if sample is added:
                 monitor.follow_expiry(expired_count)
-                reload = find_reload(previous, snapshot, sample, stride)
+                reload = find_reload(previous, snapshot, sample, stride, old_end)
                 row_count = snapshot.row_count - start
                 return monitor.add_sample(snapshot, sample, row_count, incidents), False, reload
         else:
@@ -205,7 +212,7 @@ class StreamStore:
         was_export = feed is None or feed.max_pause is None
         released = monitor.release_dated_rows(previous, incidents)
         monitor.follow_rewrite(snapshot, sample)
-        reload = find_reload(previous, snapshot, sample, stride)
+        reload = find_reload(previous, snapshot, sample, stride, old_end)
         if not shared_count and (arrivals := monitor.state.arrivals):
             sample = remove_reloaded_rows(snapshot, sample, arrivals.end, stride, was_export)
         intervals = [*released, *monitor.add_sample(snapshot, sample, None, incidents)]

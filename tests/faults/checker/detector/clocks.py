@@ -94,6 +94,8 @@ class Clock:
         is_kept = self.is_shifted and jump == self.previous_feed.get("clock_jump", 0)
         is_new = not self.is_shifted and has_jumped and jump < 0
         is_large = abs(shift) >= 2700 and (self.is_shifted or is_explained)
+        if not self.is_shifted and (is_large or (is_near and is_new)):
+            self.shift_counted_at = self.reported_at
         self.is_shifted = is_large or (is_near and (is_kept or is_new))
         if self.is_shifted:
             self.pauses = earlier_pauses
