@@ -9,3 +9,4 @@
 - **Cost.** Until the sources are deleted, the new file is the newest part. One that also drops or changes rows, or
   copies a single file, stays so if its directory has the corrections: those files equal a repeated decision.
 - **Test.** `tests/graph/test_replaced_files.py::test_compaction_that_writes_before_it_deletes_keeps_corrections`
+- **Still open,** expected to fail: that case, in `tests/graph/test_known_limits.py`.

@@ -1,5 +1,8 @@
 """Deliveries of files that the graph store is known to read incorrectly."""
 
+import itertools
+import time
+
 import pytest
 
 from tests.graph.test_row_order import LabelFiles
@@ -28,3 +31,20 @@ def test_newest_export_wins_if_it_reuses_the_name_of_an_equal_one(bank):
         files.write_part(name, [(2, label), *((key, 0) for key in range(10, 30))])
         labels = files.ingest_labels()
     assert labels[2] == 1
+
+
+@pytest.mark.xfail(
+    reason="bank5/compaction_written_first_reverts_corrections: it equals a repeated decision",
+    raises=AssertionError,
+    strict=True,
+)
+def test_correction_survives_a_changed_copy_that_is_read_before_its_original_is_deleted(bank):
+    files = LabelFiles(bank)
+    files.clock = itertools.count(int(time.time()) - 600)
+    files.write_part("alerts.csv", [(2, 1), (4, 1), (6, 1)])
+    files.write_part("review.csv", [(2, 0), *((key, 0) for key in range(10, 30))])
+    files.ingest_labels()
+    files.write_part("alerts-erased.csv", [(2, 1), (4, 1)])
+    files.ingest_labels()
+    (files.directory / "alerts.csv").unlink()
+    assert files.ingest_labels()[2] == 0
