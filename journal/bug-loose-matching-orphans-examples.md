@@ -8,6 +8,6 @@
 - **Fix.** Under loose matching, the accounts and labels tables store each id's exact key as an alias, which
   `migrate_keys` already resolved for release 0.2. It now looks at every example.
 - **Cost.** 16 bytes per respelled id, and one search of the aliases per snapshot, also for bank-qualified ids.
-- **Not covered.** The way back, from loose to exact, which no message advises: a loose key can stand for several
+- **Open** (`exact_matching_orphans_examples`, an expected failure in the test; no fix was tried). The way back, from loose to exact, which no message advises: a loose key can stand for several
   accounts. `erase` reaches those examples under the loose spelling.
 - **Test.** `tests/client/test_id_matching.py`.

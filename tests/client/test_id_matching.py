@@ -104,3 +104,17 @@ def test_erase_reaches_the_examples_of_exact_ids(bank, is_ingested):
 
     assert "No label or example" not in result.output
     assert not bank.load_examples().find_stored_keys(keys).any()
+
+
+@pytest.mark.xfail(reason="exact_matching_orphans_examples: no alias of a loose key", strict=True)
+def test_correction_reaches_the_examples_of_loose_ids(tmp_path):
+    bank = Bank(tmp_path, is_qualified=False)
+    exact_config = bank.config_path.read_text()
+    bank.set_loose_matching()
+    bank.ingest_files()
+    bank.config_path.write_text(exact_config)
+    bank.write_labels("1", range(6), 0)
+    bank.ingest_files()
+
+    entries = bank.load_examples().log.entries
+    assert np.count_nonzero(entries["label"]) == FRAUD_COUNT - 6
