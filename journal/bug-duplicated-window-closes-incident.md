@@ -25,14 +25,14 @@ because that alarm had superseded the window's.
 - **Fix.** `signature/stream/reloads.py`. If a snapshot adds copies of 5% of the last one, by append or rewrite, the bank
   publishes their share in each slot until under 1% is left. It measures that share hourly and after each rewrite. Dating the
   incident back to the first copy was rejected: it would remove the whole history from the baseline.
-- **Limits.** Smaller reloads give only the short incident. After a lost stream state, the alarm continues only for timed rows,
-  and for the share above the bank's ceiling. Reloaded rows that are no exact copies are still left to the window tests, which an
+- **Limits.** Smaller reloads give only the short incident. After a lost stream state, the alarm continues only
+  for the share above the bank's ceiling. Reloaded rows that are no exact copies are still left to the window tests, which an
   earlier slot alarm can supersede.
 - **Cost.** A sample of the window per hour during such an incident, and one for a delivery of 5% of the window; not timed. One
   optional field of the stream log.
 - **Test.** `tests/signature/stream/test_reloads.py`, and the case `without_ids`, which now passes.
 
-## Two gaps of the second fix
+## Three gaps of the second fix
 
 Found by a model testing it.
 
@@ -40,3 +40,5 @@ Found by a model testing it.
   the window per ingest, at the cost of a sample of the window for each such backfill. Test: `test_copies_in_many_ingests_add_up`.
 - `detector5/deleted_originals_stay_flagged`: deleted originals looked like an expiry, so the rate was kept for an hour. It is now measured
   again when the window has shrunk by 1%. Test: `test_incident_ends_soon_after_the_originals_are_deleted`.
+- `detector5/lost_state_clears_dated_reload`: after a lost stream state, only the statistic of timed rows resumed the alarm. With dates, it now
+  resumes from 5% above the ceiling. Test: `test_incident_outlasts_a_lost_stream_state`.

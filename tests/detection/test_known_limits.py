@@ -8,9 +8,10 @@ import pytest
 
 from benchmarks.stream_detection.replay import decide_consortium, report_feed
 from fedspectra.protocol.policy import WeightingPolicy
+from tests.detection.test_clocks import run_rounds
 from tests.detection.test_streams import STEP, replay_rows, report_healthy_bank
 from tests.signature.stream.feeds import create_feed
-from tests.signature.stream.running_bank import RunningBank
+from tests.signature.stream.running_bank import RunningBank, sample_share
 
 
 def expect_failure(reason):
@@ -58,3 +59,20 @@ def test_sudden_drop_is_flagged_within_15_minutes(tmp_path):
     bank = RunningBank(tmp_path)
     bank.run_steps(12)
     assert bank.run_steps(4, "truncation")[-1].flagged
+
+
+@expect_failure("detector5/punctual_bank_dips_among_slower_exports: the clock's steps grow")
+def test_punctual_feed_keeps_its_trust_among_slower_ones():
+    times = []
+    for minutes in range(5, 240, 5):
+        earlier, later = ((minutes - age) // 30 * 30 for age in (5, 0))
+        times += [(minutes, earlier, earlier), *[(minutes, later, later)] * 2]
+    assert min(entry.trust for entry in run_rounds(times)) == 1
+
+
+@expect_failure("K8: an alarm ends on slots in which its fault has become too weak to show")
+def test_drop_that_becomes_weak_stays_an_incident(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(12)
+    bank.run_steps(16, "random_drop")
+    assert bank.run_steps(24, lambda rows: sample_share(rows, 0.93))[-1].flagged

@@ -79,8 +79,9 @@ def test_reload_after_another_incident_is_an_incident(tmp_path, monkeypatch):
     assert all(entry.flagged for entry in bank.run_steps(16, add_transfer_ids)[6:])
 
 
-def test_incident_outlasts_a_lost_stream_state(tmp_path):
-    bank = RunningBank(tmp_path)
+@pytest.mark.parametrize("has_dates", [False, True])
+def test_incident_outlasts_a_lost_stream_state(tmp_path, has_dates):
+    bank = RunningBank(tmp_path, has_dates=has_dates)
     bank.run_steps(6)
     load_copies(bank, "rewrite")
     bank.run_steps(6)

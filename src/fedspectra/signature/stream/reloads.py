@@ -49,7 +49,7 @@ class Reload(msgspec.Struct, frozen=True, kw_only=True):
 
     def add_scores(self, intervals: Sequence[Interval], is_date_only: bool) -> list[Interval]:
         """Return `intervals` with the copies as the score of a statistic that the slots have."""
-        name = "near_copies" if is_date_only else "identical_rows"
+        name = _get_statistic_name(is_date_only)
         scores = {name: Score(_DEVIATION, 2**-4, round(min(self.rate, 1.0), 2))}
         return [
             replace(each, scores=each.scores | scores) if each.weight and self.is_alarmed else each
@@ -81,15 +81,19 @@ def find_reload(
     return Reload(end=float(times.max()), usual_share=_compute_copy_share(earlier_keys))
 
 
-def resume_reload(incidents: Sequence[Incident], ceilings: Mapping[str, float]) -> Reload | None:
+def resume_reload(
+    incidents: Sequence[Incident], ceilings: Mapping[str, float], is_date_only: bool
+) -> Reload | None:
     """Return the reload that the open one of `incidents` may stand for, after a lost log.
 
     The usual share is lost too, so only identical rows beyond their one of `ceilings` count.
     """
-    incident, ceiling = get_open_incident(incidents), ceilings.get("identical_rows")
-    if not (incident and incident.started_at and ceiling and "identical_rows" in incident.evidence):
+    name = _get_statistic_name(is_date_only)
+    incident, ceiling = get_open_incident(incidents), ceilings.get(name)
+    if not (incident and incident.started_at and ceiling and name in incident.evidence):
         return None
-    return Reload(end=incident.started_at, usual_share=ceiling, is_alarmed=True)
+    # The ceiling is for copies within a slot, and a whole date has more by chance.
+    return Reload(end=incident.started_at, usual_share=ceiling, is_alarmed=not is_date_only)
 
 
 def update_reload(reload: Reload, snapshot: Graph, stride: int, time: float) -> Reload | None:
@@ -109,6 +113,10 @@ def update_reload(reload: Reload, snapshot: Graph, stride: int, time: float) -> 
         return None
     reload = replace(reload, rate=rate, measured_at=time, row_count=snapshot.row_count)
     return replace(reload, is_alarmed=reload.is_alarmed or rate >= MIN_RELOADED_SHARE)
+
+
+def _get_statistic_name(is_date_only: bool) -> str:
+    return "near_copies" if is_date_only else "identical_rows"
 
 
 def _select_timed_rows(sample: Sample) -> Transfers:

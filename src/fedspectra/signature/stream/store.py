@@ -266,7 +266,8 @@ class StreamStore:
                 if log.state is None:
                     # The incidents may be from before a lost log.
                     report = replace(report, intervals=(*intervals,))
-                    reload = resume_reload(incidents, monitor.state.profile.ceilings)
+                    ceilings, plan = monitor.state.profile.ceilings, monitor.state.plan
+                    reload = resume_reload(incidents, ceilings, plan.is_date_only)
                     log = replace(log, has_changed_rows=True, reload=reload)
             else:
                 return
