@@ -8,7 +8,7 @@ K9's shifted clocks, seen once by a model running benchmarks, and reproduced by 
 - **Cause.** The consortium's clock is the median bank's, so it stood still for an hour, and the minority seemed to jump ahead.
   The slots that the minority had already reported stayed stored. They were compared with the majority's rows of an
   hour later, and the majority's doubled slots entered the pairs' normal ratios. Earlier searches changed a minority of the clocks, or all.
-- **Fix.** A bank whose lag falls by 25 minutes or more loses its stored slots, and those before the consortium's current slot are
+- **Fix.** A bank whose lag falls by 45 minutes or more loses its stored slots, and those before the consortium's current slot are
   not stored again. The same 60 consortia have no incident.
 - **Cost.** Such a bank's stored slots are not learned from.
 - **Test.** `tests/detection/reconciliation/test_clock_changes.py`.

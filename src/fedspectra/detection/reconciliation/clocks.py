@@ -15,20 +15,23 @@ COUNTERPARTY_COUNT = 48
 RETAINING_DEVIATION = 2.5
 CHANGING_DEVIATION = 5.0
 MIN_SHARED_SLOTS = 4
+MAX_ROUTINE_LEAD = 8
+"""Slots by which a bank can be ahead of banks that export every half hour."""
 
 
 def record_lag(state: PairState, bank: int, own_end: int) -> None:
     """Note that the slots of `bank` end at `own_end` on its own clock, which may have jumped."""
     end, fitted_lag = own_end - state.clock_offsets[bank], state.fitted_lags[bank]
-    if end != state.reported_slots[bank] and fitted_lag != NEVER:
-        lag_change = state.current_slot - end - fitted_lag
-        has_jumped = abs(lag_change) >= OFFSET_STEP - 1
-        if has_jumped and lag_change < 0:
+    lag_change = 0 if fitted_lag == NEVER else state.current_slot - end - fitted_lag
+    if abs(lag_change) < OFFSET_STEP - 1:
+        state.jump_slots[bank] = 0  # Also if the other banks have caught up with this one.
+    elif end != state.reported_slots[bank]:
+        state.jump_slots[bank] = min(state.jump_slots[bank] or own_end, own_end)
+        if lag_change < -MAX_ROUTINE_LEAD:
             # Most clocks may have gone back. Those banks then count the latest slots twice, and
             # give the slots that this bank has already reported to a later hour.
             state.slots.clear_bank(bank)
             state.first_slots[bank] = max(state.first_slots[bank], state.current_slot)
-        state.jump_slots[bank] = has_jumped * min(state.jump_slots[bank] or own_end, own_end)
     state.reported_slots[bank] = end
 
 
