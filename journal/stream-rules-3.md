@@ -62,3 +62,14 @@ lookback does not help: its missing share explains as many new pairs as the faul
 | Faults only at a hub | One account's business can change in the same way |
 
 `tests/detection/test_known_limits.py` shows K14, one case of K15 and two of K16.
+
+## Later: the delay, and K8 again
+
+The same seeds, after the fixes of reloads, shifts and future-dated rows. Generated: 52 of 72 caught, 30 in time (25 before; 0.2: 38), no false
+incident. [bug-detection-delay.md](bug-detection-delay.md) has the breakdown. Scaled amounts in a surge (K16) and the first long export (K15) are fixed.
+
+K8 was measured on new 4-day streams: instant rail seed 310, mixed rails 311 and wide network 312, with 1,152 steps. Only the banks with a fault of
+12 hours were replayed, each alone, before the last change of the clocks. Of 15 such faults 7 were caught, and 3,640 of their next 4,666 rounds (78%) flagged.
+Six were flagged in every round. The seventh, a lost channel of 7% that began in the history, had 111 of 1,137: `id_gaps` showed it only in some hours,
+and scored 0 to 1 in the others. These are not the datasets of the earlier 82%, and 0.2 was not run on them. It stays open, since such slots
+look healthy: `test_drop_that_becomes_weak_stays_an_incident`.
