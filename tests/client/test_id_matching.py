@@ -106,12 +106,21 @@ def test_erase_reaches_the_examples_of_exact_ids(bank, is_ingested):
     assert not bank.load_examples().find_stored_keys(keys).any()
 
 
-@pytest.mark.xfail(reason="exact_matching_orphans_examples: no alias of a loose key", strict=True)
-def test_correction_reaches_the_examples_of_loose_ids(tmp_path):
+DELETED_ACCOUNT = pytest.mark.xfail(
+    reason="exact_matching_orphans_examples: a deleted account has no alias", strict=True
+)
+
+
+@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=DELETED_ACCOUNT)])
+def test_correction_reaches_the_examples_of_loose_ids(tmp_path, is_deleted):
     bank = Bank(tmp_path, is_qualified=False)
     exact_config = bank.config_path.read_text()
     bank.set_loose_matching()
     bank.ingest_files()
+    if is_deleted:
+        bank.write_accounts(range(6, ACCOUNT_COUNT))
+        bank.write_labels("0", range(6, FRAUD_COUNT), 1)
+        bank.ingest_files()
     bank.config_path.write_text(exact_config)
     bank.write_labels("1", range(6), 0)
     bank.ingest_files()

@@ -58,7 +58,7 @@ def record_examples(
             )
         if stored and stored.origin and stored.origin.previous_snapshot_id == snapshot.snapshot_id:
             return stored  # A killed process has recorded the next snapshot already.
-        stored = migrate_keys(stored or Examples(), snapshot)
+        stored = migrate_keys(stored or Examples(), snapshot, previous)
         stored = _record_faulty_snapshots(stored, model_version)
         examples = _remove_faulty_snapshots(stored, fixed)
         if count := stored.count_examples() - examples.count_examples():

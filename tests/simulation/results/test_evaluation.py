@@ -154,3 +154,11 @@ def test_text_feature_is_evaluated_as_a_category(example_dataset, example_run, t
         change = partial(pl.DataFrame.join, other=countries, on="account_id", how="left")
         rewrite_table(snapshots[-1].accounts, change)
     assert evaluate_run(dataset, example_run).features_only_auprc > 0.99
+
+
+def test_bank_with_float_ids_is_evaluated(example_dataset, example_run, tmp_path):
+    dataset = shutil.copytree(example_dataset, tmp_path / "dataset")
+    bank_id, snapshots = next(iter(list_banks(dataset).items()))
+    for path in (snapshots[-1].accounts, dataset / "ground_truth/labels" / f"{bank_id}.parquet"):
+        rewrite_table(path, lambda table: table.cast({"account_id": pl.Float64}))
+    assert evaluate_run(dataset, example_run) == evaluate_run(example_dataset, example_run)

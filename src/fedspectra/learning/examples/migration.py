@@ -1,4 +1,4 @@
-"""Converts the node keys of examples from release 0.2, or from before loose id matching."""
+"""Converts the node keys of examples from release 0.2, or from before a change of `id_matching`."""
 
 from dataclasses import replace
 
@@ -11,14 +11,18 @@ from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import Segment
 
 
-def migrate_keys(examples: Examples, graph: Graph) -> Examples:
+def migrate_keys(examples: Examples, graph: Graph, previous: Graph | None = None) -> Examples:
     """Return `examples` with the present key of each id that the tables of `graph` respell.
 
     An id can return to the tables at any time, as when a deleted account's label is corrected. So
-    this applies to each snapshot.
+    this applies to each snapshot. `previous` is the one before it, if available.
     """
     segments, entries = examples.segments, examples.log.entries.copy()
-    if not (tables := graph.read_key_aliases()):
+    tables = graph.read_key_aliases()
+    earlier = previous.read_key_aliases() if previous and not graph.new_row_start else []
+    if sum(map(len, earlier)) > sum(map(len, tables)):
+        tables += (_invert_aliases(each, graph) for each in earlier)
+    if not tables:
         return examples
     keys = [entries["key"]]
     for segment in segments:
@@ -32,6 +36,12 @@ def migrate_keys(examples: Examples, graph: Graph) -> Examples:
     entries = entries[np.unique(entries["key"], return_index=True)[1]]
     segments = tuple(_migrate_segment(each, aliases) for each in segments)
     return replace(examples, log=replace(examples.log, entries=entries), segments=segments)
+
+
+def _invert_aliases(aliases: UInt64Array, graph: Graph) -> UInt64Array:
+    """Return, reversed, the `aliases` whose earlier key has replaced the later one in `graph`."""
+    has_node = np.isin(aliases, graph.node_keys)
+    return aliases.compress(has_node[:, 0] & ~has_node[:, 1], axis=0)[:, ::-1]
 
 
 def _migrate_segment(segment: Segment, aliases: UInt64Array) -> Segment:

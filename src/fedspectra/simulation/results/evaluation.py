@@ -19,7 +19,7 @@ from fedspectra.simulation.dataset import (
 from fedspectra.simulation.injection import FAULT_KINDS_BY_MODE
 from fedspectra.simulation.results.feature_baseline import predict_from_features
 from fedspectra.simulation.results.incidents import IncidentSummary, summarize_incidents
-from fedspectra.tables import TableOptions, read_accounts
+from fedspectra.tables import TableOptions, convert_accounts, read_accounts
 
 
 class BankOutcome(msgspec.Struct, frozen=True):
@@ -209,7 +209,9 @@ def _read_scored_accounts(dataset: Path, run_directory: Path) -> pl.DataFrame:
         # The column `label` only reserves the intercept's position.
         names = sorted(set(table.columns) - {"account_id", "labelled_at"})
         features = table.with_columns(label=0).select("account_id", features=pl.struct(names))
-        labels = read_labels(dataset, bank_id).cast({"account_id": pl.String})
+        labels = read_labels(dataset, bank_id)
+        ids = convert_accounts(labels.select("account_id"), TableOptions())["account_id"]
+        labels = labels.with_columns(ids.cast(pl.String))
         accounts = (
             features.cast({"account_id": pl.String})
             .join(labels, on="account_id", maintain_order="left")
