@@ -10,3 +10,6 @@ K48, found by a model reviewing the code.
 - **Tests.** `tests/upgrade/`.
 - **Still open,** expected to fail: the checker accepts altered reconciliation scores, and altered suspicions after
   an upgrade (`tests/faults/test_checker_limits.py`). No test shows that local crashes keep the page cache.
+- **Why it stays open.** An independent recomputation is a second implementation of reconciliation, which has 2,400 lines of
+  float32 statistics that no specification fixes to the bit, and a second one of the detectors of rules 1 and 2. It was not attempted. The
+  harness runs the product's `verify` instead, which catches a replica with a wrong state, but not a wrong rule.

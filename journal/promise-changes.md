@@ -1,0 +1,24 @@
+# Where release 0.3 does less than 0.2 said, and which fix costs that
+
+A model that had not changed the docs compared them with 0.2's promises. Each difference below is the cost of a fix, and was kept because
+the bug was worse. The files `bug-*.md` have the details.
+
+| 0.3 | The bug that it prevents |
+|---|---|
+| A round waits if exactly one of three or more banks has trained, and failed training counts toward no quorum | A version exposed one bank's update |
+| A replica refuses the etcd data of another replica or history; an unreadable `etcd/` blocks a restore; `backup` refuses another history | Lost versions and overwritten backups |
+| A start verifies every file, which took 13 s against 4 s with a year of versions | A ready replica with damaged packs lost old models |
+| A sudden drop is flagged after about 30 minutes. This is also a known issue | A healthy bank whose parts came split or late was flagged in every export |
+| Window tests catch fewer first-snapshot faults, and a zeroed feature that varied in under 20 accounts is not flagged | Scores described one transfer or a handful of accounts |
+| After a change from appends to full exports, a drop that the window tests cannot see closes | The incident never closed |
+| `accept-baseline` accepts only the incident's sign of a count difference | An acceptance hid a later fault of the other sign |
+| `verify` recomputes neither the suspicions nor the reconciliation scores of 0.2's versions. This is also a known issue | The detector's rules had to change; [keeping the old ones](bug-verify-rules-2.md) needs a second detector |
+| After an incident without an onset, faulty examples from before its detection stay | Such an incident deleted every example |
+| More inputs are refused | They were misread without an error |
+| `status` names the banks without labels | The operator could not tell why a round waited |
+| A repeated `add-replica` or `move-replica` waits for that replica; the first `add-replica` restarts the etcd members | Changes were reported complete too early, and unlisted keys were admitted |
+| A `set-policy` or `enroll` can wait for the open round | A raised quorum halted that round for good |
+| An update on a base before a rollback is `stale`; an upload may pause for 10 s; observers and connections have limits | Updates undid a rollback, and one party could hold up the others |
+
+Other sentences were narrowed because 0.2 had not kept them either, such as "a revoked key stays refused after a restore" when every disk is lost.
+Those that are bugs are in the README's known issues.
