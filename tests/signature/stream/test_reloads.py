@@ -107,3 +107,18 @@ def test_incident_ends_soon_after_the_originals_are_deleted(tmp_path):
     bank.poll()
     bank.graphs.confirm_shrinkage()
     assert not bank.run_steps(14)[-1].flagged
+
+
+def test_restart_of_a_bank_with_dates_does_not_learn_from_the_copies(tmp_path):
+    def measure_new_pairs(is_restarted):
+        bank = RunningBank(tmp_path / str(is_restarted), has_dates=True, history_days=4)
+        bank.run_steps(4)
+        bank.append_part("rerun", pl.concat([bank.get_rows(0)] * 3))
+        bank.run_steps(3)
+        if is_restarted:
+            bank.restart()
+        bank.run_steps(20)
+        scored = [each.scores for each in bank.report.intervals if "new_pairs" in each.scores]
+        return sum(each["new_pairs"].deviation for each in scored[-16:]) / 16
+
+    assert measure_new_pairs(True) < measure_new_pairs(False) + 0.15

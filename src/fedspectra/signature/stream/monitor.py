@@ -92,12 +92,17 @@ class StreamMonitor:
 
     @classmethod
     def resume(
-        cls, state: MonitorState, graph: Graph, stop: int, incidents: Sequence[Incident]
+        cls,
+        state: MonitorState,
+        graph: Graph,
+        stop: int,
+        incidents: Sequence[Incident],
+        has_reload: bool = False,
     ) -> Self:
         """Return the monitor of a stored `state` that has received the rows before `stop`."""
         reader, scored_stop = RowReader(state.plan, graph), max(stop - state.held_row_count, 0)
         history = reader.read_history(
-            graph, 0, scored_stop, state.clock, find_freeze_time(incidents)
+            graph, 0, scored_stop, state.clock, find_freeze_time(incidents), has_reload
         )
         monitor = cls(state, reader)
         later_rows = history.later_rows if history else monitor._find_later_rows(graph, stop)

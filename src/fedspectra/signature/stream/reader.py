@@ -11,6 +11,7 @@ from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.reloads import remove_copies
 from fedspectra.signature.stream.rows import RowIndex, Rows
 from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
 from fedspectra.signature.stream.slots import (
@@ -113,17 +114,21 @@ class RowReader:
         stop: int,
         clock: Clock | None = None,
         frozen_at: float = math.inf,
+        has_reload: bool = False,
     ) -> History | None:
         """Index the rows `start:stop` in the order of their times. Return None if none has one.
 
         With times of day, it ends at `clock`, or else before its last `LATE_SECONDS`, which later
         deliveries may complete. Pairs are not learned from the time `frozen_at` on.
+        If the window `has_reload`, copies with dates are left out: their slots do not show them.
         """
         if not len(probed_times := probe_times(graph, start, stop)):
             return None
         sample = self._remove_new_columns(draw_sample(graph, start, stop, self.plan.stride))
         if not sample.has_sampled_pair.any():
             return None
+        if has_reload and self.plan.is_date_only:
+            sample = remove_copies(graph, sample)
         unscored = self.estimate_times(sample, float(np.median(probed_times)))
         times, is_scored = unscored.times, np.ones(len(unscored.times), np.bool_)
         if self.plan.is_date_only:

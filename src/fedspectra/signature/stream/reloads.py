@@ -115,6 +115,13 @@ def update_reload(reload: Reload, snapshot: Graph, stride: int, time: float) -> 
     return replace(reload, is_alarmed=reload.is_alarmed or rate >= MIN_RELOADED_SHARE)
 
 
+def remove_copies(graph: Graph, sample: Sample) -> Sample:
+    """Return `sample` with only the first of each group of identical rows."""
+    is_first = np.zeros(len(sample.transfers), np.bool_)
+    is_first[np.unique(_hash_rows(graph, sample.transfers), return_index=True)[1]] = True
+    return sample.select_rows(is_first)
+
+
 def _get_statistic_name(is_date_only: bool) -> str:
     return "near_copies" if is_date_only else "identical_rows"
 

@@ -260,7 +260,8 @@ class StreamStore:
             assert log is not None
             self._monitor, self._graph, report = None, None, log.report
             if log.state and not is_refit and log.state.is_applicable(graph, incidents):
-                monitor = StreamMonitor.resume(log.state, graph, row_count, incidents)
+                has_reload = log.reload is not None and log.reload.is_alarmed
+                monitor = StreamMonitor.resume(log.state, graph, row_count, incidents, has_reload)
             elif len(probe_times(graph, 0, row_count)):
                 monitor, intervals = StreamMonitor.fit(graph, row_count, incidents, 0, log.state)
                 if log.state is None:
