@@ -8,10 +8,13 @@ The rest of `restore3/flipped_old_pack_drops_all_later_versions`, found by a mod
   has. Without `--discard-later-data`, an intact version is dropped only if that file exists and the missing file is of
   version N or later. So a restart after the deletion changes nothing.
 - **First attempt.** The marker existed only from a start until the replica was ready. But a commit needs only a majority's
-  disks, so a ready survivor can have version N without N - 1, and its restore would have been refused.
+  disks, so a ready survivor can have version N without N - 1, and its restore would have been refused. A model testing
+  the cluster showed that with a survivor that was catching up after a partition (`core5/restore_refuses_lagging_survivor`).
 - **Rejected.** Restoring the head with a hole: a replica needs the recent manifests to count each update once.
 - **Limit.** The marker follows a version by a moment. A file that is deleted, of a version that the replica had not
-  yet recorded when it crashed, still looks as never copied.
+  yet recorded when it crashed, still looks as never copied (`restore_deleted_unrecorded_file`, shown in
+  `tests/coordinator/restore/test_known_limits.py`). That disk equals the disk of a survivor that never got the file, whose
+  restore must succeed. A record per file would only shorten the moment, for a second fsync inside the commit.
 - **Cost.** One more read of each version and one more fsync, outside the commit. A data directory of an earlier release with
   such a gap needs `--backup`, a peer's files or `--discard-later-data`.
 - **Tests.** `tests/coordinator/restore/test_deleted_files.py`. In `test_survivor.py`, the test that imitates a

@@ -12,4 +12,4 @@
 - **No fix is possible** if the kit and the backup both predate the first restore: the second then has the inputs that
   the first had, but for a clock that shows an earlier time. A bank that saw a later version stops the replicas.
 - **Cost.** One empty file in each kit per restore.
-- **Test.** `tests/coordinator/restore/test_clock_skew.py`.
+- **Test.** `tests/coordinator/restore/test_clock_skew.py`. `test_known_limits.py` beside it shows the remaining case.
