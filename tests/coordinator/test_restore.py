@@ -255,7 +255,7 @@ async def test_repeated_backup_adds_versions_and_repairs_damage(cluster):
     content = damaged_path.read_bytes()
     damaged_path.write_bytes(b"damaged")
     async with open_operator(cluster) as operator:
-        assert (await write_backup(operator, directory)).version == 2
+        assert (await write_backup(operator, directory)).backup.version == 2
     assert damaged_path.read_bytes() == content
 
 

@@ -7,6 +7,7 @@ import os
 import re
 from collections.abc import Awaitable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,7 +16,8 @@ from fedspectra.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
-from fedspectra.protocol.errors import InputError, VerificationError
+from fedspectra.protocol.errors import InputError, StorageError, VerificationError
+from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import (
     BACKUP_BLOB_DIRECTORY,
     BACKUP_FILE,
@@ -33,12 +35,21 @@ logger = logging.getLogger(__name__)
 EARLIER_RELEASE_BACKUP_FILE = "backup-before-upgrade.json"
 
 
-async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
+class BackupResult(NamedTuple):
+    """A backup that can be restored."""
+
+    backup: Backup
+    missing_names: list[str]
+    """The blobs of old versions and the private files that neither it nor any replica has."""
+
+
+async def write_backup(operator: OperatorClient, directory: Path) -> BackupResult:
     """Copy all replicated state except the open round into `directory`.
 
     Files that `directory` already has are verified and kept. The backup file is replaced last, so
     an interrupted run leaves the previous backup usable. Raise `InputError`, and change nothing,
-    if the cluster lacks a version or an audit record of that backup.
+    if the cluster lacks a version or an audit record of that backup. Raise `StorageError`, and
+    keep that backup, if every replica has lost a blob that a restore needs.
     """
     create_directory(directory, 0o700)
     with _lock_directory(directory):
@@ -53,8 +64,8 @@ async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
                 f"{directory} has {loss}, which the cluster lacks. The backup is unchanged. If the "
                 "cluster has lost data, restore this backup. Otherwise pass a new directory."
             )
-        await _copy_totals(operator, backup, directory / BACKUP_TOTALS_DIRECTORY)
-        await _copy_versions(operator, backup, directory / BACKUP_BLOB_DIRECTORY)
+        missing_names = await _copy_totals(operator, backup, directory / BACKUP_TOTALS_DIRECTORY)
+        missing_names += await _copy_versions(operator, backup, directory / BACKUP_BLOB_DIRECTORY)
         if (signed := operator.configuration.signed).signature:
             write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
         if previous and previous != backup:
@@ -62,7 +73,7 @@ async def write_backup(operator: OperatorClient, directory: Path) -> Backup:
         write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
         if previous and previous != backup:
             _delete_expired_totals(directory, {*previous.totals_files, *backup.totals_files})
-    return backup
+    return BackupResult(backup, missing_names)
 
 
 @contextlib.contextmanager
@@ -112,7 +123,8 @@ async def _describe_loss(operator: OperatorClient, previous: Backup, backup: Bac
     return next((f"the audit record '{each.action} {each.subject}'" for each in lost_records), None)
 
 
-async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Path) -> None:
+async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Path) -> list[Digest]:
+    """Copy the blobs of each version, and return those that every replica has lost."""
     create_directory(directory)
 
     async def copy_blob(digest: Digest) -> bytes:
@@ -122,14 +134,33 @@ async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Pa
             await asyncio.to_thread(write_atomically, path, content)
         return content
 
+    head = decode_message(await copy_blob(backup.header_digest), VersionHeader)
+    staleness_limit = 0
+    if await _copy_if_stored(copy_blob(head.manifest_digest)):
+        manifest = decode_message(await copy_blob(head.manifest_digest), Manifest)
+        staleness_limit = manifest.policy.rounds.staleness_limit
     header_digest: Digest | None = backup.header_digest
+    missing_digests, depth = set[Digest](), 0
     while header_digest is not None:
         header = decode_message(await copy_blob(header_digest), VersionHeader)
-        await asyncio.gather(*(_copy_if_stored(copy_blob(each)) for each in header.blob_digests))
-        header_digest = header.parent_header_digest
+        digests = header.blob_digests
+        results = await asyncio.gather(*(_copy_if_stored(copy_blob(each)) for each in digests))
+        missing_digests.update(
+            digest for digest, is_copied in zip(digests, results, strict=True) if not is_copied
+        )
+        if missing_digests and depth <= staleness_limit:
+            raise StorageError(
+                f"every replica has lost blob {min(missing_digests)} of version {header.version}, "
+                f"which a restore of version {backup.version} needs. No backup was written, and an "
+                "earlier one is unchanged. Copy the blob into a replica's blobs directory, or "
+                f"repeat the command after {staleness_limit + 1 - depth} more versions."
+            )
+        header_digest, depth = header.parent_header_digest, depth + 1
+    return sorted(missing_digests)
 
 
-async def _copy_totals(operator: OperatorClient, backup: Backup, directory: Path) -> None:
+async def _copy_totals(operator: OperatorClient, backup: Backup, directory: Path) -> list[str]:
+    """Copy the private files of `backup`, and return those that every replica has lost."""
     create_directory(directory, 0o700)
 
     async def copy_file(name: str) -> None:
@@ -139,11 +170,10 @@ async def _copy_totals(operator: OperatorClient, backup: Backup, directory: Path
                 raise VerificationError(f"the private file {name} arrived with another checksum")
             await asyncio.to_thread(write_atomically, path, content)
 
-    for name in backup.totals_files:
-        await _copy_if_stored(copy_file(name))
+    return [name for name in backup.totals_files if not await _copy_if_stored(copy_file(name))]
 
 
-async def _copy_if_stored(copy: Awaitable[object]) -> None:
+async def _copy_if_stored(copy: Awaitable[object]) -> bool:
     try:
         await copy
     except RejectedError as error:
@@ -151,6 +181,8 @@ async def _copy_if_stored(copy: Awaitable[object]) -> None:
             raise
         # A file that every replica has lost must not prevent all later backups.
         logger.warning("the backup lacks a file: %s", error)
+        return False
+    return True
 
 
 def _keep_previous_backup(directory: Path, previous: Backup) -> None:

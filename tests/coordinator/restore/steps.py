@@ -14,7 +14,7 @@ def open_operator(cluster):
 
 async def back_up(cluster, name="backup"):
     async with open_operator(cluster) as operator:
-        return await write_backup(operator, cluster.directory / name)
+        return (await write_backup(operator, cluster.directory / name)).backup
 
 
 async def stop_cluster(cluster, *lost_indices):

@@ -106,7 +106,7 @@ async def test_backup_has_the_enrollments_of_its_audit_log(tmp_path):
 
         operator._transport.request = request_and_revoke
         await revoker.revoke(remaining_ids.pop())
-        backup = await write_backup(operator, tmp_path / "backup")
+        backup, _ = await write_backup(operator, tmp_path / "backup")
     revoked_ids = {key for key, enrollment in backup.enrollments.items() if enrollment.revoked}
     assert revoked_ids == {record.subject for record in backup.audit_log} != set()
 
