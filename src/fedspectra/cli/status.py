@@ -97,7 +97,9 @@ def format_status(status: "ClusterStatus") -> str:
             f"{change.action} of {change.name} is not complete; repeat it unless it is running"
         )
         rows.insert(0, ("WARNING", warning))
-    if not status.has_majority:
+    if status.has_quota_alarm:
+        rows.insert(0, ("WARNING", "etcd refuses every write: nothing commits"))
+    elif not status.has_majority:
         warning = f"{status.replica} cannot reach a majority: nothing commits, and this may be old"
         rows.insert(0, ("WARNING", warning))
     return "\n".join(f"{label:<10}{text}" for label, text in rows)

@@ -39,7 +39,7 @@ from fedspectra.protocol.configuration import ReplicaProgress
 from fedspectra.protocol.errors import StorageError, UnavailableError, VerificationError
 from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.notification import IncidentReport
-from fedspectra.protocol.status import ClientStatus, ClusterStatus, ReplicaStatus
+from fedspectra.protocol.status import QUOTA_REASON, ClientStatus, ClusterStatus, ReplicaStatus
 from fedspectra.protocol.wire import FIRST_RELEASE, VersionHeader
 
 logger = logging.getLogger(__name__)
@@ -91,13 +91,16 @@ class Replica:
     @property
     def is_ready(self) -> bool:
         """Whether the replica may answer: it has caught up, and is in contact with a majority."""
-        has_majority = self.health.has_majority and self.member.is_ready
+        can_write = self.member.is_ready and not self.member.has_quota_alarm
+        has_majority = self.health.has_majority and can_write
         return self.is_caught_up and has_majority and not self.config.describe_exclusion()
 
     def describe_unreadiness(self) -> str:
         """Return why `is_ready` is false."""
         if exclusion := self.config.describe_exclusion():
             return exclusion
+        if self.member.has_quota_alarm:
+            return f"{self.config.name}: {QUOTA_REASON}"
         if self.member.waiting_reason:
             return f"{self.config.name} waits for its etcd member: {self.member.waiting_reason}"
         if not self.health.has_majority:
@@ -221,6 +224,7 @@ class Replica:
                 self.driver.clock.get_age(),
                 self.is_ready,
                 self._list_unwritable_replicas(),
+                self.member.has_quota_alarm,
             ),
             replicas=replicas,
             clients=clients,

@@ -7,7 +7,7 @@ from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.upgrade import UPGRADE_REASON
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.policy import MIN_QUORUM_PERCENT, RoundPolicy
-from fedspectra.protocol.status import RoundStatus
+from fedspectra.protocol.status import QUOTA_REASON, RoundStatus
 
 _NAMED_CLIENT_COUNT = 10
 _UNTRAINED_TEXTS = {
@@ -23,6 +23,7 @@ def describe_round(
     elapsed: float,
     has_majority: bool,
     unwritable_replicas: Sequence[str] = (),
+    has_quota_alarm: bool = False,
 ) -> RoundStatus:
     """Return the status of the round in `state`, `elapsed` seconds after its start.
 
@@ -44,7 +45,9 @@ def describe_round(
 
     phase = "pacing" if elapsed < 0 and decision.phase != "aggregating" else decision.phase
     remaining = max(decision.due - elapsed, 0.0)
-    if not has_majority:
+    if has_quota_alarm:
+        reason = QUOTA_REASON
+    elif not has_majority:
         reason = "The round waits for a majority of the replicas."
     elif unwritable_replicas:
         reason = (

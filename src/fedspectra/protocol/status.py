@@ -70,6 +70,13 @@ class ClientStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
         )
 
 
+QUOTA_REASON = (
+    "etcd's database has exceeded its space quota (alarm NOSPACE), so nothing commits. "
+    "Stop every replica, and run `fedspectra restore` on one."
+)
+"""A `RoundStatus.reason`. Earlier releases would refuse a status with a field for the alarm."""
+
+
 class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The cluster as one replica sees it."""
 
@@ -83,3 +90,8 @@ class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     duplicate_clients: tuple[ClientId, ...] = ()
     """Banks whose kit more than one client has recently used."""
     replica_change: ReplicaChange | None = None
+
+    @property
+    def has_quota_alarm(self) -> bool:
+        """Whether etcd refuses every write, which also makes `has_majority` false."""
+        return self.round.reason == QUOTA_REASON

@@ -29,6 +29,7 @@ from fedspectra.coordinator.markers import (
     write_start_record,
 )
 from fedspectra.protocol.errors import unwrap_exception_group
+from fedspectra.protocol.status import QUOTA_REASON
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +52,8 @@ class EtcdMember:
         self.is_leader = False
         self.has_leader = False
         """Whether the member is a voter that knows a leader."""
+        self.has_quota_alarm = False
+        """Whether etcd reports the alarm NOSPACE, with which the whole cluster refuses writes."""
         self.waiting_reason: str | None = "starting"
         """Why the member is not ready; None when it is."""
         self._config = config
@@ -176,7 +179,7 @@ class EtcdMember:
             self._ready.clear()
             self.gateway.disable()
             self._unverified_gateway.disable()
-            self.is_leader = self.has_leader = False
+            self.is_leader = self.has_leader = self.has_quota_alarm = False
             self._revision = 0
             # In Python 3.11, a task group drops a cancellation that coincides with an error.
             if (task := asyncio.current_task()) and task.cancelling():
@@ -245,6 +248,10 @@ class EtcdMember:
             self._cluster_id = int(status["header"]["cluster_id"])
             self.has_leader = leader is not None and not status.get("isLearner")
             self.is_leader = leader == status["header"]["member_id"]
+            had_quota_alarm = self.has_quota_alarm
+            self.has_quota_alarm = any("NOSPACE" in each for each in status.get("errors", ()))
+            if self.has_quota_alarm and not had_quota_alarm:
+                logger.error("%s", QUOTA_REASON)
             # An unverified member may have a damaged revision.
             self._revision = int(status["header"]["revision"]) if self.is_ready else 0
         raise EtcdUnavailableError(f"etcd did not answer {failure_count} status requests")
