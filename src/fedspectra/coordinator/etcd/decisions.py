@@ -217,7 +217,7 @@ def decide_rejoin(
         # Another process may run this replica's member, whose removal could cost the quorum.
         return Wait(describe_foreign_data(data.state.replica_name or "another replica"))
     # A replica that has a member has joined this epoch, and then gave up any earlier data.
-    if data.is_damaged and not (is_same_epoch or own or data.state.replaced_term):
+    if data.has_unknown_changes and not (is_same_epoch or own):
         return Wait(_describe_later_data([name]))
     is_unusable = data.is_damaged or data.state.is_joining or failures.needs_new_data
     is_current = (

@@ -44,6 +44,10 @@ def create_restored_state(
     limit = state.discard_limit if is_complete else None
     if discard_later_data:
         limit = EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
+    elif data.has_unknown_changes:
+        # The restored version may be later than any log, so no restore elsewhere accounts for it.
+        change = EpochPosition(data.state.epoch, MAX_LOG_INDEX, MAX_LOG_INDEX)
+        state = msgspec.structs.replace(state, replaced_change=change)
     return msgspec.structs.replace(state, epoch=epoch, is_founder=True, discard_limit=limit)
 
 

@@ -95,6 +95,14 @@ class MemberData(NamedTuple):
         is_voter = bool(self.state.replaced_term) and not self.state.is_joining
         return is_voter and self.log is not None and self.log.latest_change.term > _RESTORE_TERM
 
+    @property
+    def has_unknown_changes(self) -> bool:
+        """Whether the member may have voted, and damage hides which changes it holds.
+
+        That includes a tentative member, whose log could have shown `has_unconfirmed_change`.
+        """
+        return self.is_damaged and not self.state.is_joining
+
 
 class MemberStatus(
     Message, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=False
@@ -170,7 +178,7 @@ def describe_member(
     is_unknown = has_leader or data.is_damaged
     latest_change = None if is_unknown else EpochPosition(state.epoch, *log.latest_change)
     change_time = log.latest_change_time
-    if state.replaced_term and not data.has_unconfirmed_change:
+    if state.replaced_term and not (data.has_unconfirmed_change or data.has_unknown_changes):
         change_time = 0
         latest_change = state.replaced_change or EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
     return MemberStatus(
