@@ -11,10 +11,16 @@ so the real log was compared with a position of an unrelated one.
 
 **Fix.** The restore also records the cluster id and the history id of that log, which joining members and later
 restores inherit. Data with another id counts as later data, so the restore stays pending, or is cancelled if a majority resumes.
-`--discard-later-data` is the operator's consent, as before. Two histories that only 0.1 or 0.2 have run have the
-same ids, and are still not told apart.
+`--discard-later-data` is the operator's consent, as before.
+
+Histories that 0.1 or 0.2 began have the same cluster id, and no history id until 0.3 has verified them. The header of
+version 0 has its commit time, so its digest is a third id. A start or restore finds it by following the headers from the
+latest head in the WAL, since the files alone may be of both histories. It also keeps such members from starting together.
+No evidence is left if a header of that chain is lost, the last two WAL segments name no version after 0, or the
+replica still runs 0.1 or 0.2.
 
 **Cost.** One optional field in the status and in `state-extension`. A plain restore on the real disk now waits until
-`etcd/` of a second history is moved away.
+`etcd/` of a second history is moved away. The first start on data without the digest reads every header once more.
 
-**Test.** `tests/coordinator/etcd/test_cluster_id.py::test_restore_accounts_only_for_logs_of_its_own_history`
+**Test.** `tests/coordinator/etcd/test_cluster_id.py::test_restore_accounts_only_for_logs_of_its_own_history`,
+`tests/coordinator/etcd/test_root_header.py`

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL = 0.25
 _READINESS_TIMEOUT = 5.0
 """Covers an election, and the restarts of etcd after a previous change."""
+_RESTART_TIMEOUT = 10.0
+"""How long a replica with an unknown key must be silent to count as down, not as restarting."""
 
 Result = TypeVar("Result")
 
@@ -103,21 +105,22 @@ async def admit_returned_replicas(
     """Return `keys` with each replica but `name` that they omit although it is not down.
 
     Such a replica may have become part of the only majority. One that runs is waited for, until it
-    has registered its key.
+    has registered its key or has been silent for `_RESTART_TIMEOUT`.
     """
     names, logged_names = set(current.names) - keys.replica_keys.keys() - {name}, None
+    deadlines = dict.fromkeys(names, time.monotonic() + _RESTART_TIMEOUT)
     while names and not current.keys.replica_keys:
-        running_names = {
-            each.name
-            for each in current.replicas
-            if each.name in names and not await operator.probe_peer_address(each)
-        }
+        probe_time = time.monotonic()
+        for each in current.replicas:
+            if each.name in names and not await operator.probe_peer_address(each):
+                deadlines[each.name] = time.monotonic() + _RESTART_TIMEOUT
+        running_names = {each for each in names if deadlines[each] >= probe_time}
         found_keys = await find_registered_keys(operator, current.keys, names)
         if not (awaited_names := sorted(running_names - found_keys.keys())):
             return msgspec.structs.replace(keys, replica_keys=keys.replica_keys | found_keys)
         if awaited_names != logged_names:
             logged_names = awaited_names
-            logger.info("Waiting for %s to become ready, or be stopped.", ", ".join(awaited_names))
+            logger.info("Waiting for %s to become ready, or stay stopped.", ", ".join(awaited_names))
         await asyncio.sleep(POLL_INTERVAL)
     return keys
 

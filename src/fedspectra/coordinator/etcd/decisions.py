@@ -105,9 +105,11 @@ def decide_start(
 def _is_other_history(own: MemberStatus, other: MemberStatus) -> bool:
     """Return whether `own` has data of another cluster of epoch 0 than `other`.
 
-    Data that only releases before 0.3 have used has a `cluster_id`, but no `history_id`.
+    Data that only releases before 0.3 have used has a `root_digest`, but no `history_id`.
     """
     if own.history_id and other.history_id not in (None, own.history_id):
+        return True
+    if own.root_digest and other.root_digest not in (None, own.root_digest):
         return True
     may_hold_writes = own.is_damaged or own.position.term > BOOTSTRAP_TERM
     return may_hold_writes and own.epoch == other.epoch == 0 and _has_other_cluster_id(own, other)

@@ -19,6 +19,7 @@ from fedspectra.coordinator.etcd.failures import REQUIRED_CRASH_COUNT, InvalidDa
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_handler
 from fedspectra.coordinator.etcd.process import create_session, run_etcd
+from fedspectra.coordinator.etcd.root_header import record_root_digest
 from fedspectra.coordinator.etcd.status import MemberData, MemberStatus, describe_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import MemberVerifier
@@ -87,6 +88,7 @@ class EtcdMember:
             open_member_storage(config.data_directory, config.name) as self._storage,
             contextlib.aclosing(PeerClient(config)) as self._peers,
         ):
+            await asyncio.to_thread(record_root_digest, self._storage, config.data_directory)
             self._admission = MemberAdmission(config, self._storage, self._peers)
             self._storage_opened.set()
             verifier = MemberVerifier(

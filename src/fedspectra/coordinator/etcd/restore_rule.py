@@ -33,12 +33,13 @@ def create_restored_state(
     state = data.state
     if state.replaced_term is None or state.is_joining or data.has_unconfirmed_change:
         log = data.log if data.log and not state.is_joining else LogSummary(0)
+        history = HistoryIds(log.cluster_id, state.history_id, state.root_digest)
         state = MemberState(
             replaced_term=EpochTerm(state.epoch, log.position.term),
             replaced_change=EpochPosition(state.epoch, *log.latest_change),
             discard_limit=EpochPosition(state.epoch, *log.position),
             earlier_discard_limits=_list_discard_limits(state),
-            origin=state.origin if state.epoch else HistoryIds(log.cluster_id, state.history_id),
+            origin=state.origin if state.epoch else history,
         )
     assert state.replaced_term is not None
     limit = state.discard_limit if is_complete else None
@@ -74,7 +75,8 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
 
 
 def _get_origin(status: MemberStatus) -> HistoryIds:
-    return status.origin if status.epoch else HistoryIds(status.cluster_id, status.history_id)
+    history = HistoryIds(status.cluster_id, status.history_id, status.root_digest)
+    return status.origin if status.epoch else history
 
 
 def _list_discard_limits(state: MemberState | MemberStatus) -> tuple[EpochPosition, ...]:

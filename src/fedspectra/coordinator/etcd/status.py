@@ -31,6 +31,7 @@ class HistoryIds(NamedTuple):
 
     cluster_id: int = 0
     history_id: str | None = None
+    root_digest: str | None = None
 
     def conflicts_with(self, other: "HistoryIds") -> bool:
         """Return whether an id that both know differs."""
@@ -74,6 +75,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     """The `--initial-cluster-token` with which this member took part in a bootstrap."""
     history_id: str | None = None
     """Tells apart the clusters of epoch 0 that the same kits have created. None until verified."""
+    root_digest: str | None = None
+    """The digest of version 0's header, which does the same for data of releases before 0.3."""
     replica_name: str | None = None
     """The replica that owns the data. None if no start has recorded it yet."""
 
@@ -121,6 +124,7 @@ class MemberStatus(
     fourth_voter_sequence: int = 0
     cluster_token: str | None = None
     history_id: str | None = None
+    root_digest: str | None = None
     full_quorum_position: LogPosition | None = None
     """These are the fields of `MemberState`. Releases before 0.3 send None for the last."""
     cluster_id: int = 0
@@ -192,6 +196,7 @@ def describe_member(
         fourth_voter_sequence=state.fourth_voter_sequence,
         cluster_token=state.cluster_token,
         history_id=state.history_id,
+        root_digest=state.root_digest,
         cluster_id=data.log.cluster_id if data.log and not state.is_joining else 0,
         has_served=has_served,
         is_voting=has_leader or (is_active and position != NO_LOG),

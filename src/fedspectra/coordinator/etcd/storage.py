@@ -26,6 +26,7 @@ _EXTENSION_FIELDS = (
     "fourth_voter_sequence",
     "cluster_token",
     "history_id",
+    "root_digest",
     "replica_name",
 )
 _EMPTY_FIELDS = {"replaced_change": None, "discard_limit": None}

@@ -4,6 +4,7 @@ etcd reports the commit index but not the last log index, and only while it runs
 """
 
 import os
+import re
 import threading
 from collections.abc import Sequence
 from pathlib import Path
@@ -24,6 +25,7 @@ _CHANGE_MARKERS = (b'"header_digest"', b"/fedspectra/audit/")
 """Every entry that writes the head or an audit record contains one of these."""
 _TIME_PREFIXES = (b'"committed_at":', b'"recorded_at":')
 """These precede the Unix time in a head and in an audit record."""
+_HEAD_PATTERN = re.compile(b'"header_digest":"([0-9a-f]{64})"')
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE_MEMBER = 0, 1
 _MAX_TERM = 2**32
@@ -127,6 +129,15 @@ def list_voter_counts(wal_directory: Path) -> list[int]:
             voter_ids.discard(change[3])
         counts.append(len(voter_ids))
     return counts
+
+
+def list_head_digests(wal_directory: Path) -> list[str]:
+    """Return the header digest of each head that the last two segments propose, oldest first."""
+    return [
+        digest.decode()
+        for path in _list_segments(wal_directory)[-2:]
+        for digest in _HEAD_PATTERN.findall(Segment(path).content)
+    ]
 
 
 def _list_segments(wal_directory: Path) -> list[Path]:

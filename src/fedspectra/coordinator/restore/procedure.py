@@ -10,6 +10,7 @@ from fedspectra.coordinator.audit import create_audit_entry
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state
+from fedspectra.coordinator.etcd.root_header import read_identified_data
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.status import MemberState
 from fedspectra.coordinator.etcd.storage import (
@@ -135,7 +136,7 @@ async def restore_replica(
             point.header_digest, version_floor, operator_state.enrollments, point, amendments
         )
         audit_record = _create_audit_record(config, record, point, lost_changes)
-        data = storage.read_data()
+        data = read_identified_data(storage, config.data_directory)
         state = create_restored_state(
             data,
             # The time orders restores on replicas with empty disks, which know no earlier epoch.

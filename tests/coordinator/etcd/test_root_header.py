@@ -1,0 +1,75 @@
+"""Two histories of the same kits whose data has the same cluster id, and no history id."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.coordinator.etcd import admission
+from fedspectra.coordinator.etcd.decisions import Wait, decide_start
+from fedspectra.coordinator.etcd.restore_rule import has_later_data
+from fedspectra.coordinator.etcd.root_header import record_root_digest
+from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
+from fedspectra.coordinator.etcd.storage import open_member_storage
+from fedspectra.coordinator.restore.procedure import restore_replica
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.etcd.test_small_quorums import create_configuration, create_status
+
+
+async def run_history(cluster, name, version_count):
+    """Leave the only replica's data in the directory `name`, in the format of release 0.2."""
+    for version in range(version_count):
+        await cluster.run_round(version, "a")
+    await cluster.stop_replicas(0)
+    (cluster.load_config(0).kit_directory / "started").unlink()
+    directory = cluster.get_data_directory(0).rename(cluster.directory / name)
+    (directory / "etcd" / "current" / "state-extension").unlink()
+    return directory
+
+
+async def read_status(directory):
+    async with open_member_storage(directory) as storage:
+        record_root_digest(storage, directory)
+        return create_status(storage.read_data())
+
+
+@pytest.fixture(autouse=True)
+def use_default_cluster_token(monkeypatch):
+    monkeypatch.setattr(admission, "select_cluster_token", lambda *_: DEFAULT_CLUSTER_TOKEN)
+
+
+@pytest.mark.parametrize("shares_files", [False, True])
+async def test_restore_on_a_second_history_does_not_account_for_the_real_one(
+    tmp_path, shares_files
+):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        real = await run_history(cluster, "real", 1)
+        await cluster.start_replicas(0)
+        second = await run_history(cluster, "second", 2)
+        if shares_files:
+            shutil.copytree(real / "blobs", second / "blobs", dirs_exist_ok=True)
+            shutil.copytree(second / "blobs", real / "blobs", dirs_exist_ok=True)
+        shutil.copytree(second / "etcd" / "current", tmp_path / "data/0/etcd/current")
+        shutil.copytree(second / "blobs", tmp_path / "data/0/blobs")
+        await restore_replica(cluster.load_config(0), None, None)
+        restored = await read_status(cluster.get_data_directory(0))
+    real_status, second_status = await read_status(real), await read_status(second)
+    assert real_status.cluster_id == second_status.cluster_id
+    # Only the root digest may tell the two logs apart, whichever is longer.
+    real_status = replace(real_status, latest_change=second_status.latest_change)
+    assert has_later_data(real_status, restored)
+    assert not has_later_data(second_status, restored)
+
+    statuses = {"0": real_status, "1": second_status, "2": second_status}
+    decision = decide_start("0", statuses, create_configuration(3), awaits_silent_replicas=False)
+    assert isinstance(decision, Wait)
+    assert "another history" in decision.reason
+
+
+async def test_first_start_on_released_data_records_the_root_digest(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        (await run_history(cluster, "real", 2)).rename(cluster.get_data_directory(0))
+        await cluster.start_replicas(0)
+        replica = cluster.replicas[0]
+        status = await replica.member.read_status()
+        assert status.root_digest == replica.chain.get_header_digest(0)

@@ -1,0 +1,28 @@
+"""A replica with an unknown key that restarts while another one is removed."""
+
+import asyncio
+import logging
+
+from fedspectra.operator import change_waits
+from fedspectra.operator.replica_changes import remove_replica
+from tests.operator.test_changes_beside_failures import run_task, wait_until_ready
+from tests.operator.test_replica_changes import run_consortium
+from tests.operator.test_unregistered_keys import keep_registered_keys
+from tests.polling import TIMEOUT, wait_until
+
+
+async def test_replica_that_misses_one_probe_stays_admitted(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(change_waits, "_RESTART_TIMEOUT", 10 * TIMEOUT, raising=False)
+    caplog.set_level(logging.INFO, "fedspectra.operator")
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        await keep_registered_keys(cluster, 0, 1, 2)
+        await cluster.stop_replicas(3, 4)
+        await wait_until_ready(operator, 3)
+        async with run_task(remove_replica(operator, "replica-5")) as removal:
+            await wait_until(lambda: removal.done() or "replica-4 to become" in caplog.text)
+            assert not removal.done()
+            await cluster.start_replicas(3)
+            await asyncio.wait_for(removal, TIMEOUT)
+        configuration = await operator.get_configuration()
+        assert sorted(configuration.keys.replica_keys) == sorted(configuration.names)
+        await wait_until_ready(operator, 4)
