@@ -11,8 +11,14 @@ likewise excluded the replicas that were still copying files.
 
 **Fix.** Just before it publishes the keys, each command adds those of the omitted replicas that have registered
 since. A replica registers before it is ready, so every replica that the change has counted is admitted. One that answers
-but has not registered is waited for.
+but has not registered is waited for. One failed probe first counted as down, so a restart at that moment still
+excluded a replica; it must now be silent for 10 s. No order of the probe and the read of the keys avoids that a replica
+returns just too late, but the change has never counted such a replica.
 
-**Cost.** Such a change waits for a process that runs and never becomes ready, until the operator stops it.
+Right after a restore, `remove-replica` can exit 1 with nothing published, as it did with a delay of 60 ms: the others
+are still copying files 5 s after the first is ready. That refusal is right, but its only advice was to start, move or
+remove them. It now also says to wait.
 
-**Test.** `tests/operator/test_unregistered_keys.py`
+**Cost.** Such a change waits for a process that runs and never becomes ready, until the operator stops it. One that excludes a key takes 10 s longer.
+
+**Test.** `tests/operator/test_unregistered_keys.py`, `tests/operator/test_restarting_replica.py`

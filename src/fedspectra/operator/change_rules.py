@@ -54,7 +54,10 @@ def plan_change(
     lacks_majority = len(other_names) - len(down_names) <= (len(names) - abandons_addition) // 2
     if lacks_majority or (down_names and name in ready_names):
         advice = f"Start, move or remove {', '.join(down_names)}"
-        raise NotReadyError(f"too few replicas would be ready without {name!r}. {advice} first.")
+        raise NotReadyError(
+            f"too few replicas would be ready without {name!r}. {advice} first. For a replica that "
+            "is running and still catching up, only wait until it is ready, and repeat the command."
+        )
     is_lost = not is_addition and name not in ready_names
     return ReplicaChange(action, name, is_joining=is_addition, is_lost=is_lost)
 

@@ -120,7 +120,7 @@ async def admit_returned_replicas(
             return msgspec.structs.replace(keys, replica_keys=keys.replica_keys | found_keys)
         if awaited_names != logged_names:
             logged_names = awaited_names
-            logger.info("Waiting for %s to become ready, or stay stopped.", ", ".join(awaited_names))
+            logger.info("Waiting for %s to become ready or stay down.", ", ".join(awaited_names))
         await asyncio.sleep(POLL_INTERVAL)
     return keys
 
