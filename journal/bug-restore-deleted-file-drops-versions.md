@@ -10,6 +10,9 @@ The rest of `restore3/flipped_old_pack_drops_all_later_versions`, found by a mod
 - **First attempt.** The marker existed only from a start until the replica was ready. But a commit needs only a majority's
   disks, so a ready survivor can have version N without N - 1, and its restore would have been refused. A model testing
   the cluster showed that with a survivor that was catching up after a partition (`core5/restore_refuses_lagging_survivor`).
+- **Second gap** (a lead from a model reading the fix). The first start on an earlier release's data wrote the marker at 0, so
+  until that replica had caught up, any deleted file passed as never copied. Such a directory now has no marker until it has
+  caught up or saved a head.
 - **Rejected.** Restoring the head with a hole: a replica needs the recent manifests to count each update once.
 - **Limit.** The marker follows a version by a moment. A file that is deleted, of a version that the replica had not
   yet recorded when it crashed, still looks as never copied (`restore_deleted_unrecorded_file`, shown in

@@ -58,15 +58,15 @@ async def start_without_catching_up(cluster, monkeypatch, index):
 
 
 @pytest.mark.parametrize("file", ["header", "manifest", "model"])
-@pytest.mark.parametrize("state", ["stopped", "restarted", "earlier release"])
+@pytest.mark.parametrize("state", ["stopped", "restarted", "earlier release", "upgraded"])
 async def test_deleted_recent_file_drops_no_later_version(cluster, monkeypatch, file, state):
     digest = getattr(cluster.header, f"{file}_digest", cluster.header_digest)
     (cluster.blob_directory / digest).unlink()
-    if state == "restarted":
+    if state in ("earlier release", "upgraded"):
+        shutil.rmtree(cluster.get_data_directory(0) / "heads")
+    if state in ("restarted", "upgraded"):
         await start_without_catching_up(cluster, monkeypatch, 0)
         await stop_cluster(cluster)
-    elif state == "earlier release":
-        shutil.rmtree(cluster.get_data_directory(0) / "heads")
     with pytest.raises(InputError, match=f"would drop version {LAST_VERSION}"):
         await restore_replica(cluster.load_config(0), 100, None)
     result = await restore_replica(cluster.load_config(0), 100, cluster.directory / "latest")

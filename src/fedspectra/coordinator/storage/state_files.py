@@ -10,6 +10,7 @@ tells files that were lost from files that were never copied.
 import contextlib
 import logging
 import re
+import sys
 from pathlib import Path
 from typing import Literal
 
@@ -81,10 +82,14 @@ def retire_restore_point(disk: DiskStore, point: RestorePoint) -> None:
 
 
 def write_catch_up_marker(disk: DiskStore) -> None:
-    """Create the marker of a data directory that has none, at its latest saved head."""
+    """Create the marker of a data directory that has none, at its latest saved head.
+
+    One of an earlier release has blobs and no saved head. It may have had any version.
+    """
     if read_catch_up_marker(disk) is None:
-        version = max((point.version for point in read_restore_points(disk)), default=0)
-        disk.write_head_file(f"{_CATCH_UP_PREFIX}{version}", b"")
+        versions = [point.version for point in read_restore_points(disk)]
+        if versions or not disk.list_blobs(sys.maxsize):
+            disk.write_head_file(f"{_CATCH_UP_PREFIX}{max(versions, default=0)}", b"")
 
 
 def read_catch_up_marker(disk: DiskStore) -> int | None:
