@@ -80,3 +80,24 @@ async def test_skipped_numbers_make_no_bank_inactive(tmp_path):
         await restore_cluster(cluster, None)
         page = await cluster.request("operator", "GET", "/dashboard/bank?id=a")
         assert b'<span class="badge healthy">healthy</span></h1>' in page.body
+
+
+@pytest.mark.parametrize("longer_branch", ["earlier", "later"])
+async def test_third_restore_keeps_the_last_rollback_of_two_merged_branches(
+    tmp_path, longer_branch
+):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster, open_operator(cluster) as operator:
+        for version in range(2):
+            await cluster.run_round(version, "a")
+        await back_up(cluster, "older")
+        await operator.roll_back(0)
+        for _ in range(3 * (longer_branch == "earlier")):
+            await operator.accept_baseline("a")
+        await back_up(cluster, "newer")
+        await stop_cluster(cluster, 0)
+        await restore_cluster(cluster, 100, "older")
+        await operator.roll_back(1)
+        for floor, backup_name in ((200, "newer"), (300, "older")):
+            await stop_cluster(cluster)
+            await restore_cluster(cluster, floor, backup_name, discard_later_data=True)
+            assert cluster.replicas[0].chain.latest.model == await operator.get_model(1)

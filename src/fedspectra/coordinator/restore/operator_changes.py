@@ -1,5 +1,6 @@
 """The operator's changes that a restore keeps, also if it drops the versions that follow them."""
 
+import heapq
 import operator
 import re
 from collections import ChainMap, Counter
@@ -25,6 +26,8 @@ from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoin
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
+_PUBLISHING_ACTIONS = ("set-policy", "rollback", "restore")
+
 
 def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]) -> OperatorState:
     """Return every audit record of `states`, each bank's latest enrollment, and all revocations.
@@ -34,8 +37,7 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
     enrollments: dict[ClientId, Enrollment] = {}
     audit_log: list[AuditRecord] = []
     for state in sorted(states, key=lambda state: len(state.audit_log), reverse=True):
-        known_records = set(audit_log)
-        audit_log += (record for record in state.audit_log if record not in known_records)
+        audit_log = _merge_audit_logs(audit_log, state.audit_log)
         for client_id, enrollment in state.enrollments.items():
             if enrollment.change_count > enrollments.setdefault(client_id, enrollment).change_count:
                 enrollments[client_id] = enrollment
@@ -53,6 +55,28 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
         operation_ids=tuple(sorted({each for state in states for each in state.operation_ids})),
         notification_cursors=dict(ChainMap(*(state.notification_cursors for state in states))),
     )
+
+
+def _merge_audit_logs(
+    first: Sequence[AuditRecord], second: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Return `first`, then the other records of `second`. Each log keeps its order.
+
+    A later restore replays the records that publish a version, so those of the two branches are
+    interleaved by their versions, which a version floor makes chronological.
+    """
+    first_records, second_records = set(first), set(second)
+    new_records = [record for record in second if record not in first_records]
+    branch_index = max((i + 1 for i, each in enumerate(first) if each in second_records), default=0)
+    branches = (first[branch_index:], new_records)
+    publications = heapq.merge(
+        *([each for each in branch if each.action in _PUBLISHING_ACTIONS] for branch in branches),
+        key=lambda record: parse_audit_version(record.subject),
+    )
+    merged = list(first[:branch_index])
+    for branch in branches:
+        merged += (next(publications) if r.action in _PUBLISHING_ACTIONS else r for r in branch)
+    return merged
 
 
 def remove_foreign_amendments(
@@ -134,7 +158,7 @@ def find_amendments(
     later_records = [
         record
         for record in audit_log
-        if record.action in ("set-policy", "rollback", "restore")
+        if record.action in _PUBLISHING_ACTIONS
         and parse_audit_version(record.subject) > restored.version
     ]
     amendments, lost_changes = [], []
