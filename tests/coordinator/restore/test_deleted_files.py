@@ -80,6 +80,7 @@ async def test_survivor_that_was_catching_up_needs_no_discard_option(tmp_path, m
         await cluster.stop_replicas(0)
         for version in range(1, LAST_VERSION):
             await cluster.run_round(version, "a")
+        await cluster.replicas[1].synchronize()
         headers = [await cluster.replicas[1].read_header(each) for each in (2, LAST_VERSION)]
         await start_without_catching_up(cluster, monkeypatch, 0)
         await cluster.replicas[0].chain.wait_for_version(LAST_VERSION)

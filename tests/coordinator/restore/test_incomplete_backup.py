@@ -27,6 +27,7 @@ async def cluster(tmp_path):
 
 
 async def delete_model(cluster, version):
+    await cluster.replicas[0].synchronize()
     digest = (await cluster.replicas[0].read_header(version)).model_digest
     await stop_cluster(cluster)
     (cluster.get_data_directory(0) / "blobs" / digest).unlink()
