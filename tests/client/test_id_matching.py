@@ -127,3 +127,33 @@ def test_correction_reaches_the_examples_of_loose_ids(tmp_path, is_deleted):
 
     entries = bank.load_examples().log.entries
     assert np.count_nonzero(entries["label"]) == FRAUD_COUNT - 6
+
+
+def rewrite_corrected_labels(bank):
+    for name, count, label in (("0", FRAUD_COUNT, 1), ("1", 6, 0), ("0", FRAUD_COUNT, 1)):
+        bank.write_part(f"labels/{name}", account_id=list_ids(range(count)), label=label)
+        bank.ingest_files()
+
+
+def count_fraud_labels(bank):
+    bank.ingest_files()
+    graph = ScoredGraphs.open_or_reset(bank.directory / "state").current.graph
+    return np.count_nonzero(graph.labels > 0)
+
+
+def test_compacted_labels_keep_their_order_under_loose_matching(bank):
+    rewrite_corrected_labels(bank)
+    bank.set_loose_matching()
+    assert count_fraud_labels(bank) == FRAUD_COUNT - 6
+
+
+@pytest.mark.xfail(
+    reason="exact_matching_orphans_examples: the row order has loose keys", strict=True
+)
+def test_compacted_labels_keep_their_order_after_loose_matching(tmp_path):
+    bank = Bank(tmp_path, is_qualified=False)
+    exact_config = bank.config_path.read_text()
+    bank.set_loose_matching()
+    rewrite_corrected_labels(bank)
+    bank.config_path.write_text(exact_config)
+    assert count_fraud_labels(bank) == FRAUD_COUNT - 6

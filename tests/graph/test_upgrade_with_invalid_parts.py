@@ -20,10 +20,11 @@ def read_as_release_0_2():
         yield
 
 
-def test_kept_rows_of_an_invalid_part_keep_their_position(bank):
+@pytest.mark.parametrize("stop", [50, 10], ids=["invalid part", "held table"])
+def test_kept_rows_of_an_invalid_part_keep_their_position(bank, stop):
     files = LabelFiles(bank)
     files.write_part("1.csv", FRAUD_ROWS)
-    files.write_part("2.csv", [(key, 0) for key in range(5, 50)])
+    files.write_part("2.csv", [(key, 0) for key in range(5, stop)])
     with read_as_release_0_2():
         files.ingest_labels()
     for rows in ([*FRAUD_ROWS, (7, "O")], FRAUD_ROWS):

@@ -20,12 +20,12 @@ GraphStore(root / "store").ingest(BankSource(**tables, settle_seconds=0))
 TABLE_NAMES = ("accounts", "transfers", "labels")
 
 
-def write_parts(directory, id_format):
+def write_parts(directory, id_format, ticks_per_second):
     """Write three parts of each table. Each labels part corrects some rows of the earlier one."""
     ids = np.array([id_format.format(number) for number in range(90)])
     for index in range(3):
         src, dst = ids[np.random.default_rng(index).integers(0, 90, (2, 300))]
-        times = 1_800_000_000 + 1000 * index + np.arange(300)
+        times = (1_800_000_000 + 1000 * index + np.arange(300)) * ticks_per_second
         tables = {
             "accounts": {"account_id": ids[30 * index : 30 * index + 30], "balance": index},
             "transfers": {"src": src, "dst": dst, "timestamp": times, "transfer_id": times},
@@ -46,12 +46,16 @@ def describe_graph(graph):
     )
 
 
-@pytest.mark.parametrize("id_format", ["{}", "de89370400440{:09}"])
+@pytest.mark.parametrize(
+    ("id_format", "ticks_per_second"), [("{}", 1), ("de89370400440{:09}", 1), ("{}", 1000)]
+)
 @pytest.mark.parametrize(
     "pattern", ["accounts/1.csv", "transfers/1.csv", "labels/0.csv", "*/*.csv"]
 )
-async def test_invalid_part_keeps_its_stored_rows(tmp_path, released_tree, pattern, id_format):
-    write_parts(tmp_path, id_format)
+async def test_invalid_part_keeps_its_stored_rows(
+    tmp_path, released_tree, pattern, id_format, ticks_per_second
+):
+    write_parts(tmp_path, id_format, ticks_per_second)
     await run_python(released_tree, "-c", INGEST_FILES, tmp_path)
     source = BankSource(**{name: tmp_path / name for name in TABLE_NAMES}, settle_seconds=0)
     expected = describe_graph(GraphStore(tmp_path / "reference").ingest(source))

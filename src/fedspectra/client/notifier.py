@@ -52,6 +52,18 @@ class _Deliveries(msgspec.Struct, kw_only=True):
                 events += (replace(e, id=e.id + suffix) for _, e in list_notifications(report))
         return [event for event in events if event.id not in self.ids]
 
+    def add_announced_reports(self, reports: list[IncidentReport]) -> bool:
+        """Record the open `reports` that an earlier release announced. Return whether any were."""
+        announced = {
+            report.incident_id: report
+            for report in reports
+            if report.ended_at is None and report.incident_id not in self.open_reports
+            if f"{report.incident_id}-opened" in self.ids
+            if f"{report.incident_id}-closed" not in self.ids
+        }
+        self.open_reports |= announced
+        return bool(announced)
+
     def add_event(self, event: Notification) -> None:
         """Record that the webhook has confirmed the incident event `event`."""
         assert event.incident is not None
@@ -107,6 +119,8 @@ class Notifier:
             while True:
                 await self._has_events.wait()
                 self._has_events.clear()
+                if deliveries.add_announced_reports(self._reports):
+                    await self._save_deliveries(deliveries)
                 for event in deliveries.list_pending_events(self._reports, self._version):
                     await deliver_notification(url, event)
                     deliveries.add_event(event)

@@ -18,6 +18,7 @@ import logging
 import secrets
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +39,8 @@ from fedspectra.graph.ingest.row_matching import (
     remove_copies,
     select_vanished,
 )
+from fedspectra.graph.key_aliases import resolve_aliases, select_aliases
+from fedspectra.protocol.errors import InputError
 from fedspectra.system.files import create_directory, replace_atomically
 from fedspectra.tables.keys import mix_codes
 
@@ -59,6 +62,8 @@ class RowHistory:
         self._path = directory / f"{table}.npz"
         self._marker_path = directory / f"{table}.vanished"
         self._batches: list[pl.DataFrame] = []
+        self._aliases: list[pl.DataFrame] = []
+        """The hashes of the recorded rows that had another key before loose id matching."""
         self._rows: pl.DataFrame | None = None
         self._is_append = False
         self._paths: dict[int, str] = {}
@@ -78,7 +83,11 @@ class RowHistory:
         is_dated = np.isfinite(batch.get_label_times()) & (self._table == "labels")
         columns = {"key": batch.keys, "row_hash": _hash_rows(batch), "is_dated": is_dated}
         id_hashes = mix_codes(batch.keys).astype(np.uint32)
-        self._batches.append(pl.DataFrame(columns | {"id_hash": id_hashes}))
+        self._batches.append(rows := pl.DataFrame(columns | {"id_hash": id_hashes}))
+        if batch.aliases is not None and len(batch.aliases):
+            keys = resolve_aliases(batch.keys, select_aliases(batch.aliases[:, ::-1], batch.keys))
+            earlier_hashes = pl.Series(_hash_rows(replace(batch, keys=keys)))
+            self._aliases.append(rows.select("row_hash", "id_hash", earlier_hash=earlier_hashes))
 
     def append_rows(self, kept: Sequence[IngestedPart], added: Sequence[IngestedPart]) -> None:
         """Put the recorded rows, those of the parts `added`, after all earlier ones."""
@@ -91,19 +100,24 @@ class RowHistory:
         """Return the rank of each recorded row of the whole table, or None for their own order.
 
         `stored` are the table's parts in the latest snapshot. If `is_held`, the rows are copies
-        from it, which start no history.
+        from it, and start no history if their order is unknown.
         """
         if not self._batches:
             self._rows = pl.DataFrame(schema=dict(zip(_COLUMNS, _TYPES, strict=True)))
             return None
         rows, earlier = self._list_rows((), parts).with_row_index("row"), self._load_rows()
-        if earlier is None and is_held:
-            return None
         if earlier is None:
-            check_known_order(rows, parts, stored)
+            try:
+                check_known_order(rows, parts, stored)
+            except InputError:
+                if is_held:
+                    return None
+                raise
             self._rows = rows.select(_COLUMNS)
         else:
             files = describe_files(self._paths)
+            if self._aliases:
+                earlier = _resolve_hashes(earlier, pl.concat(self._aliases))
             earlier = remove_copies(rows, earlier.with_row_index("position"), files)
             rows = match_rows(rows, earlier, files)
             vanished, rows = select_vanished(rows, earlier), follow_file_order(rows)
@@ -189,6 +203,12 @@ class RowHistory:
         }
         is_expired = pl.col("vanished_at").is_between(1, time.time() - REWRITE_SECONDS)
         return pl.concat(map(pl.DataFrame, groups)).filter(~is_expired)
+
+
+def _resolve_hashes(earlier: pl.DataFrame, aliases: pl.DataFrame) -> pl.DataFrame:
+    """Return `earlier` with the present hashes of each row that has an `earlier_hash`."""
+    earlier = earlier.with_columns(earlier_hash="row_hash")
+    return earlier.update(aliases.unique("earlier_hash"), on="earlier_hash").drop("earlier_hash")
 
 
 def _hash_rows(batch: LabelBatch) -> UInt64Array:

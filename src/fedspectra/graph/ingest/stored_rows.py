@@ -1,8 +1,10 @@
 """The stored rows of a part whose file cannot be read, as batches for a new snapshot."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
 import numpy as np
+import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph.index.node_table import Lookup
@@ -23,8 +25,11 @@ from fedspectra.graph.storage.layout import (
     ArrayReference,
 )
 from fedspectra.graph.storage.snapshot import LoadedSnapshot
+from fedspectra.protocol.errors import InputError
 from fedspectra.tables import TableOptions
+from fedspectra.tables.context import FileContext
 from fedspectra.tables.keys import compute_node_keys, export_values, recover_codes
+from fedspectra.tables.numeric_times import convert_numeric_times
 from fedspectra.tables.routing import canonicalize_qualified_ids
 from fedspectra.tables.source import TRANSFER_ROLES
 
@@ -37,7 +42,7 @@ class StoredRows:
     def __init__(
         self, snapshot: LoadedSnapshot, source: IngestedSource, options: TableOptions
     ) -> None:
-        self._snapshot, self._source = snapshot, source
+        self._snapshot, self._source, self._options = snapshot, source, options
         self._aliases = np.empty((0, 2), np.uint64)
         """Those of the accounts, if `snapshot` has their earlier keys."""
         is_qualified = options.columns.get("account_bank")
@@ -102,6 +107,11 @@ class StoredRows:
         codes = [*snapshot.layout.bank_codes]
         bank_codes = {name: codes for name in columns if name in ("src_bank", "dst_bank")}
         if snapshot.layout.reader_version < MIN_SUMMARIZED_READER_VERSION:
+            if "timestamp" in columns:  # Release 0.1 stored numeric times in their own unit.
+                times = pl.Series("timestamp", columns["timestamp"])
+                with suppress(InputError):
+                    times = convert_numeric_times(times, FileContext(path, self._options))
+                columns["timestamp"] = times.to_numpy()
             values = {role: columns.get(KEY_COLUMNS.get(role, role)) for role in TRANSFER_ROLES}
             values["src"], values["dst"] = (recover_codes(each.missing_keys) for each in (src, dst))
             present = {role: array for role, array in values.items() if array is not None}
