@@ -86,7 +86,8 @@ async def test_round_waits_for_training_and_resumes_with_it(tmp_path, monkeypatc
 
         # An unlabelled update that is still held would count once two trained ones have arrived.
         may_train.clear()
-        await wait_until(lambda: len(paused_banks) == results.count(results[-1]))
+        untrained = {bank for bank, each in zip(banks, results, strict=True) if each != "trained"}
+        await wait_until(lambda: paused_banks >= untrained)
         for bank in banks:
             set_training(bank, "trained")
         may_train.set()

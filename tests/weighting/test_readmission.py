@@ -78,3 +78,25 @@ def test_acceptance_covers_the_part_of_a_change_before_a_revocation():
     assert second.started_at == first.ended_at
     send_slots(consortium, 1, True, accepted_baselines=["bank"])
     assert send_slots(consortium, 1, False).trust == 1
+
+
+def test_acceptance_does_not_cover_a_revoked_fault_that_was_fixed():
+    consortium = Consortium(0)
+    send_slots(consortium, 20, True)
+    revoke_bank(consortium)
+    send_slots(consortium, 20, False)
+    send_slots(consortium, 1, False, accepted_baselines=["bank"])
+    send_slots(consortium, 5, True)
+    entry = send_slots(consortium, 1, True, accepted_baselines=["bank"])
+    assert [each.is_accepted for each in entry.incidents] == [False, True]
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_acceptance_beside_a_revocation_takes_effect(is_absent):
+    consortium, changes = Consortium(0), {"accepted_baselines": ["bank"]}
+    send_slots(consortium, 20, True)
+    revoke_bank(consortium)
+    if is_absent:
+        consortium.run_round([create_contribution("other")], **changes)
+    entry = send_slots(consortium, 1, not is_absent, **{} if is_absent else changes)
+    assert [each.is_accepted for each in entry.incidents] == [True] and entry.trust == 1

@@ -93,7 +93,11 @@ class Detector:
             banks[client_id] = self._copy_bank(client_id, accepted_baselines)
         for client_id, bank in contributors.items():
             banks[client_id] = replace(bank, clock=bank.clock and align_clock(bank.clock, now))
-        revoked = {key: bank for key, bank in self.parent.revoked_banks.items() if key not in banks}
+        revoked = {
+            client_id: self._copy_bank(client_id, accepted_baselines)
+            for client_id in self.parent.revoked_banks
+            if client_id not in banks
+        }
         return DetectorState(time=now, banks=dict(sorted(banks.items())), revoked_banks=revoked)
 
     def _copy_bank(

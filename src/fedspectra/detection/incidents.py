@@ -10,6 +10,8 @@ from fedspectra.protocol.signature import FaultKind
 
 MAX_INCIDENT_COUNT = 64
 """A bank's record keeps this many, or two a day for a month. Trust follows only these."""
+MAX_REVOCATION_GAP = 3600
+"""Seconds of rows within which a change continues an incident that a revocation has closed."""
 SIDE_EFFECT_SHARE = 0.4
 """A finding with less than this share of the largest rate is a side effect of the fault."""
 KIND_PRECEDENCE: tuple[FaultKind, ...] = (
@@ -130,14 +132,30 @@ def update_incidents(
 def accept_open_incident(
     incidents: tuple[Incident, ...], version: int, data_time: int | None
 ) -> tuple[Incident, ...]:
-    """Return `incidents` with the open one accepted, and its parts before any revocations."""
-    if (current := get_open_incident(incidents)) is None:
+    """Return `incidents` with the current one accepted, and its parts before any revocations.
+
+    The current one is open, or a revocation has closed it shortly before `data_time`.
+    """
+    if not incidents:
         return incidents
-    incidents = (*incidents[:-1], replace(current, closed_version=version, ended_at=data_time))
+    if (current := incidents[-1]).is_open:
+        current = replace(current, ended_at=data_time)
+    elif current.is_accepted or not _is_continued_at(current, data_time):
+        return incidents
+    incidents = (*incidents[:-1], replace(current, closed_version=version))
     first = len(incidents) - 1
-    while first and incidents[first - 1].is_revoked and incidents[first - 1].kind == current.kind:
+    while first and incidents[first - 1].kind == current.kind:
+        if not _is_continued_at(incidents[first - 1], incidents[first].started_at):
+            break
         first -= 1
     return (*incidents[:first], *(replace(each, is_accepted=True) for each in incidents[first:]))
+
+
+def _is_continued_at(incident: Incident, time: int | None) -> bool:
+    """Return whether a revocation closed `incident` at most `MAX_REVOCATION_GAP` before `time`."""
+    if time is None or incident.ended_at is None:
+        return False
+    return incident.is_revoked and time - incident.ended_at <= MAX_REVOCATION_GAP
 
 
 def _evict_incident(incidents: tuple[Incident, ...]) -> tuple[Incident, ...]:

@@ -134,7 +134,9 @@ async def test_voter_that_has_not_confirmed_a_restore_reports_its_versions(
 
     async def confirm_except_last(verifier, majority):
         is_last = verifier._config.name == cluster.configs[2].name
-        return not is_last and await confirm_epoch(verifier, majority)
+        # A member that joins a confirmed restore inherits no `replaced_term`.
+        has_last_voter = 2 in cluster.members and cluster.members[2].has_leader
+        return not is_last and has_last_voter and await confirm_epoch(verifier, majority)
 
     async def read_status(index):
         async with open_member_storage(cluster.configs[index].data_directory) as storage:

@@ -65,7 +65,11 @@ def create_round_input(
     histories = {
         key: kept
         for key, each in incidents_by_bank.items()
-        if (kept := [incident for incident in each if not incident.is_revoked])
+        if (
+            kept := [
+                incident for incident in each if incident.is_accepted or not incident.is_revoked
+            ]
+        )
     }
     accepted = {
         key: [incident]

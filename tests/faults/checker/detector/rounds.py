@@ -1,5 +1,6 @@
 """The sections "A round" and "Trust" of docs/weighting.md: the detector's state across versions."""
 
+import itertools
 import statistics
 from dataclasses import dataclass, field, replace
 
@@ -51,6 +52,7 @@ class Detector:
                 self._revoked_banks[client] = Bank(
                     data_time=bank.data_time,
                     clock=bank.clock,
+                    accepted_version=bank.accepted_version,
                     incidents=bank.incidents,
                     window=bank.window,
                     accounts=bank.accounts,
@@ -65,8 +67,9 @@ class Detector:
 
         version, clients = manifest["version"], [entry["client_id"] for entry in entries]
         banks = [self._banks.setdefault(c, self._revoked_banks.pop(c, Bank())) for c in clients]
-        for client in self._banks.keys() & manifest["accepted_baselines"]:
-            _accept_bank(self._banks[client], reference, version)
+        records = self._revoked_banks | self._banks
+        for client in records.keys() & manifest["accepted_baselines"]:
+            _accept_bank(records[client], reference, version)
         for bank, entry in zip(banks, entries, strict=True):
             _transfer_alarms(bank, entry)
         results = []
@@ -159,11 +162,17 @@ def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
     bank.accumulators, bank.clock = {}, None
     bank.window.accept_latest(reference.shift)
     bank.accounts.accept_alarms()
-    if bank.is_flagged:
-        bank.incidents[-1].is_accepted, bank.is_flagged = True, False
-        bank.accepted_version = version
-        for earlier in reversed(bank.incidents[:-1]):
-            if not earlier.is_revoked or earlier.kind != bank.incidents[-1].kind:
+
+    def is_continued(incident, time):
+        is_timed = None not in (incident.ended_at, time)
+        return incident.is_revoked and is_timed and time <= incident.ended_at + 3600
+
+    if not bank.incidents or (last := bank.incidents[-1]).is_accepted:
+        return
+    if bank.is_flagged or is_continued(last, bank.data_time):
+        last.is_accepted, bank.is_flagged, bank.accepted_version = True, False, version
+        for later, earlier in itertools.pairwise(reversed(bank.incidents)):
+            if earlier.kind != last.kind or not is_continued(earlier, later.started_at):
                 break
             earlier.is_accepted = True
 
