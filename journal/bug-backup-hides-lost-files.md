@@ -5,9 +5,9 @@
 - **Symptom.** With a blob deleted from every replica, `backup` warned, printed "holds everything" and exited 0. If the blob
   was of a recent version, no restore accepted that backup, and two such runs replaced both usable ones.
 - **Cause.** The copy logged each missing file, and returned nothing about it.
-- **Fix.** Without a blob that a restore needs, the earlier backup stays. Without any other file, the backup is written.
-  Both exit with 1, and name the file.
-- **Cost.** A scheduled backup fails for as long as its directory and the cluster lack the file: for control totals until they
-  expire, for a blob until somebody supplies it.
-- **Test.** `tests/coordinator/restore/test_incomplete_backup.py`. In `tests/upgrade/test_stored_data.py`, a killed survivor may
-  lack the latest totals, so that case accepts this error, only for a totals file that the survivor has recorded as lost.
+- **Fix.** Without a blob that a restore needs, `backup` exits with 1 and the earlier backup stays. Without any other file, the
+  backup is written, and the result names the file.
+- **Undone.** At first it exited with 1 in both cases. A survivor can lack the latest control totals, which are rebuilt, so the backup after
+  a routine restore would have failed at times. After the loss of an old model, every backup would have failed, which hides real failures.
+- **Cost.** None.
+- **Test.** `tests/coordinator/restore/test_incomplete_backup.py`.

@@ -1,11 +1,9 @@
 """What replicas of release 0.2 have stored: packs, control totals and the operator's changes."""
 
 import json
-import re
 
 import pytest
 
-from fedspectra.detection.reconciliation.records import NAME_PATTERN
 from tests.faults.cluster import verify_versions
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.upgrade.releases import (
@@ -56,15 +54,8 @@ async def test_packed_versions_and_revocations_of_release_0_2_are_kept(
         await cluster.wait_for_contributions()
 
         await cluster.stop_load()
-        # This writes a backup only if the cluster has the head and audit log of the earlier one.
-        try:
-            await run_command(REPOSITORY_DIRECTORY, "backup", operator_kit, backup_directory)
-        except AssertionError as error:
-            # The destroyed replicas may have been the majority that stored the latest totals.
-            names = (path.name for path in first.data_directory.glob("lost/*"))
-            lost_totals = (name for name in names if re.fullmatch(NAME_PATTERN, name))
-            if source != "survivor" or not any(f"such as {n}" in str(error) for n in lost_totals):
-                raise
+        # This succeeds only if the cluster has the head and the audit log of the earlier backup.
+        await run_command(REPOSITORY_DIRECTORY, "backup", operator_kit, backup_directory)
         extended = json.loads((backup_directory / "backup.json").read_bytes())
         assert extended["version"] > backup["version"]
         assert extended["enrollments"] == backup["enrollments"]

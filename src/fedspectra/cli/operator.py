@@ -169,18 +169,18 @@ def back_up_cluster(
 ) -> None:
     """Copy every version, the enrollments and the audit log from the running cluster."""
     from fedspectra.operator.backup import write_backup
-    from fedspectra.protocol.errors import StorageError
 
     backup, missing_names = call_operator(
         kit_directory, timeout, lambda client: write_backup(client, directory)
     )
     if missing_names:
-        raise StorageError(
+        print(
             f"{directory} can restore version {backup.version}, but is incomplete: it lacks "
             f"{len(missing_names)} of its files, such as {missing_names[0]}, which no replica has. "
             "If an earlier backup has them, repeat the command with its directory."
         )
-    print(f"{directory} holds everything up to version {backup.version}.")
+    else:
+        print(f"{directory} holds everything up to version {backup.version}.")
 
 
 def print_audit_log(

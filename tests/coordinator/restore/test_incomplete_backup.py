@@ -40,11 +40,11 @@ async def run_backup_command(cluster):
     await asyncio.to_thread(back_up_cluster, kit_directory, cluster.directory / "backup", TIMEOUT)
 
 
-async def test_backup_without_an_old_blob_fails_but_can_be_restored(cluster, capsys):
+async def test_backup_without_an_old_blob_says_so_and_can_be_restored(cluster, capsys):
     digest = await delete_model(cluster, FIRST_NEEDED_VERSION - 1)
-    with pytest.raises(StorageError, match=f"incomplete: it lacks 1 .* {digest}"):
-        await run_backup_command(cluster)
-    assert "holds everything" not in capsys.readouterr().out
+    await run_backup_command(cluster)
+    output = capsys.readouterr().out
+    assert f"lacks 1 of its files, such as {digest}" in output and "holds everything" not in output
     await stop_cluster(cluster, 0)
     assert (await restore_cluster(cluster, 100, "backup")).version == LAST_VERSION
 
