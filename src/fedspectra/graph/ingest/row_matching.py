@@ -4,50 +4,59 @@
 and numbered by `position`. `files` is the result of `describe_files` for the paths of both.
 """
 
-import re
 import time
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from pathlib import PurePath
 
 import polars as pl
 
-from fedspectra.tables.delta_rewrites import find_rewritten_files
-from fedspectra.tables.listing import compute_sort_key
+from fedspectra.graph.ingest.changes import IngestedPart
+from fedspectra.graph.ingest.exports import find_exports
 
 REWRITE_SECONDS = 3600
 """The longest time between the removal of a row and its return, in either order."""
-_GENERATED_NAME = re.compile(r"(?<=/)[^/]*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}[^/]*$")
-"""A file name with the UUID of a write, whose numbers say nothing about the order of delivery."""
-_SHARD_NUMBER = re.compile(r"(?i)(part|shard|chunk)[-_]?\d+(?=[^/]*$)")
 _ID_IN_FILE = ("id_hash", "path_hash")
 
 
 def describe_files(paths: Mapping[int, str]) -> pl.DataFrame:
-    """Return the forms of each path that are compared, by `path_hash`.
+    """Return the `path` and a hash of the `directory` of each `path_hash`."""
+    rows = [(key, path, str(PurePath(path).parent)) for key, path in paths.items()]
+    schema = {"path_hash": pl.UInt64, "path": pl.String, "directory": pl.String}
+    return pl.DataFrame(rows, schema, orient="row").with_columns(pl.col("directory").hash())
 
-    `pattern` has no numbers, and `export` no shard number. `is_rewritten` is whether a Delta
-    table's log shows that the file has replaced others.
+
+def follow_renames(
+    earlier: pl.DataFrame,
+    files: pl.DataFrame,
+    parts: Sequence[IngestedPart],
+    stored: Sequence[IngestedPart],
+) -> pl.DataFrame:
+    """Return `earlier` with the present paths of the `stored` files that are renamed in `parts`.
+
+    A rename keeps the size and the modification time. The rows that it overwrites are dropped.
     """
-    names = [_GENERATED_NAME.sub("", path) for path in paths.values()]
-    columns = {
-        "directory": [str(PurePath(path).parent) for path in paths.values()],
-        "pattern": [re.sub(r"\d+", "0", name) for name in names],
-        "export": [_SHARD_NUMBER.sub("", name) for name in names],
-        "sort_key": [*map(compute_sort_key, names)],
+    hashes = dict(files.select("path", "path_hash").rows())
+    sources, targets = _index_by_metadata(stored), _index_by_metadata(parts)
+    known = {*earlier["path_hash"].unique()}
+    renames = {
+        hashes[path]: hashes[targets[key]]
+        for key, path in sources.items()
+        if targets.get(key, path) != path and hashes.get(path) in known
     }
-    files = pl.DataFrame(columns, dict.fromkeys(columns, pl.String))
-    rewritten = {*find_rewritten_files([*paths.values()])}
-    is_rewritten = pl.Series([path in rewritten for path in paths.values()], dtype=pl.Boolean)
-    files = files.with_columns(is_rewritten=is_rewritten)
-    return files.with_columns(
-        pl.col("directory").hash(), path_hash=pl.Series([*paths], dtype=pl.UInt64)
-    )
+    if not renames:
+        return earlier
+    overwritten = pl.Series([*{*renames.values()} - {*renames}], dtype=pl.UInt64)
+    earlier = earlier.filter(~pl.col("path_hash").is_in(overwritten.implode()))
+    old, new = (pl.Series([*each], dtype=pl.UInt64) for each in (renames, renames.values()))
+    return earlier.with_columns(pl.col("path_hash").replace(old, new))
 
 
 def remove_copies(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -> pl.DataFrame:
     """Return `earlier` without the rows that prove to be copies from files that are now deleted.
 
-    A job that overwrites a directory, or merges files, can write before it deletes.
+    A job that overwrites a directory, or merges files, can write before it deletes. A copy is
+    recognized only by the ingest that first misses one of its sources.
     """
     is_recent = pl.col("modified_ns") > int((time.time() - REWRITE_SECONDS) * 1e9)
     deleted = earlier.filter(~_has_path_of(rows))
@@ -64,11 +73,18 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
 
     An earlier row has at most one match, if possible in its own file. So a value that a new part
     repeats is a new row, unless its earlier row has left its file. `is_moved` is whether a row
-    first arrived in another file.
+    first arrived in another file. The rows of a new export have no match.
     """
     present = rows.select("row", "row_hash", *_ID_IN_FILE)
     saved = earlier.select("position", "row_hash", "path_hash", "is_moved", "vanished_at")
+    # A row of a file that has just been deleted takes precedence over an equal vanished one.
+    deleted = saved.filter(~_has_path_of(rows), vanished_at=0)["row_hash"].implode()
+    saved = saved.filter((pl.col("vanished_at") == 0) | ~pl.col("row_hash").is_in(deleted))
     own = _match_own_rows(present, saved.drop("vanished_at"))
+    changed = present.join(own, "row", "anti")["path_hash"].unique().to_list()
+    exports = find_exports(rows, earlier, changed, dict(files.select("path_hash", "path").rows()))
+    is_export = pl.col("path_hash").is_in(pl.Series(exports, dtype=pl.UInt64).implode())
+    present, own = present.filter(~is_export), own.filter(~is_export)
     # A row that left a file in an earlier ingest has moved only if that file has no rows.
     saved = saved.filter((pl.col("vanished_at") == 0) | ~_has_path_of(rows))
     moved = _match_moved_rows(
@@ -131,7 +147,7 @@ def _find_overwrites(
     """Return the positions of the `recent` rows of files that mostly copy their directory's."""
     directories = files.select("path_hash", "directory")
     deleted = deleted.join(directories, "path_hash")
-    directories = directories.join(deleted.select("directory").unique(), "directory", "semi")
+    directories = directories.join(deleted.filter(vanished_at=0), "directory", "semi")
     originals = deleted.group_by("row_hash", "directory").agg(original=pl.col("position").min())
     copies = recent.join(directories, "path_hash").join(
         originals, ["row_hash", "directory"], "left"
@@ -147,14 +163,21 @@ def _find_unions(recent: pl.DataFrame, deleted: pl.DataFrame) -> pl.Series:
     if deleted["path_hash"].n_unique() < 2:
         return recent["position"].clear()
     deleted = deleted.select(
-        "row_hash", source="path_hash", original="position", source_count=pl.len().over("path_hash")
+        "row_hash",
+        "vanished_at",
+        source="path_hash",
+        original="position",
+        source_count=pl.len().over("path_hash"),
     )
     copies = recent.select("row_hash", "path_hash", "position", count=pl.len().over("path_hash"))
     copies = copies.unique(["row_hash", "path_hash"], keep="last").join(deleted, "row_hash")
     copies = copies.filter(pl.col("original") < pl.col("position"))
-    pairs = copies.group_by("path_hash", "source", "count", "source_count").len()
+    pairs = copies.group_by("path_hash", "source", "count", "source_count").agg(
+        pl.len(), pl.col("vanished_at").min()
+    )
     pairs = pairs.filter(pl.col("len") == pl.col("source_count"))
     is_union = (pl.col("len").sum() == pl.col("count")) & (pl.len() > 1)
+    is_union &= pl.col("vanished_at").min() == 0
     return recent.join(pairs.filter(is_union.over("path_hash")), "path_hash", "semi")["position"]
 
 
@@ -214,45 +237,8 @@ def _match_moved_rows(
         .then(is_target_moved & (is_source_moved | is_overwritten))
         .otherwise(is_target_moved | is_source_moved)
     )
-    # A file with a higher number is the next export, unless it merges several deliveries.
-    source_key = pl.col("sort_key_source")
-    is_later = (pl.col("pattern") == pl.col("pattern_source")) & (pl.col("sort_key") > source_key)
-    delivery = (
-        pl.when(pl.col("directory") != pl.col("directory_source"))
-        .then(pl.col("directory_source").cast(pl.String))
-        .when(pl.col("export") != pl.col("export_source"))
-        .then("export_source")
-        .otherwise(source_key)
-    )
-    is_merged = delivery.filter(is_source_moved).n_unique().over("path_hash") > 1
-    # So is a file that mostly repeats remaining ones, whatever its name, unless Delta wrote it.
-    remaining = all_earlier.join(earlier, "position", "anti")
-    pairs = pairs.join(_count_repeated_rows(rows, remaining, files, pairs), "path_hash")
-    is_same_directory = pl.col("directory") == pl.col("directory_source")
-    is_single = pl.col("source").filter(is_source_moved).n_unique().over("path_hash") <= 1
-    is_repeated = ~pl.col("is_rewritten") & (
-        pl.when(is_same_directory)
-        .then(is_single & (2 * pl.col("in_directory") > pl.col("target_count")))
-        .otherwise(2 * pl.col("in_table") > pl.col("target_count"))
-    )
-    pairs = pairs.filter(is_moved, is_merged | ~(is_later | is_repeated))
+    pairs = pairs.filter(is_moved)
     return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
-
-
-def _count_repeated_rows(
-    rows: pl.DataFrame, remaining: pl.DataFrame, files: pl.DataFrame, targets: pl.DataFrame
-) -> pl.DataFrame:
-    """Return how many `rows` of each of `targets` equal `remaining` ones, by `path_hash`.
-
-    `in_table` counts those of any file, and `in_directory` those of the target's directory.
-    """
-    directories, names = files.select("path_hash", "directory"), ["row_hash", "directory"]
-    rows = rows.filter(_has_path_of(targets)).join(directories, "path_hash")
-    remaining = remaining.select("row_hash", "path_hash").join(directories, "path_hash")
-    others = remaining.join(rows, "row_hash", "semi").select(names).unique()
-    rows = rows.join(others.with_columns(in_directory=True), names, "left")
-    rows = rows.with_columns(in_table=pl.col("row_hash").is_in(others["row_hash"].implode()))
-    return rows.group_by("path_hash").agg(pl.col("in_table", "in_directory").sum())
 
 
 def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl.Series:
@@ -263,6 +249,13 @@ def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl
     ids = rows.select("key", "path_hash").join(files.select("path_hash", "directory"), "path_hash")
     ids = ids.unique(["key", "path_hash"])
     return ids.filter(pl.struct("key", "directory").is_duplicated())["directory"].unique()
+
+
+def _index_by_metadata(parts: Sequence[IngestedPart]) -> dict[tuple[int, int], str]:
+    """Return the paths of `parts` by their size and modification time, where those are unique."""
+    counts = Counter((part.size, part.modified_ns) for part in parts)
+    paths = {(part.size, part.modified_ns): part.path for part in parts}
+    return {key: path for key, path in paths.items() if counts[key] == 1}
 
 
 def _has_path_of(rows: pl.DataFrame) -> pl.Expr:

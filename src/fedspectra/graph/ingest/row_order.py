@@ -35,6 +35,7 @@ from fedspectra.graph.ingest.row_matching import (
     REWRITE_SECONDS,
     describe_files,
     follow_file_order,
+    follow_renames,
     match_rows,
     remove_copies,
     select_vanished,
@@ -118,6 +119,7 @@ class RowHistory:
             files = describe_files(self._paths)
             if self._aliases:
                 earlier = _resolve_hashes(earlier, pl.concat(self._aliases))
+            earlier = follow_renames(earlier, files, parts, stored)
             earlier = remove_copies(rows, earlier.with_row_index("position"), files)
             rows = match_rows(rows, earlier, files)
             vanished, rows = select_vanished(rows, earlier), follow_file_order(rows)

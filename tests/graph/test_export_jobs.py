@@ -1,0 +1,219 @@
+"""Seeded export and maintenance jobs, compared with the true order of their deliveries."""
+
+import itertools
+import os
+import time
+import uuid
+
+import numpy as np
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+ACCOUNT_COUNT = 120
+NAME_PATTERNS = {
+    "dated": "labels-2027-01-{day:02}-part{shard}",
+    "bigquery": "labels-202701{day:02}-{shard:012}",
+    "spark": "part-{shard:05}-{run_id}-c000",
+    "directory": "2027/01/{day:02}/part-{shard}",
+    "run": "{run_id}/part-{shard:05}-{run_id}",
+    "weekday": "{weekday}-{shard}",
+    "reused": "{slot}-{shard}",
+    "reused directory": "{slot}/part-{shard}",
+    "rotated": "labels-{shard}.0",
+}
+WEEKDAYS = ("mon", "tue", "wed", "thu", "fri", "sat", "sun")
+
+
+class Job:
+    """Writes the files of `table`. `expected` has each id's value in the latest delivery."""
+
+    def __init__(self, bank, table, seed):
+        self.store, self.table = bank.store, table
+        self.directory = bank.directory / "rows"
+        options = {"account_updates": True, "settle_seconds": 0, table: self.directory}
+        self.source = replace(bank.source, **options)
+        if table == "labels":
+            bank.add_accounts(ACCOUNT_COUNT - bank.account_count)
+        self.generator = np.random.default_rng(seed)
+        self.clock = itertools.count(int(time.time()) - 1800)
+        self.expected = {}
+
+    def write_rows(self, path, rows):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        (rows.write_csv if path.suffix == ".csv" else rows.write_parquet)(path)
+        os.utime(path, (modified_at := next(self.clock), modified_at))
+        return path
+
+    def deliver_rows(self, name, values):
+        self.expected |= values
+        rows = pl.DataFrame({"account_id": [*values], "label": [*values.values()]})
+        return self.write_rows(self.directory / f"{name}.csv", rows)
+
+    def move_rows(self, sources, path):
+        self.write_rows(path, pl.concat(map(read_rows, sources)))
+        for source in {*sources} - {path}:
+            source.unlink()
+        return path
+
+    def erase_account(self, key):
+        """Rewrite each file that has `key` without it, in a random order."""
+        del self.expected[key]
+        for path in self.generator.permutation(sorted(self.directory.rglob("*.[cp][sa]*"))):
+            if key in (rows := read_rows(path))["account_id"]:
+                self.write_rows(path, rows.filter(pl.col("account_id") != key))
+
+    def ingest_values(self):
+        self.store.ingest(self.source)
+        if self.store.confirm_shrinkage():
+            self.store.ingest(self.source)
+        graph = self.store.get_latest()
+        return dict(zip(graph.read_account_ids(), graph.labels.tolist(), strict=True))
+
+    def check_values(self):
+        values = self.ingest_values()
+        assert not self.store.read_problems()
+        assert {key: values[key] for key in self.expected} == self.expected
+
+
+def read_rows(path):
+    return pl.read_csv(path) if path.suffix == ".csv" else pl.read_parquet(path)
+
+
+def rotate_exports(exports):
+    """Rename each `NAME.N.EXTENSION` of `exports`, oldest first, to the next N."""
+    for paths in exports:
+        for index, path in enumerate(paths):
+            name, number, extension = path.name.split(".")
+            paths[index] = path.rename(path.with_name(f"{name}.{int(number) + 1}.{extension}"))
+
+
+def maintain_exports(job, exports, naming):
+    """Erase an account, or convert, archive or rename the oldest of `exports`."""
+    action = job.generator.choice(["erase", "convert", "archive", "rename"])
+    if action == "erase":
+        job.erase_account(int(job.generator.choice([*job.expected][20:])))
+    for index, path in enumerate(exports[0]):
+        if action == "convert":
+            exports[0][index] = job.move_rows([path], path.with_suffix(".parquet"))
+        elif action == "archive" and "archive" not in path.parts:
+            archived = job.directory / "archive" / path.relative_to(job.directory)
+            exports[0][index] = job.move_rows([path], archived)
+        elif action == "rename" and naming != "rotated":
+            exports[0][index] = path.rename(path.with_name(f"old-{path.name}"))
+
+
+@pytest.mark.parametrize("naming", NAME_PATTERNS)
+@pytest.mark.parametrize("seed", range(6))
+def test_newest_full_export_wins(bank, naming, seed):
+    job = Job(bank, ["labels", "accounts"][seed % 2], [seed, *naming.encode()])
+    generator, kept_count, exports = job.generator, 1 + seed % 3, []
+    shard_count, is_shuffled = generator.integers(1, 4), generator.random() < 0.5
+    is_reused, is_deleted_first = naming.startswith("reused"), generator.random() < 0.5
+    for day in range(1, 10):
+        # Values change back. Under a reused name, equal rows would be a rewrite, so one differs.
+        values = dict.fromkeys(job.expected or range(ACCOUNT_COUNT), 0)
+        values |= dict.fromkeys(range(generator.choice([0, 0, 4, 20])), 1)
+        keys = generator.permutation([*values]) if is_shuffled else np.array([*values])
+        shards = np.array_split(keys, shard_count)
+        is_polled = generator.random() < 0.3
+        if is_reused or (is_polled and naming == "rotated"):
+            values |= {int(each[0]): day + 1 for each in shards}
+        expired = exports.pop(0) if len(exports) == kept_count else []
+        if is_deleted_first or naming == "rotated":
+            for path in expired:
+                path.unlink()
+            if is_polled and len(exports) > 1:
+                job.ingest_values()
+            expired = []
+        if naming == "rotated":
+            rotate_exports(exports)
+        fields = {"day": day, "weekday": WEEKDAYS[day % 7], "slot": WEEKDAYS[day % kept_count]}
+        fields["run_id"], paths = uuid.UUID(bytes=generator.bytes(16)), []
+        for index, shard in enumerate(shards):
+            name = NAME_PATTERNS[naming].format(shard=index, **fields)
+            paths.append(job.deliver_rows(name, {key: values[key] for key in shard.tolist()}))
+            if is_polled and exports:
+                job.ingest_values()
+        for path in {*expired} - {*paths}:
+            path.unlink()
+        exports.append(paths)
+        if day % 2 or generator.random() < 0.5:
+            job.check_values()
+            if generator.random() < 0.5:
+                maintain_exports(job, exports, naming)
+                job.check_values()
+
+
+@pytest.mark.parametrize("naming", ["dated", "spark", "directory", "run"])
+@pytest.mark.parametrize("seed", range(4))
+def test_corrections_survive_the_maintenance_of_incremental_parts(bank, naming, seed):
+    job = Job(bank, ["labels", "accounts"][seed % 2], [seed, *naming.encode()])
+    generator, paths = job.generator, []
+    for day in range(1, 11):
+        corrected = generator.permutation([*job.expected])[:4].tolist()
+        values = {key: 1 - job.expected[key] for key in corrected}
+        values |= {key: int(generator.integers(2)) for key in range(12 * day - 12, 12 * day)}
+        run_id = uuid.UUID(bytes=generator.bytes(16))
+        name = NAME_PATTERNS[naming].format(day=day, shard=0, run_id=run_id)
+        paths.append(job.deliver_rows(name, values))
+        job.check_values()
+        path = paths.pop(generator.integers(len(paths)))
+        action = generator.choice(["compact", "convert", "rename", "erase"])
+        if action == "compact" and paths:
+            sources = [path, paths.pop(generator.integers(len(paths)))]
+            path = job.move_rows(sources, job.directory / f"{name}1.csv")
+        elif action == "convert":
+            path = job.move_rows([path], path.with_suffix(".parquet"))
+        elif action == "rename":
+            path = path.rename(path.with_name(f"old-{path.name}"))
+        else:
+            job.erase_account(int(generator.choice([*job.expected])))
+        paths.append(path)
+        job.check_values()
+
+
+def create_values(fraud_count):
+    return {key: int(key < fraud_count) for key in range(ACCOUNT_COUNT)}
+
+
+def test_unchanged_export_wins_if_it_follows_a_rotated_one_in_the_same_poll(bank):
+    job, exports = Job(bank, "labels", 0), []
+    for day, fraud_count in enumerate([0, 0, 4, 0]):
+        for path in exports.pop(0) if len(exports) == 2 else ():
+            path.unlink()
+        rotate_exports(exports)
+        exports.append([job.deliver_rows("labels.0", create_values(fraud_count))])
+        if day != 2:
+            job.check_values()
+
+
+def test_export_that_is_converted_after_the_next_one_in_the_same_poll_stays_earlier(bank):
+    job = Job(bank, "labels", 0)
+    path = job.deliver_rows("first", create_values(0))
+    job.check_values()
+    job.deliver_rows("second", create_values(4))
+    job.move_rows([path], path.with_suffix(".parquet"))
+    job.check_values()
+
+
+@pytest.mark.parametrize("name", ["export-{day}", "{day}/export"])
+@pytest.mark.parametrize("fraud_count", [0, 1])
+def test_only_export_overrides_an_earlier_correction(bank, name, fraud_count):
+    job = Job(bank, "labels", 0)
+    path = job.deliver_rows(name.format(day="fri"), create_values(0))
+    job.deliver_rows("manual", {5: 1})
+    job.check_values()
+    job.deliver_rows(name.format(day="sat"), create_values(fraud_count))
+    path.unlink()
+    job.check_values()
+
+
+def test_addition_to_a_file_of_corrections_does_not_renew_its_other_rows(bank):
+    job = Job(bank, "labels", 0)
+    path = job.deliver_rows("manual", dict.fromkeys(range(10), 1))
+    job.deliver_rows("export", create_values(9))
+    job.check_values()
+    job.write_rows(path, pl.DataFrame({"account_id": [*range(10), 50], "label": 1}))
+    job.expected[50] = 1
+    job.check_values()
