@@ -10,3 +10,5 @@
   Overwriting the older with its own rows equals a rewrite for an erasure, which must keep its position.
 - **Test.** `tests/graph/test_replaced_files.py::test_export_that_mostly_repeats_the_previous_one_wins_under_any_name`.
   Expected to fail: `tests/graph/test_known_limits.py::test_newest_export_wins_if_it_reuses_the_name_of_an_equal_one`.
+
+journal/bug-exports-ordered-by-their-names.md replaces this fix.
