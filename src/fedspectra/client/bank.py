@@ -9,8 +9,6 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import NoReturn
 
-import uvloop
-
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.correction import CorrectionFitter
 from fedspectra.client.health import Health
@@ -37,6 +35,7 @@ from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.system.allocator import share_malloc_arena
+from fedspectra.system.event_loop import run_event_loop
 from fedspectra.system.locks import try_lock_state
 from fedspectra.tables import BankSource
 
@@ -308,4 +307,4 @@ def run_client(config: ClientConfig) -> NoReturn:
             "run_client cannot start in a running event loop. Use `await Client(config).run()`."
         )
     with translate_os_errors():
-        uvloop.run(Client(config).run())
+        run_event_loop(Client(config).run())

@@ -8,8 +8,6 @@ import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-import uvloop
-
 from fedspectra.coordinator.api.application import Application
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.former_replica import delete_private_files
@@ -23,6 +21,7 @@ from fedspectra.system.allocator import (
     release_free_memory,
     share_malloc_arena,
 )
+from fedspectra.system.event_loop import run_event_loop
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
@@ -47,7 +46,7 @@ def serve_replica(config: ReplicaConfig) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
-    uvloop.run(run_until_signal())
+    run_event_loop(run_until_signal())
 
 
 async def run_replica(config: ReplicaConfig) -> None:

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pyarrow
-import uvloop
 
 from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
@@ -22,6 +21,7 @@ from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.signature.stream.store import StreamStore
 from fedspectra.simulation.cluster.feed import Feed
+from fedspectra.system.event_loop import run_event_loop
 from fedspectra.tables import BankSource
 
 _POLL_INTERVAL = 0.2
@@ -135,7 +135,7 @@ def run_banks(
     StreamStore.scans_in_background = False
     clients = [SimulatedClient(plan) for plan in plans]
     # Closing the event loop waits for the ingests and repairs that are still running.
-    model_versions = uvloop.run(_train_clients(clients, final_version_path))
+    model_versions = run_event_loop(_train_clients(clients, final_version_path))
     for client, model_version in zip(clients, model_versions, strict=True):
         client.write_results(model_version, layout)
 
