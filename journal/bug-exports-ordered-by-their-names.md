@@ -17,6 +17,7 @@
   was reverted, but a `touch`, an upload or a conversion of an old export gives the same files, and would revert the newer
   export.
 - **Cost.** An old export that is copied to an unrelated name, or in which a value is edited, is new as a whole, as in 0.2.
-  Several joins of samples per full read.
+  The comparison took 0.8 CPU s for two kept exports of 2M rows, 3 s for two of 200 shuffled shards, and 12 s for seven
+  of those (one run each). A first version compared names for each triple of files and took over a minute for 200 shards.
 - **Test.** `tests/graph/test_export_jobs.py`
 - **Still open,** expected to fail: `tests/graph/test_known_limits.py::test_newest_export_wins_if_it_reuses_the_name_of_an_equal_one`.

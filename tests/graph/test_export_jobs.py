@@ -217,3 +217,18 @@ def test_addition_to_a_file_of_corrections_does_not_renew_its_other_rows(bank):
     job.write_rows(path, pl.DataFrame({"account_id": [*range(10), 50], "label": 1}))
     job.expected[50] = 1
     job.check_values()
+
+
+def test_erasure_from_an_earlier_export_of_many_shards_keeps_it_earlier(bank):
+    job, keys = Job(bank, "accounts", 0), range(3000)
+    # The sample of a large file misses some of the small shards that it replaces.
+    shards = [keys[:2900], *([key] for key in keys[2900:2950]), keys[2950:]]
+    paths = [
+        job.deliver_rows(f"first/{index}", dict.fromkeys(shard, 0))
+        for index, shard in enumerate(shards)
+    ]
+    job.deliver_rows("second/0", {key: int(key < 20) for key in keys})
+    job.check_values()
+    job.move_rows(paths[:-1], job.directory / "first/all.csv")
+    paths[-1].unlink()
+    job.check_values()

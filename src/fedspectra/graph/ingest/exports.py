@@ -8,11 +8,14 @@ has the name of an earlier file and no row that this one lacked.
 import re
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from functools import lru_cache
 from pathlib import PurePath
 from typing import NamedTuple
 
+import numpy as np
 import polars as pl
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 
 _MAJORITY_SHARE = 0.75
@@ -22,6 +25,28 @@ _SIZE_RATIO = 4
 """The largest ratio between the row counts of two exports' shards."""
 _SAMPLE_SIZE = 256
 _EXTENSION = re.compile(r"(?i)(\.(csv|tsv|txt|parquet|pq|gz|bz2|zst|zstd|snappy))+$")
+
+_Directory = tuple[str, ...]
+
+
+class _PeerNames(NamedTuple):
+    stems: set[str]
+    prefixes: set[_Directory]
+    """The files' directories and their ancestors."""
+
+
+class _Names:
+    """The directory of each file and its name without the extension, by `path_hash`."""
+
+    def __init__(self, paths: Mapping[int, str]) -> None:
+        parts = {file: PurePath(_EXTENSION.sub("", path)).parts for file, path in paths.items()}
+        self.stems = {file: each[-1] for file, each in parts.items()}
+        self.directories = {file: each[:-1] for file, each in parts.items()}
+
+    def describe_peers(self, files: Collection[int]) -> _PeerNames:
+        directories = {self.directories[file] for file in files}
+        prefixes = {prefix for each in directories for prefix in _list_prefixes(each)}
+        return _PeerNames({self.stems[file] for file in files}, prefixes)
 
 
 class _Overlap(NamedTuple):
@@ -41,6 +66,9 @@ class _Files:
 
     def has_unique_ids(self, file: int) -> bool:
         return self.rows[file]["id_hash"].n_unique() >= _UNIQUE_SHARE * len(self.rows[file])
+
+    def sort_hashes(self, files: frozenset[int]) -> UInt64Array:
+        return pl.concat([self.rows[file]["row_hash"] for file in files]).sort().to_numpy()
 
     def sample_rows(self, files: Collection[int]) -> pl.DataFrame:
         """Return the rows of the ids with the lowest hashes in each of `files`."""
@@ -81,30 +109,41 @@ class _Comparison:
         self, rows: pl.DataFrame, saved: pl.DataFrame, changed: set[int], paths: Mapping[int, str]
     ) -> None:
         present, earlier = _Files(rows), _Files(saved)
-        self._previous = {*saved.filter(vanished_at=0)["path_hash"].unique()}
-        self._present, self._earlier, self._changed = present, earlier, changed
-        self._paths = {file: PurePath(_EXTENSION.sub("", path)) for file, path in paths.items()}
+        previous = {*saved.filter(vanished_at=0)["path_hash"].unique()}
+        self._present, self._earlier = present, earlier
+        self._names = _Names(paths)
         self._unchanged = present.rows.keys() - changed
+        self._replaced = frozenset(earlier.rows.keys() - self._unchanged)
         self._changed_count = sum(len(present.rows[file]) for file in changed)
         self._unique = {*filter(present.has_unique_ids, present.rows)}
         samples = present.sample_rows(changed)
         self._peers, self._sources = present.find_overlaps(samples), earlier.find_overlaps(samples)
-        self._peers_in_changed = present.find_overlaps(
+        hashes = pl.Series([*changed], dtype=pl.UInt64).implode()
+        changed_files = _Files(rows.filter(pl.col("path_hash").is_in(hashes)))
+        self._peers_in_changed = changed_files.find_overlaps(
             present.sample_rows({peer for peers in self._peers.values() for peer in peers})
         )
-        samples = earlier.sample_rows(earlier.rows.keys() - self._unchanged)
-        self._earlier_peers = earlier.find_overlaps(samples)
+        samples = earlier.sample_rows(self._replaced)
         self._successors = present.find_overlaps(samples)
+        overlaps = earlier.find_overlaps(samples)
+        self._earlier_peers = {
+            source: self._names.describe_peers((overlaps[source].keys() & previous) - {source})
+            for source in self._replaced
+        }
+        self._unchanged_peers = self._names.describe_peers(self._unchanged)
+        self._sort_hashes = lru_cache(maxsize=8)(earlier.sort_hashes)
 
     def is_export(self, file: int) -> bool:
-        sources = [each for each in self._sources[file] if each not in self._unchanged]
+        sources = [each for each in self._sources[file] if each in self._replaced]
         if not sources or file not in self._unique:
             return False
-        namesakes = [source for source in sources if self._has_name_of(file, source)]
+        namesakes = self._find_namesakes(file, sources)
         if namesakes and not self._has_new_rows(file, namesakes):
             return False
         row_count, peers = len(self._present.rows[file]), self._select_peers(file)
-        equal = [each for each in peers.values() if 2 * each.equal_count > len(each.id_hashes)]
+        equal = [*peers.values()]
+        if not _is_mostly_equal(equal):
+            equal = [overlap for overlap in equal if _is_mostly_equal([overlap])]
         if _covers_sample(equal, row_count):
             return True
         if self._is_merged(file, sources):
@@ -113,7 +152,7 @@ class _Comparison:
         if _covers_sample([peers[peer] for peer in peers if self._is_superseded(peer)], row_count):
             return True
         return not namesakes and (
-            self._has_new_rows(file, sources) or self._replaces_table(file, sources)
+            self._has_new_rows(file, self._replaced) or self._replaces_table(file, sources)
         )
 
     def select_repeated_exports(self, files: list[int], exports: list[int]) -> list[int]:
@@ -121,15 +160,18 @@ class _Comparison:
 
         They have lost no row, unlike a rewrite for an erasure, and `exports` have their ids.
         """
-        overlaps = self._present.find_overlaps(self._present.sample_rows(files))
-        return [
-            file
-            for file in self._unique.intersection(files)
-            if (row_count := len(self._present.rows[file])) == len(self._earlier.rows[file])
-            and _covers_sample(
-                [overlaps[file][key] for key in overlaps[file].keys() & exports], row_count
-            )
-        ]
+        repeated = []
+        all_overlaps = self._present.find_overlaps(self._present.sample_rows(files))
+        for file in self._unique.intersection(files):
+            row_count, overlaps = len(self._present.rows[file]), all_overlaps[file]
+            peers = [
+                overlaps[peer]
+                for peer in overlaps.keys() & exports
+                if len(self._present.rows[peer]) <= _SIZE_RATIO * row_count
+            ]
+            if row_count == len(self._earlier.rows[file]) and _covers_sample(peers, row_count):
+                repeated.append(file)
+        return repeated
 
     def _select_peers(self, file: int) -> dict[int, _Overlap]:
         """Return the other present files that can be shards of another export than `file`."""
@@ -145,7 +187,7 @@ class _Comparison:
     def _is_superseded(self, peer: int) -> bool:
         """Return whether other changed files have most of the ids of `peer`."""
         overlaps = self._peers_in_changed[peer]
-        others = [overlaps[file] for file in overlaps if file != peer and file in self._changed]
+        others = [overlaps[file] for file in overlaps if file != peer]
         return _covers_sample(others, len(self._present.rows[peer]))
 
     def _is_merged(self, file: int, sources: Collection[int]) -> bool:
@@ -165,34 +207,54 @@ class _Comparison:
         other_count = sum(map(len, self._present.rows.values())) - len(rows)
         return other_count < len(rows)
 
-    def _has_new_rows(self, file: int, sources: Collection[int]) -> bool:
+    def _has_new_rows(self, file: int, sources: frozenset[int]) -> bool:
         """Return whether `file` has a row that all of `sources` lacked."""
-        hashes = self._present.rows[file]["row_hash"]
-        earlier = pl.concat([self._earlier.rows[source]["row_hash"] for source in sources])
+        hashes = self._present.rows[file]["row_hash"].to_numpy()
+        earlier = self._sort_hashes(sources)
         if len(hashes) < len(earlier):  # The last row of a truncated file can be incomplete.
             hashes = hashes[:-1]
-        return not hashes.is_in(earlier.implode()).all()
+        hashes = np.sort(hashes)
+        return bool((earlier.take(earlier.searchsorted(hashes), mode="clip") != hashes).any())
 
-    def _has_name_of(self, file: int, source: int) -> bool:
-        """Return whether `file` has the part of the path of `source` that is unique among peers.
+    def _find_namesakes(self, file: int, sources: Collection[int]) -> frozenset[int]:
+        """Return the replaced files whose name `file` has, given some of its `sources`.
 
-        That is its directory below their common one, or else its name without the extension.
+        A name is the part of a path that is unique among peers: the directories below their common
+        one, or else the stem.
         """
-        path, source_path = self._paths[file], self._paths[source]
-        if path == source_path:
-            return True
-        peers = {*(self._earlier_peers[source].keys() & self._previous), *self._peers[file]}
-        peers -= {file, source}
-        peer_paths = [self._paths[peer] for peer in peers or self._unchanged]
-        shared = {directory for peer in peer_paths for directory in peer.parents}
-        if depth := sum(directory not in shared for directory in source_path.parents):
-            return path.parent.parts[-depth:] == source_path.parent.parts[-depth:]
-        return path.name == source_path.name and all(path.name != peer.name for peer in peer_paths)
+        stems, directories = self._names.stems, self._names.directories
+        peers = self._names.describe_peers(self._peers[file].keys() - self._replaced - {file})
+        namesakes, named_directories = set(), set()
+        for source in sources:
+            directory, groups = directories[source], [peers, self._earlier_peers[source]]
+            if not any(group.stems for group in groups):
+                groups = [self._unchanged_peers]
+            depth = sum(
+                all(prefix not in group.prefixes for group in groups)
+                for prefix in _list_prefixes(directory)
+            )
+            if depth and directories[file][-depth:] == directory[-depth:]:
+                named_directories.add(directory)
+            elif stems[file] == stems[source]:
+                is_unique = not depth and all(stems[file] not in group.stems for group in groups)
+                if is_unique or directories[file] == directory:
+                    namesakes.add(source)
+        if named_directories:
+            namesakes |= {each for each in self._replaced if directories[each] in named_directories}
+        return frozenset(namesakes)
+
+
+def _list_prefixes(directory: _Directory) -> list[_Directory]:
+    return [directory[: index + 1] for index in range(len(directory))]
 
 
 def _covers_sample(overlaps: Collection[_Overlap], row_count: int) -> bool:
     """Return whether `overlaps` together have most of the sample of a file of `row_count` rows."""
     return _is_majority(len({key for each in overlaps for key in each.id_hashes}), row_count)
+
+
+def _is_mostly_equal(overlaps: Collection[_Overlap]) -> bool:
+    return sum(2 * each.equal_count - len(each.id_hashes) for each in overlaps) > 0
 
 
 def _is_majority(sampled_count: int, row_count: int) -> bool:
