@@ -21,3 +21,9 @@ needs an upgraded client. One optional field of the feed.
 
 **Later.** A time shift counts as corrected once no slot in or within 30 minutes of its period is empty, since shifted rows are missing
 from their true time. It is all or nothing, and a bank with empty slots of its own shows no correction. That test now passes.
+
+**Later still.** A drop that only silent accounts, shards or banks showed is measured again. Their deviations alone would not do, since restoring
+every second part ends each run of silence. So each slice's rows in the period are also compared with its usual share, and the larger estimate
+counts. On two seeds, a lost shard measured 1.15 to 1.21 unchanged, 0.45 to 0.5 half restored and 0 restored. Lost accounts measured 0.3 to 0.35
+when restored, so some of their penalty remains; shares that vary with the hour have the same effect. It needs a day of healthy rows before the
+incident; the case without is a strict xfail. Test: `test_trust_follows_the_restored_share_of_silent_slices`.

@@ -86,14 +86,52 @@ def test_correction_is_measured_again_after_a_lost_stream_state(tmp_path):
     assert bank.run_steps(4)[-1].trust > 0.98
 
 
-@pytest.mark.xfail(
-    reason="detection/replaced_parts_keep_minimum_trust: silence is not measured again",
-    raises=AssertionError,
-    strict=True,
-)
 def test_trust_returns_with_the_true_rows_of_a_lost_shard(tmp_path):
     bank = run_fault(tmp_path, lambda rows: rows.filter(pl.col("src") % 4 > 0))
     assert not bank.run_steps(20)[-1].flagged
+    replace_parts(bank, FAULTY_STEPS)
+    assert bank.run_steps(2)[-1].trust > 0.98
+
+
+@pytest.mark.parametrize("key", [pl.col("src"), pl.col("src").hash(1)], ids=["shard", "accounts"])
+def test_trust_follows_the_restored_share_of_silent_slices(tmp_path, key):
+    bank = run_fault(tmp_path, lambda rows: rows.filter(key % 4 > 0))
+    bank.run_steps(20)
+    (bank.parts / "part-10.parquet").rename(bank.parts / "moved.parquet")
+    bank.poll()
+    assert bank.run_steps(1)[-1].feed.corrections == ()
+    (bank.parts / "moved.parquet").rename(bank.parts / "part-10.parquet")
+    # Every second part ends all runs of silence.
+    replace_parts(bank, FAULTY_STEPS[::2])
+    assert all(each.remaining_share > 0.4 for each in bank.run_steps(2)[-1].feed.corrections)
+    replace_parts(bank, FAULTY_STEPS)
+    (correction,) = bank.run_steps(2)[-1].feed.corrections
+    assert correction.remaining_share < 0.4
+
+
+def lose_shard_and_history(directory):
+    bank = run_fault(directory, lambda rows: rows.filter(pl.col("src") % 4 > 0))
+    bank.run_steps(20)
+    for path in bank.parts.glob("day-*"):
+        path.unlink()
+    bank.poll()
+    bank.graphs.confirm_shrinkage()
+    bank.restart("graphs")
+    return bank
+
+
+def test_lost_shard_is_not_corrected_by_the_expiry_of_the_earlier_rows(tmp_path):
+    entry = lose_shard_and_history(tmp_path).run_steps(2)[-1]
+    assert entry.feed.corrections == () and entry.trust < 0.95
+
+
+@pytest.mark.xfail(
+    reason="detection/replaced_parts_keep_minimum_trust: no earlier rows give the usual shares",
+    raises=AssertionError,
+    strict=True,
+)
+def test_trust_returns_with_the_true_rows_of_a_lost_shard_without_earlier_rows(tmp_path):
+    bank = lose_shard_and_history(tmp_path)
     replace_parts(bank, FAULTY_STEPS)
     assert bank.run_steps(2)[-1].trust > 0.98
 

@@ -1,6 +1,6 @@
 """Measures how much of a closed incident's fault is left after the bank has corrected its rows."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain
 
 import numpy as np
@@ -8,13 +8,19 @@ from msgspec.structs import replace
 
 from fedspectra.arrays import Float64Array
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, SLOT_SECONDS, Correction
+from fedspectra.protocol.evidence import (
+    MAX_CORRECTION_COUNT,
+    SLOT_SECONDS,
+    SLOTS_PER_DAY,
+    Correction,
+)
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.lost_slices import SLICE_GROUPS, estimate_lost_fraction
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, probe_times
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.state import MonitorState
-from fedspectra.signature.stream.summaries import STATISTIC_INDICES
+from fedspectra.signature.stream.summaries import STATISTIC_INDICES, find_healthy_slots
 
 _MEASURED_NAMES = {
     "duplicate": ("repeated_ids", "identical_rows", "near_copies"),
@@ -46,7 +52,7 @@ def list_correctable_incidents(
         if each.started_at is not None
         and (each.ended_at or window_start) > window_start
         and not each.is_accepted
-        and _is_measurable(each)
+        and (_is_measurable(each) or _is_silence(each))
     ]
     return correctable[-MAX_CORRECTION_COUNT:]
 
@@ -79,7 +85,20 @@ def measure_corrections(
         state, summaries = MonitorState.fit(plan, history, graph.account_count, reopened)
         deviations = state.baseline.standardize(summaries, state.stratum_means).values
         is_affected = (summaries["end"] > start) & (summaries["start"] < end)
-        share = _estimate_remaining_share(incident, deviations[is_affected])
+        names = [
+            *chain(*_MEASURED_NAMES.values()),
+            *(SLICE_GROUPS if _is_silence(incident) else ()),
+        ]
+        share = _estimate_remaining_share(incident, deviations[is_affected], names)
+        if _is_silence(incident):
+            is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
+            # A slice is expected only after its first row, and with the rate of healthy slots.
+            if np.count_nonzero(is_healthy & (summaries["end"] <= start)) < SLOTS_PER_DAY:
+                continue
+            panel, rows = state.profile.panel, history.rows
+            share = max(
+                share, estimate_lost_fraction(incident, rows, panel, is_affected, is_healthy)
+            )
         if _is_outage(incident):
             missing_share = _estimate_missing_share(
                 history.rows, state.profile.calendar, start, end
@@ -103,6 +122,12 @@ def _is_measurable(incident: Incident) -> bool:
     return is_clear or incident.kind == "time_shift" or _is_outage(incident)
 
 
+def _is_silence(incident: Incident) -> bool:
+    """Return whether only silent accounts, shards or banks show the drop of `incident`."""
+    is_clear = any(incident.evidence.get(name, 0) >= _MIN_FAULTY_DEVIATION for name in SLICE_GROUPS)
+    return incident.kind == "drop" and is_clear and not _is_measurable(incident)
+
+
 def _estimate_missing_share(
     rows: Rows, calendar: Calendar | None, start: float, end: float
 ) -> float:
@@ -112,14 +137,16 @@ def _estimate_missing_share(
     return float(max(1 - count / (_MIN_USUAL_LEVEL * usual_count), 0)) if usual_count else 1.0
 
 
-def _estimate_remaining_share(incident: Incident, deviations: Float64Array) -> float:
+def _estimate_remaining_share(
+    incident: Incident, deviations: Float64Array, names: Iterable[str]
+) -> float:
     """Return the mean of `deviations` [slot, statistic] over its value during `incident`.
 
-    The statistic with the largest share counts, of whatever kind, since an incident can have
+    The one of `names` with the largest share counts, of whatever kind, since an incident can have
     several faults. A slot without a score counts as still faulty.
     """
     shares = []
-    for name in chain(*_MEASURED_NAMES.values()) if len(deviations) else ():
+    for name in names if len(deviations) else ():
         earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
         if earlier >= _MIN_FAULTY_DEVIATION:
             values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
