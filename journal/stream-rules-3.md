@@ -34,7 +34,7 @@ The three other caught, lasting faults in three such streams stayed flagged unti
 
 ## K14: a long phantom incident after a restart
 
-Open. The pairs from before the incident are in memory only, and their rows have left the window. Storing them would
+Later [fixed in part](bug-long-phantom-incident-after-restart.md). The pairs from before the incident are in memory only, and their rows have left the window. Storing them would
 keep a record of who paid whom after the bank has deleted those rows, against the erasure deadline. A shorter
 lookback does not help: its missing share explains as many new pairs as the fault.
 

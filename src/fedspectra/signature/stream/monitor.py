@@ -65,11 +65,12 @@ class StreamMonitor:
 
         It continues the feed of the `earlier` monitor that it replaces, if there is one.
         """
-        plan = ReadPlan.create(graph, start, stop)
+        frozen_at = find_freeze_time(incidents)
+        plan = ReadPlan.create(graph, start, stop, frozen_at)
         if earlier and earlier.plan.is_date_only != plan.is_date_only:
             earlier = None
         held_count = earlier.held_row_count if earlier else 0
-        reader, frozen_at = RowReader(plan, graph), find_freeze_time(incidents)
+        reader = RowReader(plan, graph)
         clock, scored_stop = earlier.clock if earlier else None, max(stop - held_count, start)
         history = reader.read_history(graph, start, scored_stop, clock, frozen_at)
         if history is None:

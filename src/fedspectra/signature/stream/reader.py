@@ -15,6 +15,7 @@ from fedspectra.signature.stream.reloads import remove_copies
 from fedspectra.signature.stream.rows import RowIndex, Rows
 from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
 from fedspectra.signature.stream.slots import (
+    DAY_SECONDS,
     HOUR_SECONDS,
     LATE_SECONDS,
     Clock,
@@ -30,6 +31,8 @@ from fedspectra.signature.stream.slots import (
 MAX_SAMPLE_ROW_COUNT = 4_000_000
 MAX_LOOKBACK_SLOT_COUNT = 14 * SLOTS_PER_DAY
 _PROBE_COUNT = 1024
+_LOOKBACK_MARGIN = 1.1
+"""Covers the error of the probed times, and the copies, which do not count for the lookback."""
 _MIN_SPLIT_HISTORY_SECONDS = 2 * HOUR_SECONDS
 
 
@@ -48,8 +51,9 @@ class ReadPlan(NamedTuple):
         return "date" in self.columns
 
     @classmethod
-    def create(cls, graph: Graph, start: int, stop: int) -> Self:
-        """Return the plan for a history of the rows `start:stop`."""
+    def create(cls, graph: Graph, start: int, stop: int, frozen_at: float = math.inf) -> Self:
+        """Return the plan for a history of the rows `start:stop`, whose pairs are learned only
+        before the time `frozen_at`."""
         stride = math.ceil((stop - start) / MAX_SAMPLE_ROW_COUNT)
         row_count = (stop - start) / stride
         # The standard deviation of a uniform distribution is its span over sqrt(12).
@@ -57,8 +61,20 @@ class ReadPlan(NamedTuple):
         span = math.sqrt(12) * times.clip(*np.quantile(times, [0.02, 0.98])).std()
         rows_per_slot = max(row_count / max(float(span) / SLOT_SECONDS, 1), 0.01)
         lookback = min(row_count / 2, MAX_LOOKBACK_SLOT_COUNT * rows_per_slot)
+        if _has_day_before(times, frozen_at):
+            lookback = min(lookback, row_count * float(np.mean(times < frozen_at)) / 2)
         lookback = max(lookback, min(24 * rows_per_slot, MAX_SAMPLE_ROW_COUNT / 2), 100)
         return cls(stride, rows_per_slot, int(lookback), describe_columns(graph))
+
+    def needs_shorter_lookback(self, graph: Graph, stop: int, frozen_at: float) -> bool:
+        """Return whether the rows before `stop` that precede the time `frozen_at` no longer fill
+        the lookback, but suffice for the baseline of a shorter one."""
+        if frozen_at == math.inf or not _has_day_before(
+            times := probe_times(graph, 0, stop), frozen_at
+        ):
+            return False
+        learned_count = stop / self.stride * float(np.mean(times < frozen_at))
+        return learned_count < _LOOKBACK_MARGIN * self.lookback
 
 
 class UnscoredRows(NamedTuple):
@@ -204,6 +220,11 @@ class RowReader:
             return assign_dated_slots(times, clock, rows_per_slot)
         assert clock is not None and sample.transfers.timestamp is not None
         return assign_timed_slots(times, has_time_of_day(sample.transfers.timestamp), clock, end)
+
+
+def _has_day_before(times: Float64Array, time: float) -> bool:
+    """Return whether the probed `times` begin at least a day before `time`."""
+    return len(times) > 0 and bool(np.quantile(times, 0.005) <= time - DAY_SECONDS)
 
 
 def describe_columns(graph: Graph) -> tuple[str, ...]:

@@ -14,6 +14,7 @@ from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.evidence import Correction, Cursor, Interval
 from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.abstention import find_freeze_time
 from fedspectra.signature.stream.changes import (
     MAX_REWRITE_PERIOD,
     find_rewritten_rows,
@@ -259,7 +260,14 @@ class StreamStore:
             log = self._log
             assert log is not None
             self._monitor, self._graph, report = None, None, log.report
-            if log.state and not is_refit and log.state.is_applicable(graph, incidents):
+            if (
+                log.state
+                and not is_refit
+                and log.state.is_applicable(graph, incidents)
+                and not log.state.plan.needs_shorter_lookback(
+                    graph, row_count, find_freeze_time(incidents)
+                )
+            ):
                 has_reload = log.reload is not None and log.reload.is_alarmed
                 monitor = StreamMonitor.resume(log.state, graph, row_count, incidents, has_reload)
             elif len(probe_times(graph, 0, row_count)):
