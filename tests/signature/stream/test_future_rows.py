@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from tests.signature.stream.feeds import HISTORY_END
 from tests.signature.stream.running_bank import DAY, DST, TIME, RunningBank, sample_share
 
 
@@ -50,5 +51,25 @@ def test_routine_scheduled_payments_to_new_payees_are_no_incident(tmp_path):
         return pl.concat([rows, add_scheduled_rows(rows.tail(1000)).slice(1000)])
 
     bank = RunningBank(tmp_path, prepare_history=prepare_history)
+    bank.run_steps(30, add_scheduled_rows)
+    assert bank.describe_incidents() == []
+
+
+@pytest.mark.parametrize(("day_count", "is_sorted"), [(1, False), (1, True), (3, False)])
+def test_scheduled_payments_that_are_not_pending_at_the_fit_are_no_incident(
+    tmp_path, day_count, is_sorted
+):
+    def add_scheduled_rows(rows):
+        is_due = (TIME % DAY).is_between(9 * 3600, 17 * 3600)
+        is_due &= (HISTORY_END // DAY - TIME // DAY) % day_count == 0
+        scheduled = sample_share(rows.filter(is_due), 0.3).with_columns(
+            DST + 50_000 + TIME % 10_000,
+            timestamp=(TIME // DAY + day_count) * DAY + 5 * 3600 + TIME % 7200,
+            created_at=TIME,
+        )
+        rows = pl.concat([rows.with_columns(created_at=TIME), scheduled])
+        return rows.sort("timestamp" if is_sorted else "created_at").drop("created_at")
+
+    bank = RunningBank(tmp_path, prepare_history=add_scheduled_rows, history_days=4)
     bank.run_steps(30, add_scheduled_rows)
     assert bank.describe_incidents() == []

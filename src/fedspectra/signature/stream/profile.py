@@ -72,7 +72,7 @@ class Profile(msgspec.Struct, kw_only=True):
     thinning: Thinning
     lacks_direction: bool
     has_scheduled_rows: bool = False
-    """Whether the window had at least a slot's worth of future-dated rows."""
+    """Whether the window had at least a slot's worth of rows that were written future-dated."""
 
     @classmethod
     def fit(

@@ -17,7 +17,8 @@ from fedspectra.signature.stream.page_limit import PageLimit
 from fedspectra.signature.stream.profile import Profile
 from fedspectra.signature.stream.reader import History, ReadPlan, describe_columns
 from fedspectra.signature.stream.schedule import ExportSchedule
-from fedspectra.signature.stream.slots import LATE_SECONDS, MAX_SLOT_COUNT, Clock
+from fedspectra.signature.stream.scheduled_rows import has_scheduled_rows
+from fedspectra.signature.stream.slots import MAX_SLOT_COUNT, Clock
 from fedspectra.signature.stream.summaries import Summaries, create_summaries, find_healthy_slots
 
 PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
@@ -65,8 +66,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
         edges, end = rows.slots.edges, history.end
         is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
         profile = Profile.fit(sample, rows, is_healthy, plan.is_date_only)
-        future_count = np.count_nonzero(history.later_rows.times > end + LATE_SECONDS)
-        profile.has_scheduled_rows = bool(future_count >= plan.rows_per_slot)
+        profile.has_scheduled_rows = has_scheduled_rows(history, plan.rows_per_slot)
         if any(each.is_accepted and each.kind == "duplicate" for each in incidents):
             profile.ceilings = {}
         if any(each.is_accepted and each.kind == "drop" for each in incidents):

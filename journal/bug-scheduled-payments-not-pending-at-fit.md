@@ -1,0 +1,11 @@
+# Routine scheduled payments were flagged if none was pending at the fit
+
+Suspected by a model testing the detector; reproduced in process only. A regression of the fix for faulty future-dated rows.
+
+- **How it showed.** On every third day, a bank's parts had 30% more rows that were dated three days ahead and went to new payees. It was flagged for phantoms.
+- **Cause.** Only the rows that were still future-dated at the fit showed that the bank schedules payments.
+- **Fix.** Rows that are over 6 hours later than their neighbors in the files show it too.
+- **Limits.** A window that is sorted by time, or shuffled, does not show them. Small parts that are stored far out of order can look like them;
+  the pairs of future-dated rows are then tested only when due.
+- **Cost.** One pass over the sampled timestamps per fit.
+- **Test.** `test_scheduled_payments_that_are_not_pending_at_the_fit_are_no_incident`; only the case of three days failed before.
