@@ -1,4 +1,5 @@
 import msgspec
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -45,6 +46,27 @@ def test_long_round_followed_by_short_ones_makes_no_feed_stale():
 def test_hourly_export_in_another_time_zone_is_not_stale():
     times = [(minutes // 60 * 60 - 300, minutes, minutes) for minutes in range(0, 400, 5)]
     assert {entry.trust for entry in run_rounds(times)} == {1}
+
+
+def list_mixed_times(period, end_minute=480):
+    """The first bank delivers every 5 minutes until `end_minute`, and two others per `period`."""
+    times = []
+    for minutes in range(5, 480, 5):
+        earlier, later = ((minutes - age) // period * period for age in (5, 0))
+        own = min(minutes, end_minute)
+        times += [(own, earlier, earlier), *[(own, later, later)] * 2]
+    return times
+
+
+@pytest.mark.parametrize("period", [15, 30, 60, 120])
+def test_punctual_feed_keeps_its_trust_among_slower_ones(period):
+    assert min(entry.trust for entry in run_rounds(list_mixed_times(period))) == 1
+
+
+@pytest.mark.parametrize("end_minute", [55, 60, 240])
+def test_punctual_feed_that_stops_among_slower_ones_is_stale(end_minute):
+    entries = run_rounds(list_mixed_times(30, end_minute))[2::3]
+    assert entries[(end_minute + 95) // 5].trust < 0.5 and entries[(end_minute + 180) // 5].flagged
 
 
 TIMES = st.integers(-MAX_DATA_TIME, MAX_DATA_TIME) | st.sampled_from(

@@ -8,7 +8,6 @@ import pytest
 
 from benchmarks.stream_detection.replay import decide_consortium, report_feed
 from fedspectra.protocol.policy import WeightingPolicy
-from tests.detection.test_clocks import run_rounds
 from tests.detection.test_streams import STEP, replay_rows, report_healthy_bank
 from tests.signature.stream.feeds import create_feed
 from tests.signature.stream.running_bank import RunningBank, sample_share
@@ -18,7 +17,7 @@ def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
-@expect_failure("K14: the pairs from before the incident are in no file")
+@expect_failure("K14: under a day of rows from before the incident is left")
 def test_phantom_incident_that_outlasts_its_lookback_closes_after_a_restart(tmp_path):
     bank = RunningBank(tmp_path, history_days=2)
     bank.run_steps(12, "wrong_mapping")
@@ -59,15 +58,6 @@ def test_sudden_drop_is_flagged_within_15_minutes(tmp_path):
     bank = RunningBank(tmp_path)
     bank.run_steps(12)
     assert bank.run_steps(4, "truncation")[-1].flagged
-
-
-@expect_failure("detector5/punctual_bank_dips_among_slower_exports: the clock's steps grow")
-def test_punctual_feed_keeps_its_trust_among_slower_ones():
-    times = []
-    for minutes in range(5, 240, 5):
-        earlier, later = ((minutes - age) // 30 * 30 for age in (5, 0))
-        times += [(minutes, earlier, earlier), *[(minutes, later, later)] * 2]
-    assert min(entry.trust for entry in run_rounds(times)) == 1
 
 
 @expect_failure("K8: an alarm ends on slots in which its fault has become too weak to show")

@@ -32,6 +32,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The last times between such reports."""
     longest_pause: int = 0
     """The longest one, which fades by an hour a day."""
+    early_delivery_count: int = 0
+    """The further reports with new rows that ended at the time `delivered_at`."""
     latest_time: int | None = None
     """The bank's last `FeedStatus.latest_time`."""
     offset: int | None = None
@@ -45,6 +47,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the last report changed `latest_time`, and `jump`."""
     is_shifted: bool = False
     """Whether the last delivery's offset differs from the usual one by its jump."""
+    last_shift: int = 0
+    """While `is_shifted`: that difference."""
     has_unconfirmed_lead: bool = False
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
@@ -92,6 +96,9 @@ def observe_feed(
 
     # A bank that has only dates cannot tell its routine pauses from its history.
     routine_pause = max(feed.max_pause or 0, clock.longest_pause if feed.latest_time is None else 0)
+    if previous.reported_at <= previous.delivered_at:
+        # Among slower exports, the time advances in one step over several of this feed's periods.
+        period *= 1 + clock.early_delivery_count
     overdue = min(pause - period - routine_pause, now - previous.reported_at, MAX_ROUND_SECONDS)
     if overdue <= 0:
         return clock, None
@@ -131,15 +138,33 @@ def _is_explained_by_jump(clock: FeedClock, shift: int) -> bool:
     return abs(shift - clock.jump) < abs(shift) / 3
 
 
-def _is_shifted(clock: FeedClock, shift: int) -> bool:
-    """Return whether a delivery whose offset differs by `shift` from the usual one is shifted."""
+def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
+    """Return whether a delivery is shifted, whose offset differs by `shift` from the usual one,
+    and which came `pause` seconds after the previous one."""
     # The first deliveries may all have been late, so their offset is not yet the usual one.
     has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
-    is_explained = has_jumped and _is_explained_by_jump(clock, shift)
+    period = median_low(clock.pauses or (0,))
+    # The jump that the bank measures includes a pause without a backlog. Forward, a lost long
+    # export that is followed by an early one would fit that too.
+    includes_pause = (
+        shift * clock.jump > 0
+        and (shift < 0 or period <= _JITTER)
+        and abs(shift + max(pause - period, 0) - clock.jump) < abs(shift) / 3
+    )
+    is_explained = has_jumped and (_is_explained_by_jump(clock, shift) or includes_pause)
+    # After a jump to the true time, the order of long exports can still leave one period.
+    # That order also doubles some pauses, and with them their median.
+    has_returned = (
+        clock.is_shifted
+        and clock.has_jumped
+        and (abs(clock.last_shift) - abs(shift) >= MIN_SHIFT or (shift < 0 and not clock.jump))
+        and any(abs(abs(shift) - each) <= _JITTER for each in (period, min(clock.pauses or (0,))))
+    )
+    if has_returned:
+        return False
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return True
     # The order in which long exports are reported changes `shift` by up to one period.
-    period = median_low(clock.pauses or (0,))
     is_within_period = (
         period > _JITTER
         and abs(clock.jump) >= MIN_SHIFT
@@ -160,11 +185,14 @@ def _is_implausible_lead(clock: FeedClock, lead: int) -> bool:
 
 def align_clock(clock: FeedClock, now: int) -> FeedClock:
     """Return a contributor's `clock`, compared with the time `now` at the end of its round."""
-    earlier_pauses = clock.pauses
-    if clock.has_delivered and (pause := now - clock.delivered_at):
+    earlier_pauses, pause = clock.pauses, now - clock.delivered_at
+    if clock.has_delivered and not pause:
+        clock = replace(clock, early_delivery_count=clock.early_delivery_count + 1)
+    elif clock.has_delivered:
         clock = replace(
             clock,
             delivered_at=now,
+            early_delivery_count=0,
             pauses=clock.pauses if clock.is_shifted else (*clock.pauses, pause)[-_PAUSE_COUNT:],
             longest_pause=max(clock.longest_pause - pause // 24, pause),
         )
@@ -173,12 +201,24 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    if _is_shifted(clock, shift):
+    if _is_shifted(clock, shift, pause):
         # The parts of a backfill do not show the export period.
         counted_at = clock.shift_counted_at if clock.is_shifted else clock.reported_at
-        return replace(clock, is_shifted=True, pauses=earlier_pauses, shift_counted_at=counted_at)
+        return replace(
+            clock,
+            is_shifted=True,
+            last_shift=shift,
+            pauses=earlier_pauses,
+            shift_counted_at=counted_at,
+        )
     if _is_implausible_lead(clock, shift) and not clock.has_unconfirmed_lead:
         return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.
     step = 0 if abs(shift) <= _JITTER else max(shift, -_OFFSET_STEP)
-    return replace(clock, is_shifted=False, has_unconfirmed_lead=False, offset=clock.offset + step)
+    return replace(
+        clock,
+        is_shifted=False,
+        last_shift=0,
+        has_unconfirmed_lead=False,
+        offset=clock.offset + step,
+    )

@@ -5,7 +5,7 @@ import pytest
 
 from tests.detection.test_open_regressions import deliver_periodically
 from tests.signature.stream.feeds import ACCOUNT_COUNT
-from tests.signature.stream.running_bank import DAY, SRC, TIME, RunningBank
+from tests.signature.stream.running_bank import DAY, SRC, TIME, RunningBank, sample_share
 from tests.signature.stream.test_deliveries import delay_rows
 
 
@@ -118,13 +118,48 @@ def test_backfill_between_two_punctual_parts_is_no_incident(tmp_path, advance_in
     assert bank.describe_incidents() == []
 
 
-@pytest.mark.xfail(
-    reason="Shift after a pause: the pause shortens the jump that the bank sees",
-    raises=AssertionError,
-    strict=True,
+@pytest.mark.parametrize(
+    ("pause_count", "shift"),
+    [
+        (6, -7200),
+        (12, -7200),
+        (18, -7200),
+        (12, 7200),
+        pytest.param(
+            24,
+            -7200,
+            marks=pytest.mark.xfail(
+                reason="Shift after an equal pause: the timestamps are those of a late feed",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
 )
-def test_backward_shift_after_a_pause_without_backlog_is_flagged(tmp_path):
+def test_shift_after_a_pause_without_backlog_is_flagged(tmp_path, pause_count, shift):
     bank = RunningBank(tmp_path)
     bank.run_steps(12)
+    bank.run_steps(pause_count, pl.DataFrame.clear)
+    entries = bank.run_steps(30, lambda rows: rows.with_columns(TIME + shift))
+    assert all(entry.flagged for entry in entries[4:])
+    assert bank.describe_incidents()[-1] == ("time_shift", True)
+    assert not bank.run_steps(20)[-1].flagged
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_backlog_and_late_rows_after_a_pause_are_no_time_shift(tmp_path, order):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(
+        24,
+        deliver=lambda bank, rows: bank.append_part(f"part-{bank.step}", sample_share(rows, 0.9)),
+    )
     bank.run_steps(12, pl.DataFrame.clear)
-    assert bank.run_steps(30, lambda rows: rows.with_columns(TIME - 7200))[-1].flagged
+    for step in range(10, 14):
+        rows = bank.get_rows(step)
+        bank.append_part(f"late-{step}", rows.join(sample_share(rows, 0.9), rows.columns, "anti"))
+        bank.run_round()
+    for step in range(25, 37)[::order]:
+        bank.append_part(f"part-{step}", bank.get_rows(step))
+        bank.run_round()
+    assert not bank.run_steps(20)[-1].flagged
+    assert "time_shift" not in dict(bank.describe_incidents())

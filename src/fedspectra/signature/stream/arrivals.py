@@ -119,7 +119,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
             schedule.record_delivery(self.end, ends[-1])
             self.last_start, self.last_row_count = self.end, len(times)
         if ends:
-            self._record_jump(times[times <= ends[-1]], unscored_times, ends[-1])
+            self._record_jump(times[times <= ends[-1]], unscored_times, ends[-1], schedule)
             for end in ends:
                 self._advance_end(end, row_count, unscored_times)
         elif times[0] <= self.end:
@@ -182,7 +182,13 @@ class Arrivals(msgspec.Struct, kw_only=True):
         is_unshifted = abs(self.end - start - (gap_end - gap_start)) < SLOT_SECONDS
         return is_unshifted or (is_recent and abs(start - gap_start) < period)
 
-    def _record_jump(self, times: Float64Array, unscored_times: Float64Array, end: float) -> None:
+    def _record_jump(
+        self,
+        times: Float64Array,
+        unscored_times: Float64Array,
+        end: float,
+        schedule: ExportSchedule,
+    ) -> None:
         """Record the discontinuity, if any, of a delivery of `times` that advances to `end`."""
         if self._continues_late_deliveries(times):
             if end - self.end < SLOT_SECONDS:
@@ -201,7 +207,9 @@ class Arrivals(msgspec.Struct, kw_only=True):
         gaps = np.diff(passed, prepend=self.end)
         if self._is_jump(gap := float(gaps.max())):
             gap_end = float(passed[gaps.argmax()])
-            self._set_jump(gap, is_new=True)
+            # Rows with the time of their booking batch leave a gap in every export.
+            if not schedule.has_usual_span():
+                self._set_jump(gap, is_new=True)
             self.gap = gap_end - gap, gap_end
         elif self._is_jump(gap := _estimate_start(times) - self.end):
             self.jump = gap

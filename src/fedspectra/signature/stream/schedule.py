@@ -13,6 +13,7 @@ from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS
 _SLOTS_PER_HOUR = HOUR_SECONDS // SLOT_SECONDS
 _RECURRING_SLOT_COUNTS = range(_SLOTS_PER_HOUR // 2, 12 * _SLOTS_PER_HOUR)
 _RECENT_PART_COUNT = 6
+_SPAN_TOLERANCE = 2
 _KEPT_SECONDS = 8 * DAY_SECONDS
 
 
@@ -29,6 +30,11 @@ class ExportSchedule(msgspec.Struct):
         self.pauses = [each for each in self.pauses if each[0] > start - _KEPT_SECONDS]
         if self.slot_counts[-1] in _RECURRING_SLOT_COUNTS:
             self.pauses.append((start, self.slot_counts[-1]))
+
+    def has_usual_span(self) -> bool:
+        """Return whether the last delivery spanned the export period of those before it."""
+        earlier = self.slot_counts[:-1]
+        return bool(earlier) and abs(self.slot_counts[-1] - min(earlier)) <= _SPAN_TOLERANCE
 
     def predict_pause(self, time: float) -> int:
         """Return the slots without a delivery that are routine from `time`: an export period of

@@ -12,11 +12,13 @@ class Clock:
     delivered_at: int
     pauses: list[int] = field(default_factory=list)
     longest_pause: int = 0
+    early_count: int = 0
     feed: dict = field(default_factory=dict)
     previous_feed: dict = field(default_factory=dict)
     has_delivered: bool = False
     offset: int | None = None
     is_shifted: bool = False
+    last_shift: int = 0
     is_waiting: bool = False
     shift_counted_at: int | None = None
 
@@ -48,6 +50,7 @@ class Clock:
                 "start_time": interval["end_time"],
             }
         routine = max(feed["max_pause"], self.longest_pause * (feed.get("latest_time") is None))
+        period *= 1 + self.early_count * (absence >= pause)
         if (overdue := min(pause - period - routine, absence, 3600)) <= 0:
             return None
         end_time = interval["end_time"] and interval["end_time"] + pause
@@ -74,8 +77,10 @@ class Clock:
         return not self.is_shifted and (has_advanced or now - self.delivered_at <= 3600)
 
     def align_offset(self, now: int) -> None:
-        earlier_pauses = self.pauses
-        if self.has_delivered and (pause := now - self.delivered_at) > 0:
+        earlier_pauses, pause = self.pauses, now - self.delivered_at
+        if self.has_delivered:
+            self.early_count = 0 if pause else self.early_count + 1
+        if self.has_delivered and pause > 0:
             self.delivered_at = now
             self.pauses = self.pauses if self.is_shifted else [*self.pauses, pause][-5:]
             self.longest_pause = max(self.longest_pause - pause // 24, pause)
@@ -89,11 +94,18 @@ class Clock:
         has_jumped = jump != self.previous_feed.get("clock_jump", 0) and len(self.pauses) >= 4
         is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
         period = statistics.median_low(self.pauses) if self.pauses else 0
+        if has_jumped and shift * jump > 0 and (shift < 0 or period <= 900):
+            is_explained |= abs(shift + max(pause - period, 0) - jump) < abs(shift) / 3
         is_near = period > 900 and abs(jump) >= 2700 and abs(shift - jump) <= period + 300
         is_near = is_near and abs(shift) > 900 and shift * jump > 0
         is_kept = self.is_shifted and jump == self.previous_feed.get("clock_jump", 0)
         is_new = not self.is_shifted and has_jumped and jump < 0
         is_large = abs(shift) >= 2700 and (self.is_shifted or is_explained)
+        is_smaller = abs(shift) + 2700 <= abs(self.last_shift) or shift < jump == 0
+        distance = min(abs(abs(shift) - each) for each in (period, min(self.pauses, default=0)))
+        if self.is_shifted and not is_kept and is_smaller and distance <= 900:
+            is_large = False
+        self.last_shift = shift
         if not self.is_shifted and (is_large or (is_near and is_new)):
             self.shift_counted_at = self.reported_at
         self.is_shifted = is_large or (is_near and (is_kept or is_new))
