@@ -139,3 +139,18 @@ def test_hourly_export_that_is_retried_after_the_next_is_no_time_shift(tmp_path)
     for seed in range(ORDER_COUNT):
         for first_share in (0.5, 0.85):
             assert not any(list_shift_flags(reports, seed, first_share, 12)), (seed, first_share)
+
+
+@pytest.mark.parametrize("onset_hour", [3, 4])
+def test_backward_shift_of_short_exports_among_hourly_ones_is_flagged(tmp_path, onset_hour):
+    step_count = 12 * (onset_hour + 3)
+    bank = RunningBank(tmp_path, history_days=2, step_count=step_count)
+    for step in range(3, step_count + 1, 3):
+        rows = pl.concat(bank.get_rows(step - age) for age in (2, 1, 0))
+        bank.append_part(f"part-{step}", rows.with_columns(TIME - 3600 * (step > 12 * onset_hour)))
+        bank.run_round()
+        if step % 12 == 0:
+            bank.step = step
+            bank.run_round()
+            bank.run_round()
+    assert bank.describe_incidents() == [("time_shift", True)]
