@@ -16,8 +16,9 @@ restores inherit. Data with another id counts as later data, so the restore stay
 Histories that 0.1 or 0.2 began have the same cluster id, and no history id until 0.3 has verified them. The header of
 version 0 has its commit time, so its digest is a third id. A start or restore finds it by following the headers from the
 latest head in the WAL, since the files alone may be of both histories. It also keeps such members from starting together.
-No evidence is left if a header of that chain is lost, the last two WAL segments name no version after 0, or the
-replica still runs 0.1 or 0.2.
+A third model then showed `core7/second_history_without_root_digest`: a second history at version 0, the likely case, had no digest.
+A restore of version 0 now records that version's. **Open,** an expected failure: no evidence is left if a header of the
+chain is lost, or the replica still runs 0.1 or 0.2.
 
 **Cost.** One optional field in the status and in `state-extension`. A plain restore on the real disk now waits until
 `etcd/` of a second history is moved away. The first start on data without the digest reads every header once more.

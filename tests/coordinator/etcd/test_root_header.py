@@ -38,14 +38,14 @@ def use_default_cluster_token(monkeypatch):
     monkeypatch.setattr(admission, "select_cluster_token", lambda *_: DEFAULT_CLUSTER_TOKEN)
 
 
-@pytest.mark.parametrize("shares_files", [False, True])
+@pytest.mark.parametrize(("shares_files", "version_count"), [(False, 2), (True, 2), (False, 0)])
 async def test_restore_on_a_second_history_does_not_account_for_the_real_one(
-    tmp_path, shares_files
+    tmp_path, shares_files, version_count
 ):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         real = await run_history(cluster, "real", 1)
         await cluster.start_replicas(0)
-        second = await run_history(cluster, "second", 2)
+        second = await run_history(cluster, "second", version_count)
         if shares_files:
             shutil.copytree(real / "blobs", second / "blobs", dirs_exist_ok=True)
             shutil.copytree(second / "blobs", real / "blobs", dirs_exist_ok=True)
@@ -59,6 +59,8 @@ async def test_restore_on_a_second_history_does_not_account_for_the_real_one(
     real_status = replace(real_status, latest_change=second_status.latest_change)
     assert has_later_data(real_status, restored)
     assert not has_later_data(second_status, restored)
+    if not version_count:
+        return  # Without a restore, version 0 identifies no history.
 
     statuses = {"0": real_status, "1": second_status, "2": second_status}
     decision = decide_start("0", statuses, create_configuration(3), awaits_silent_replicas=False)
@@ -73,3 +75,16 @@ async def test_first_start_on_released_data_records_the_root_digest(tmp_path):
         replica = cluster.replicas[0]
         status = await replica.member.read_status()
         assert status.root_digest == replica.chain.get_header_digest(0)
+
+
+@pytest.mark.xfail(
+    reason="K6: without version 0's header, released data names no history",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_released_data_that_has_lost_its_first_header_names_its_history(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        digest = cluster.replicas[0].chain.get_header_digest(0)
+        real = await run_history(cluster, "real", 2)
+    (real / "blobs" / digest).unlink()
+    assert (await read_status(real)).root_digest == digest

@@ -67,11 +67,12 @@ def test_backfill_of_other_rows_is_no_incident(tmp_path):
     assert bank.describe_incidents() == []
 
 
-def test_reload_after_another_incident_is_an_incident(tmp_path, monkeypatch):
+@pytest.mark.parametrize("healthy_step_count", [6, 12])
+def test_reload_after_another_incident_is_an_incident(tmp_path, monkeypatch, healthy_step_count):
     bank = RunningBank(tmp_path, prepare_history=add_transfer_ids, history_days=2)
     report_window_scores(bank, monkeypatch)
     bank.run_steps(6, lambda rows: add_transfer_ids(FAULTS["amount_scale"](rows)))
-    bank.run_steps(12, add_transfer_ids)
+    bank.run_steps(healthy_step_count, add_transfer_ids)
     assert bank.describe_incidents() == [("amount_scale", False)]
     bank.append_part(
         "history", FAULTS["duplicate"](pl.read_parquet(bank.parts / "history.parquet"))

@@ -19,15 +19,20 @@ from fedspectra.protocol.wire import VersionHeader, decode_message
 logger = logging.getLogger(__name__)
 
 
-def read_identified_data(storage: MemberStorage, data_directory: Path) -> MemberData:
-    """Return `storage.read_data()`, with the `root_digest` that `data_directory` proves."""
+def read_identified_data(
+    storage: MemberStorage, data_directory: Path, restored_root: Digest | None = None
+) -> MemberData:
+    """Return `storage.read_data()`, with the `root_digest` that `data_directory` proves.
+
+    If it proves none, that is `restored_root`, the header of a version 0 that is being restored.
+    """
     data = storage.read_data()
     state = data.state
     has_identity = state.epoch or state.cluster_token or state.root_digest
     if has_identity or not data.log or data.is_damaged or state.is_joining:
         return data
     digest = _find_root_digest(DiskStore(data_directory), list_head_digests(storage.wal_directory))
-    return data._replace(state=msgspec.structs.replace(state, root_digest=digest))
+    return data._replace(state=msgspec.structs.replace(state, root_digest=digest or restored_root))
 
 
 def record_root_digest(storage: MemberStorage, data_directory: Path) -> None:

@@ -136,7 +136,8 @@ async def restore_replica(
             point.header_digest, version_floor, operator_state.enrollments, point, amendments
         )
         audit_record = _create_audit_record(config, record, point, lost_changes)
-        data = read_identified_data(storage, config.data_directory)
+        restored_root = point.header_digest if point.version == 0 else None
+        data = read_identified_data(storage, config.data_directory, restored_root)
         state = create_restored_state(
             data,
             # The time orders restores on replicas with empty disks, which know no earlier epoch.
