@@ -23,6 +23,7 @@ _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
 _DELETION_WORDS = r"d|-[ud]|update_?(preimage|before)|deleted?|remove"
 _OPERATION_WORDS = (
     rf"[iudkrt]|\+i|insert\w*|upsert|created?|read|add|change|pk.update|{_CHANGE_WORDS}"
+    r"|replace|modified|load|snapshot|truncate"
 )
 _GENERIC_NAME = r"action|event(name|type)|operation|op(eration)?(type|code|flag)"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"

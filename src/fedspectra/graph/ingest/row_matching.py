@@ -16,6 +16,8 @@ from fedspectra.graph.ingest.exports import find_exports
 
 REWRITE_SECONDS = 3600
 """The longest time between the removal of a row and its return, in either order."""
+_MIN_MOVED_SHARE = 0.1
+"""New files with a smaller share of a replaced file's rows are corrections, not its remainder."""
 _ID_IN_FILE = ("id_hash", "path_hash")
 
 
@@ -83,6 +85,7 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
     own = _match_own_rows(present, saved.drop("vanished_at"))
     changed = present.join(own, "row", "anti")["path_hash"].unique().to_list()
     exports = find_exports(rows, earlier, changed, dict(files.select("path_hash", "path").rows()))
+    exports = [*{*exports} - _find_appended_files(present, saved, own)]
     is_export = pl.col("path_hash").is_in(pl.Series(exports, dtype=pl.UInt64).implode())
     present, own = present.filter(~is_export), own.filter(~is_export)
     # A row that left a file in an earlier ingest has moved only if that file has no rows.
@@ -139,6 +142,15 @@ def select_vanished(rows: pl.DataFrame, earlier: pl.DataFrame) -> pl.DataFrame:
     vanished = vanished.filter((pl.col("position") > pl.col("latest")).fill_null(True))
     now = pl.lit(int(time.time()), pl.UInt32)
     return vanished.drop("latest").with_columns(pl.col("vanished_at").replace(0, now))
+
+
+def _find_appended_files(rows: pl.DataFrame, earlier: pl.DataFrame, own: pl.DataFrame) -> set[int]:
+    """Return the files that still have all of their `earlier` rows, followed by new ones."""
+    lost = earlier.filter(vanished_at=0).join(own, "position", "anti").select("path_hash")
+    last_kept = own.group_by("path_hash").agg(kept=pl.col("row").max())
+    first_new = rows.join(own, "row", "anti").group_by("path_hash").agg(new=pl.col("row").min())
+    files = last_kept.join(first_new, "path_hash").join(lost, "path_hash", "anti")
+    return {*files.filter(pl.col("kept") < pl.col("new"))["path_hash"]}
 
 
 def _find_overwrites(
@@ -232,10 +244,11 @@ def _match_moved_rows(
     doubtful = pairs.filter("has_vanished", is_target_moved, ~is_source_moved, is_overwritten)
     overlapping = _find_overlapping_directories(all_rows, files.join(doubtful, "directory", "semi"))
     is_overwritten &= ~pl.col("directory").is_in(overlapping.implode())
+    is_correction = pl.col("count").sum().over("source") < _MIN_MOVED_SHARE * pl.col("source_count")
     is_moved = (
         pl.when("has_vanished")
         .then(is_target_moved & (is_source_moved | is_overwritten))
-        .otherwise(is_target_moved | is_source_moved)
+        .otherwise((is_target_moved & ~is_correction) | is_source_moved)
     )
     pairs = pairs.filter(is_moved)
     return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
