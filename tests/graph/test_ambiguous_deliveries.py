@@ -156,17 +156,12 @@ def test_newest_export_wins_beside_a_rewrite_of_the_previous_one(files):
     assert files.ingest_labels()[2] == 0
 
 
-UNKNOWN_WORD = pytest.mark.xfail(
-    reason="bank7/deletions_beside_other_operations: an unknown word makes a category", strict=True
-)
-
-
 @pytest.mark.parametrize(
     "operations",
     [
         ("insert", "update", "replace", "delete"),
         ("created", "modified", "deleted"),
-        pytest.param(("opened", "amended", "deleted"), marks=UNKNOWN_WORD),
+        ("opened", "amended", "deleted"),
     ],
 )
 def test_deleted_accounts_are_refused_beside_other_operations(tmp_path, operations):

@@ -25,7 +25,15 @@ _OPERATION_WORDS = (
     rf"[iudkrt]|\+i|insert\w*|upsert|created?|read|add|change|pk.update|{_CHANGE_WORDS}"
     r"|replace|modified|load|snapshot|truncate"
 )
-_GENERIC_NAME = r"action|event(name|type)|operation|op(eration)?(type|code|flag)"
+_SPELLED_DELETION = (
+    r"((sql|hard|soft|row|record|account)[._]?)?(deleted?|deletion|removed?|purged?)"
+    r"|del|tombstone|-[ud]|update_?(preimage|before)"
+)
+_INSERTION_WORDS = (
+    r"\+?i|ins|((sql|row|record|account)[._]?)?(insert\w*|upsert|created?|add(ed)?|open(ed)?|new)"
+)
+_OPERATION_NAME = r"operation|op(eration)?(type|code|flag)"
+_GENERIC_NAME = rf"action|event(name|type)|{_OPERATION_NAME}"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
 MARK_WORD = f"{_DEBIT}|{_CREDIT}"
@@ -88,8 +96,10 @@ def _reject_changes(
 def _reject_deletions_among_operations(
     text: pl.Series, accounts: pl.DataFrame, context: FileContext
 ) -> None:
-    """Refuse deletions, unless the column has other values than operations, as a feature does."""
-    if not _match_values(text, _DELETION_WORDS).any():
+    """Refuse deletions, unless the column is a feature that has such a value as a category."""
+    name, options = normalize_name(text.name), context.options
+    is_deletion = _match_values(text, f"{_DELETION_WORDS}|{_SPELLED_DELETION}")
+    if not is_deletion.any() or name in map(normalize_name, options.categorical):
         return
     values = [*map(normalize_value, text.unique().drop_nulls())]
 
@@ -100,7 +110,31 @@ def _reject_deletions_among_operations(
     if not has_value(_is_category) and (
         not has_value(_is_letter_c) or has_value(_is_letter_u_or_r)
     ):
-        _reject_changes(_DELETION_WORDS, text, accounts, context)
+        is_change_data = True
+    elif has_value(_is_spelled_deletion):
+        is_operation = re.fullmatch(_OPERATION_NAME, name.replace("_", ""))
+        is_change_data = bool(is_operation) or has_value(_is_insertion)
+    else:
+        is_change_data = has_value(_is_insertion) and has_value(_is_update)
+    if is_change_data:
+        context.reject_values(
+            text,
+            is_deletion,
+            "marks a deletion, as in a change-data export. Export the current rows. To read every "
+            f"row, pass --ignore {text.name}, or --categorical {text.name} if it is a feature.",
+        )
+
+
+def _is_spelled_deletion(value: str) -> bool:
+    return bool(re.fullmatch(_SPELLED_DELETION, value))
+
+
+def _is_insertion(value: str) -> bool:
+    return bool(re.fullmatch(_INSERTION_WORDS, value))
+
+
+def _is_update(value: str) -> bool:
+    return bool(re.fullmatch(r"\+?u|u[bnop]|upd\w*", value))
 
 
 def _is_category(value: str) -> bool:
