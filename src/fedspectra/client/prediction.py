@@ -63,7 +63,7 @@ def _get_id_options(graph: Graph) -> TableOptions:
 def _create_scorer(
     graph: Graph, model_version: ModelVersion, state_directory: Path | None
 ) -> tuple[AccountScorer, Permutation | None]:
-    """Return the scorer of `graph`, with the examples and the repair in `state_directory`.
+    """Return the scorer of `graph`, with the labels table, examples and repair of a bank's state.
 
     Sampling depends on the order of the rows. So if the stored graph has the rows of `graph`, the
     scorer uses that graph, as `predict` does, and the permutation between the two is returned.
@@ -75,6 +75,7 @@ def _create_scorer(
     examples = open_example_store(state_directory).load_examples()
     permutation = None
     if graph.overlay is None and (stored := ScoredGraphs.open_current(state_directory)):
+        graph = graph.with_labels_table(stored.graph)
         permutation = find_permutation(stored.graph, graph)
         graph = stored.graph if permutation else project_repair(stored.graph, graph)
     return AccountScorer(graph, model_version, examples, state_directory), permutation
@@ -89,8 +90,8 @@ def score_accounts(
     """Return `account_id` and `score` for each of `account_ids`, by default for every account.
 
     `score` is the probability of any class but 0. With more than two classes, `predicted_label` is
-    the most probable one. Given the bank's `state_directory`, it uses the examples and the repair
-    stored there, and keeps its temporary files there.
+    the most probable one. Given the bank's `state_directory`, it uses the labels table, the
+    examples and the repair stored there, and keeps its temporary files there.
     """
     directory = None if state_directory is None else Path(state_directory)
     with translate_os_errors():

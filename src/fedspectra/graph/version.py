@@ -6,6 +6,7 @@ from functools import cached_property
 from itertools import accumulate
 from typing import Any
 
+import msgspec
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
@@ -15,8 +16,9 @@ from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.row_summary import classify_times
+from fedspectra.graph.storage.arrays import MemoryStorage
 from fedspectra.graph.storage.labels import LabelRows
-from fedspectra.graph.storage.layout import READER_VERSION
+from fedspectra.graph.storage.layout import READER_VERSION, iter_references
 from fedspectra.graph.storage.mappings import evict_pages, is_resident
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
@@ -163,6 +165,15 @@ class Graph:
     def with_overlay(self, overlay: Overlay) -> "Graph":
         """Return this graph's snapshot with `overlay` in place of any current overlay."""
         return Graph(self.storage, AppliedOverlay(self.storage, overlay))
+
+    def with_labels_table(self, other: "Graph") -> "Graph":
+        """Return this graph's snapshot with the labels table of `other`, if that has one."""
+        if (table := other.storage.layout.labels) is None:
+            return self
+        layout = msgspec.structs.replace(self.storage.layout, labels=table)
+        arrays = {array: other.storage.arrays[array] for array in iter_references(table)}
+        storage = MemoryStorage(self.storage.arrays | arrays)
+        return Graph(LoadedSnapshot(layout, storage, self.storage.indexes))
 
     def build_overlay_index(self, earlier: "Graph") -> None:
         """Index the overlay now, and not on its first use.
