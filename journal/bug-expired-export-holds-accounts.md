@@ -1,9 +1,11 @@
-# Deleting the oldest account export holds the table (open)
+# Deleting the oldest full export held the table
 
-`expired_export_holds_accounts`, found by a model testing the order of exports.
+`expired_export_holds_accounts`, found by a model writing a property test of export jobs.
 
-- **Symptom.** With `account_updates` and two kept full exports, a poll between the write of the next and the deletion of the oldest gives
-  "shrank from 360 to 240 rows". The stored rows stay, and the problem is reported, until `confirm-input`.
-- **Cause.** The check counts the files' rows, where a lost shard also means one file and a third of the rows less.
-- **Fix.** None was tried. It would have to compare the accounts that remain, which are known only after the whole table is built.
-- **Test.** `tests/graph/test_known_limits.py`, expected to fail.
+- **Symptom.** With `account_updates`, a poll between writing the next export and deleting the oldest reported "shrank from 150 to 100
+  rows", and the table was held until `confirm-input`. A labels table was held too, if it kept one export or lost many at once.
+- **Cause.** The check counted rows, although later rows replace earlier ones in these tables.
+- **Fix.** If only the oldest files are gone, and the table lost at most a tenth as many distinct ids as those files could have had, its
+  size is accepted. Counting ids alone was rejected: the loss of the newest files keeps every id, and reverts their values.
+- **Cost.** The ids of the labels table are counted when its oldest file is deleted.
+- **Test.** `tests/graph/test_expired_exports.py`.

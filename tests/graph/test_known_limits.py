@@ -3,9 +3,7 @@
 import itertools
 import time
 
-import polars as pl
 import pytest
-from msgspec.structs import replace
 
 from tests.graph.test_row_order import LabelFiles
 
@@ -63,21 +61,3 @@ def test_newest_export_wins_over_an_edited_older_one(bank):
         files.write_part(name, [*rows, *others])
         labels = files.ingest_labels()
     assert labels[2] == 0
-
-
-@pytest.mark.xfail(
-    reason="expired_export_holds_accounts: it counts as a partial refresh",
-    raises=AssertionError,
-    strict=True,
-)
-def test_deleting_the_oldest_account_export_after_a_poll_is_no_problem(bank):
-    (directory := bank.directory / "exports").mkdir()
-    source = replace(bank.source, accounts=directory, account_updates=True, settle_seconds=0)
-    for day in range(3):
-        pl.DataFrame({"account_id": range(50), "x": day}).write_parquet(
-            directory / f"{day}.parquet"
-        )
-        bank.store.ingest(source)
-    (directory / "0.parquet").unlink()
-    bank.store.ingest(source)
-    assert not bank.store.read_problems()

@@ -15,8 +15,10 @@ import fcntl
 import weakref
 from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
+import polars as pl
 from msgspec.structs import replace
 
 from fedspectra.graph.ingest.builder import SnapshotBuilder
@@ -273,7 +275,8 @@ class GraphStore:
         with recycle_memory(change), self._write_arrays() as storage:
             builder = SnapshotBuilder(storage, base, accepts_updates=plan.source.account_updates)
             ingested = apply_change(builder, plan, change, storage, stored, histories)
-            peaks = plan.check_sizes(record.peaks if record else {}, ingested)
+            count_ids = partial(self._count_ids, record, builder)
+            peaks = plan.check_sizes(record.peaks if record else {}, ingested, count_ids)
             storage.start_sync()
             kept_names = {part.path for part in transfers.kept}
             layout = builder.finish_snapshot(
@@ -296,6 +299,16 @@ class GraphStore:
         checksums = record.checksums if record else {}
         record = SnapshotRecord(layout, checksums, ingested, node_count, peaks, retention)
         return self._publish_record(record, storage, builder.get_indexes())
+
+    def _count_ids(
+        self, record: SnapshotRecord | None, builder: SnapshotBuilder, table: TableName
+    ) -> tuple[int, int]:
+        """Return the number of distinct ids of `table` in `record` and in `builder`."""
+        assert record is not None
+        count = record.layout.accounts.nodes.length if table == "accounts" else 0
+        if table == "labels" and (labels := record.layout.labels):
+            count = pl.Series(self._open_latest(record).storage.arrays[labels.keys]).n_unique()
+        return count, builder.count_ids(table)
 
     def _open_histories(self, source: BankSource) -> dict[TableName, RowHistory]:
         tables = (table for table in TABLE_NAMES if has_corrections(source, table))

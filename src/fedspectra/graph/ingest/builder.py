@@ -97,6 +97,13 @@ class SnapshotBuilder:
         ids = view_id_batch(content)
         return pl.concat([pl.Series(ids[: count // 2]), pl.Series(ids[-count // 2 :])])
 
+    def count_ids(self, table: str) -> int:
+        """Return the number of distinct ids so far in the "accounts" or the "labels" `table`."""
+        if table == "accounts":
+            return self.accounts.nodes.length if self.accounts else 0
+        keys = self.labels and self._storage.load_array(self.labels.keys)
+        return 0 if keys is None else pl.Series(keys).n_unique()
+
     def expire_parts(self, names: Collection[str]) -> None:
         """Drop the parts `names`, which must precede every other part that has rows."""
         if self.transfers is not None and names:

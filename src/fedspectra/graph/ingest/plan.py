@@ -1,6 +1,7 @@
 """Decides which files an ingest reads, given the problems that reading has found so far."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -13,11 +14,12 @@ from fedspectra.graph.ingest.changes import (
     compare_table,
     count_rows,
     get_absolute_name,
+    has_corrections,
     is_merged,
     list_table,
 )
 from fedspectra.graph.ingest.problems import InputProblem, describe_error
-from fedspectra.graph.ingest.shrinkage import Peak, find_shrinkage
+from fedspectra.graph.ingest.shrinkage import Peak, find_shrinkage, is_superseded_expiry
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, Part
 from fedspectra.tables.source import encode_options
@@ -91,9 +93,15 @@ class IngestPlan:
         return change | {table: TableChange(kept=self.ingested.get_parts(table)) for table in held}
 
     def check_sizes(
-        self, peaks: Mapping[TableName, Peak], result: IngestedSource
+        self,
+        peaks: Mapping[TableName, Peak],
+        result: IngestedSource,
+        count_ids: Callable[[TableName], tuple[int, int]],
     ) -> dict[TableName, Peak]:
-        """Return `peaks` after `result`, or hold a shrunken table and raise `PlanChangedError`."""
+        """Return `peaks` after `result`, or hold a shrunken table and raise `PlanChangedError`.
+
+        `count_ids` returns a table's number of distinct ids in the stored snapshot and in `result`.
+        """
         updated = {}
         for table in TABLE_NAMES:
             before, after = self.ingested.get_parts(table), result.get_parts(table)
@@ -104,6 +112,10 @@ class IngestPlan:
             elif table in self.confirmed_counts and table not in self.held_tables:
                 peak = Peak(self.confirmed_counts[table], len(before))
                 may_expire = True
+            if has_corrections(self.source, table) and is_superseded_expiry(
+                before, after, partial(count_ids, table)
+            ):
+                peak = Peak()
             if problem := find_shrinkage(table, peak, before, after):
                 self.hold_table(problem)
                 raise PlanChangedError

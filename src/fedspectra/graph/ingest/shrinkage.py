@@ -1,7 +1,7 @@
 """Detection of a table that has lost so many rows that its files are probably incomplete."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -37,6 +37,24 @@ class Peak(msgspec.Struct, frozen=True):
             and not (may_expire and latest.reached_at - size.reached_at > _PEAK_SECONDS)
         ] + [latest]
         return replace(first, successors=tuple(successors))
+
+
+def is_superseded_expiry(
+    before: Sequence[IngestedPart],
+    after: Sequence[IngestedPart],
+    count_ids: Callable[[], tuple[int, int]],
+) -> bool:
+    """Return whether only the oldest parts are gone, and later rows replace nearly all of theirs.
+
+    `count_ids` returns the table's number of distinct ids before and after the change.
+    """
+    files = {(part.path, part.changed_ns) for part in after}
+    is_kept = [(part.path, part.changed_ns) in files for part in before]
+    if not any(is_kept) or is_kept[0] or is_kept != sorted(is_kept):
+        return False
+    before_count, after_count = count_ids()
+    expired_count = min(count_rows(before[: is_kept.index(True)]), before_count)
+    return before_count - after_count <= (1 - _MIN_SHARE_OF_FEWER_PARTS) * expired_count
 
 
 def find_shrinkage(
