@@ -101,8 +101,9 @@ class SnapshotBuilder:
         """Return the number of distinct ids so far in the "accounts" or the "labels" `table`."""
         if table == "accounts":
             return self.accounts.nodes.length if self.accounts else 0
-        keys = self.labels and self._storage.load_array(self.labels.keys)
-        return 0 if keys is None else pl.Series(keys).n_unique()
+        return (
+            pl.Series(self._storage.load_array(self.labels.keys)).n_unique() if self.labels else 0
+        )
 
     def expire_parts(self, names: Collection[str]) -> None:
         """Drop the parts `names`, which must precede every other part that has rows."""
