@@ -8,7 +8,5 @@
 - **Fix.** Under loose matching, the accounts and labels tables store each id's exact key as an alias, which
   `migrate_keys` already resolved for release 0.2. It now looks at every example.
 - **Cost.** 16 bytes per respelled id, and one search of the aliases per snapshot, also for bank-qualified ids.
-- **The way back** (`exact_matching_orphans_examples`), from loose to exact: the previous snapshot's aliases are reversed where
-  the exact key has replaced the loose one. **Open,** an expected failure: an account that left the tables before the change has no alias in
-  either snapshot. Storing every alias for good would keep a hash of each erased id. `erase` reaches those examples under the loose spelling.
+- **The way back**, from loose to exact, has [its own entry](bug-exact-matching-orphans-examples.md).
 - **Test.** `tests/client/test_id_matching.py`.

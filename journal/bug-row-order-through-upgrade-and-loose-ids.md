@@ -6,5 +6,5 @@
   restored, or once `id_matching` became loose after a compaction.
 - **Cause.** A held table started no row history. The history identifies a row by a hash of its key, which loose matching changes.
 - **Fix.** Held rows start a history if their order is known. Under loose matching, saved rows are also found by the hash of their exact id.
-- **Cost.** A bank with loose ids hashes its rows twice. After a change from loose to exact, modification times still decide (a known issue).
+- **Cost.** A bank with loose ids hashes its rows twice.
 - **Test.** `tests/graph/test_upgrade_with_invalid_parts.py`, and `test_compacted_labels_keep_their_order_under_loose_matching`.

@@ -1,4 +1,4 @@
-"""Stored examples stay reachable after a bank sets `id_matching = "loose"`."""
+"""Stored examples stay reachable after a bank changes `id_matching`."""
 
 import numpy as np
 import polars as pl
@@ -106,12 +106,7 @@ def test_erase_reaches_the_examples_of_exact_ids(bank, is_ingested):
     assert not bank.load_examples().find_stored_keys(keys).any()
 
 
-DELETED_ACCOUNT = pytest.mark.xfail(
-    reason="exact_matching_orphans_examples: a deleted account has no alias", strict=True
-)
-
-
-@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=DELETED_ACCOUNT)])
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_correction_reaches_the_examples_of_loose_ids(tmp_path, is_deleted):
     bank = Bank(tmp_path, is_qualified=False)
     exact_config = bank.config_path.read_text()
@@ -147,9 +142,6 @@ def test_compacted_labels_keep_their_order_under_loose_matching(bank):
     assert count_fraud_labels(bank) == FRAUD_COUNT - 6
 
 
-@pytest.mark.xfail(
-    reason="exact_matching_orphans_examples: the row order has loose keys", strict=True
-)
 def test_compacted_labels_keep_their_order_after_loose_matching(tmp_path):
     bank = Bank(tmp_path, is_qualified=False)
     exact_config = bank.config_path.read_text()
@@ -157,3 +149,56 @@ def test_compacted_labels_keep_their_order_after_loose_matching(tmp_path):
     rewrite_corrected_labels(bank)
     bank.config_path.write_text(exact_config)
     assert count_fraud_labels(bank) == FRAUD_COUNT - 6
+
+
+def delete_accounts_under_loose_matching(bank):
+    """Delete the first 6 accounts from all tables, and then return to exact matching."""
+    exact_config = bank.config_path.read_text()
+    bank.set_loose_matching()
+    bank.ingest_files()
+    bank.write_accounts(range(6, ACCOUNT_COUNT))
+    bank.write_labels("0", range(6, FRAUD_COUNT), 1)
+    path, ids = bank.directory / "transfers/0.parquet", list_ids([*range(6), EXTERNAL_NUMBER])
+    is_deleted = pl.any_horizontal(pl.col("src", "dst").is_in(ids))
+    pl.read_parquet(path).filter(~is_deleted).write_parquet(path)
+    for _ in range(2):
+        bank.write_labels("2", [ACCOUNT_COUNT - 1], 0)
+        bank.ingest_files()
+    bank.config_path.write_text(exact_config)
+    bank.ingest_files()
+
+
+def test_later_correction_reaches_the_examples_of_deleted_loose_ids(bank):
+    delete_accounts_under_loose_matching(bank)
+    assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT
+    bank.write_labels("1", range(6), 0)
+    bank.ingest_files()
+
+    examples = bank.load_examples()
+    assert np.count_nonzero(examples.log.entries["label"]) == FRAUD_COUNT - 6
+    assert not examples.find_stored_keys(bank.compute_keys(range(6), is_loose=True)).any()
+
+
+def test_erase_reaches_the_examples_of_loose_ids(bank):
+    delete_accounts_under_loose_matching(bank)
+    numbers = [*range(6), EXTERNAL_NUMBER]
+    keys = np.concatenate([bank.compute_keys(numbers, is_loose=each) for each in (False, True)])
+    assert bank.load_examples().find_stored_keys(keys).sum() >= len(numbers)
+
+    ids = [bank.prefix + each for each in list_ids(numbers)]
+    result = CliRunner().invoke(app, ["erase", str(bank.config_path), *ids])
+
+    assert "No label or example" not in result.output
+    assert not (examples := bank.load_examples()).find_stored_keys(keys).any()
+    assert not np.isin(examples.aliases, keys).any()
+
+
+def test_erase_keeps_another_spelling_if_matching_was_never_loose(tmp_path):
+    bank = Bank(tmp_path, is_qualified=False)
+    bank.write_part("labels/1", account_id=["AC0001"], label=1, labelled_at=get_time(20))
+    bank.write_part("accounts/1", account_id=["AC0001"], **dict.fromkeys(MODEL.feature_names, 0.0))
+    bank.ingest_files()
+
+    CliRunner().invoke(app, ["erase", str(bank.config_path), "ac-0001"])
+
+    assert bank.load_examples().find_stored_keys(bank.compute_keys([1], is_loose=True)).all()

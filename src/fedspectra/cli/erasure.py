@@ -14,8 +14,9 @@ def erase_accounts(
 ) -> None:
     """Delete the stored training examples that show any of these accounts."""
     import polars as pl
+    from msgspec.structs import replace
 
-    from fedspectra.client.account_keys import compute_erased_keys
+    from fedspectra.client.account_keys import compute_erased_keys, compute_requested_keys
     from fedspectra.client.config import load_client_config
     from fedspectra.client.examples import open_example_store
     from fedspectra.learning.examples import Examples
@@ -27,10 +28,14 @@ def erase_accounts(
     ids = pl.Series(account_ids, dtype=pl.String).unique(maintain_order=True)
     requested = compute_erased_keys(ids, client_config.source)
     keys = requested["key"].to_numpy()
+    _, loose_keys = compute_requested_keys(ids, replace(client_config.source, id_matching="loose"))
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        is_stored = (store.load_examples() or Examples()).find_stored_keys(keys)
-        count = store.erase_accounts(keys)
+        stored = store.load_examples() or Examples()
+        count = store.erase_accounts(keys, loose_keys)
+    is_found = ids.is_in(requested["account_id"].filter(stored.find_stored_keys(keys)).implode())
+    if stored.origin and stored.origin.loose_at:
+        is_found |= pl.Series(stored.find_stored_keys(loose_keys))
     print(f"Erased {count:,} training examples from {store.directory}.")
-    for account_id in ids.filter(~ids.is_in(requested["account_id"].filter(is_stored).implode())):
+    for account_id in ids.filter(~is_found):
         print(f"No label or example has the id {account_id!r}.")
     print("An account that is still in the input files can be captured again.")

@@ -10,7 +10,7 @@ import msgspec
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings, ExampleStore, advance_examples
 from fedspectra.learning.examples.eviction import Interval
-from fedspectra.learning.examples.migration import migrate_keys
+from fedspectra.learning.examples.migration import collect_aliases, migrate_keys
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.update import ModelVersion
 
@@ -63,7 +63,9 @@ def record_examples(
         examples = _remove_faulty_snapshots(stored, fixed)
         if count := stored.count_examples() - examples.count_examples():
             logger.info("Deleting %d training examples of a closed incident's snapshots", count)
-        return advance_examples(examples, snapshot, previous, model, closed, settings)
+        examples = advance_examples(examples, snapshot, previous, model, closed, settings)
+        aliases = collect_aliases(examples, stored.aliases, snapshot, previous)
+        return replace(examples, aliases=aliases)
 
     return store.update_examples(advance_store).align_with_snapshot(snapshot)
 

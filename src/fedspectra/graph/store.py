@@ -269,6 +269,9 @@ class GraphStore:
         stored, histories = None, self._open_histories(plan.source)
         if record and any(table.copied for table in change.values()):
             stored = StoredRows(self._open_latest(record).storage, plan.ingested, plan.source)
+        if record and record.source.has_loose_ids and not plan.ingested.has_loose_ids:
+            for history in histories.values():
+                history.loose_aliases = self._open_latest(record).read_key_aliases()
         # A killed process may have left arrays that use the space that this write needs.
         with self._lock_file("delete.lock", fcntl.LOCK_EX):
             self._delete_arrays_unless_compacting()
@@ -341,7 +344,9 @@ class GraphStore:
         snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays, self._mappings), indexes)
         check_memory(snapshot.byte_count, len(snapshot.account_nodes))
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)
-        return self._track_graph(Graph(snapshot))
+        graph = Graph(snapshot)
+        graph.has_loose_ids = record.source.has_loose_ids
+        return self._track_graph(graph)
 
     def _track_graph(self, graph: Graph) -> Graph:
         self._open_graphs[graph.version] = graph

@@ -65,7 +65,7 @@ class Graph:
         self.features = storage.features
         """Raw values by account row. NaN is a missing value."""
         self.has_loose_ids = False
-        """Whether the Python API has built the graph under `id_matching = "loose"`."""
+        """Whether the snapshot was read under `id_matching = "loose"`. An overlay resets it."""
         self.node_count = len(self.node_keys)
         self.account_count = len(self.account_nodes)
         self.snapshot_row_count = layout.transfers.row_count

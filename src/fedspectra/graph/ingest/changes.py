@@ -47,6 +47,11 @@ class IngestedSource(msgspec.Struct, frozen=True):
         parts: tuple[IngestedPart, ...] = getattr(self, table)
         return parts
 
+    @property
+    def has_loose_ids(self) -> bool:
+        options: dict[str, object] = msgspec.json.decode(self.options or "{}")
+        return options.get("id_matching") == "loose"
+
 
 @dataclass(frozen=True)
 class TableChange:

@@ -64,7 +64,9 @@ class RowHistory:
         self._marker_path = directory / f"{table}.vanished"
         self._batches: list[pl.DataFrame] = []
         self._aliases: list[pl.DataFrame] = []
-        """The hashes of the recorded rows that had another key before loose id matching."""
+        """The hashes of the recorded rows that had another key under another `id_matching`."""
+        self.loose_aliases: list[UInt64Array] = []
+        """The exact and the loose keys of the saved rows, if `id_matching` is no longer loose."""
         self._rows: pl.DataFrame | None = None
         self._is_append = False
         self._paths: dict[int, str] = {}
@@ -85,8 +87,9 @@ class RowHistory:
         columns = {"key": batch.keys, "row_hash": _hash_rows(batch), "is_dated": is_dated}
         id_hashes = mix_codes(batch.keys).astype(np.uint32)
         self._batches.append(rows := pl.DataFrame(columns | {"id_hash": id_hashes}))
-        if batch.aliases is not None and len(batch.aliases):
-            keys = resolve_aliases(batch.keys, select_aliases(batch.aliases[:, ::-1], batch.keys))
+        tables = self.loose_aliases or ([] if batch.aliases is None else [batch.aliases[:, ::-1]])
+        if any(map(len, tables)):
+            keys = resolve_aliases(batch.keys, select_aliases(np.concatenate(tables), batch.keys))
             earlier_hashes = pl.Series(_hash_rows(replace(batch, keys=keys)))
             self._aliases.append(rows.select("row_hash", "id_hash", earlier_hash=earlier_hashes))
 

@@ -75,6 +75,8 @@ class Origin(Message, frozen=True):
     faulty_periods: dict[int, Interval] = {}
     """The `recorded_at` of the first and last flagged snapshot of each incident without an onset,
     by its `opened_version`."""
+    loose_at: float | None = None
+    """The `recorded_at` of the latest snapshot with loose id matching."""
 
     def advance_to_snapshot(self, graph: Graph, previous: Graph | None) -> "Origin":
         """Return the origin of the examples of `graph`, whose step begins now."""
@@ -82,7 +84,8 @@ class Origin(Message, frozen=True):
         times = {key: at for key, at in self.snapshot_times.items() if first < key < graph.snapshot}
         previous_id = previous.snapshot_id if previous else None
         times[graph.snapshot] = now
-        return Origin(graph.snapshot_id, previous_id, now, times, self.faulty_periods)
+        loose_at = now if graph.has_loose_ids else self.loose_at
+        return Origin(graph.snapshot_id, previous_id, now, times, self.faulty_periods, loose_at)
 
 
 @dataclass(frozen=True)
@@ -100,18 +103,36 @@ class Examples:
     faulty_cutoffs: tuple[Interval, ...] = ()
     """Training also skips the examples whose cutoff is in one of these. They are not stored."""
     origin: Origin | None = None
+    aliases: UInt64Array = field(default_factory=lambda: np.empty((0, 2), np.uint64))
+    """The exact and the loose key of each account that is stored under its loose key."""
 
-    def erase_accounts(self, keys: UInt64Array) -> "Examples":
-        """Return the examples without the labels of `keys` and any example that shows them."""
-        segments = [
-            each.remove_examples(
-                each.subgraph.find_dependent_accounts(keys) | each.find_examples_showing(keys)
+    def erase_accounts(
+        self, keys: UInt64Array, loose_keys: UInt64Array | None = None
+    ) -> "Examples":
+        """Return the examples without the labels of `keys` and any example that shows them.
+
+        `loose_keys` are the same ids' keys in the snapshots with loose id matching, if any.
+        """
+        entries, loose_at = self.log.entries, self.origin.loose_at if self.origin else None
+        if loose_keys is None or loose_at is None:
+            loose_keys, loose_at = keys[:0], 0.0
+        segments = []
+        for each in self.segments:
+            is_erased, is_loose_erased = (
+                each.subgraph.find_dependent_accounts(group) | each.find_examples_showing(group)
+                for group in (keys, loose_keys)
             )
-            for each in self.segments
-        ]
-        entries = self.log.entries[~np.isin(self.log.entries["key"], keys)]
-        kept = tuple(each for each in segments if len(each.examples))
-        return replace(self, log=replace(self.log, entries=entries), segments=kept)
+            is_loose = each.examples["source_time"] <= loose_at
+            segments.append(each.remove_examples(is_erased | (is_loose & is_loose_erased)))
+        # Under exact matching, a listed label with a loose key is that of another account.
+        is_erased = np.isin(entries["key"], loose_keys) & ~entries["is_listed"]
+        entries = entries[~(is_erased | np.isin(entries["key"], keys))]
+        return replace(
+            self,
+            log=replace(self.log, entries=entries),
+            segments=tuple(each for each in segments if len(each.examples)),
+            aliases=self.aliases[~np.isin(self.aliases, np.append(keys, loose_keys)).any(axis=1)],
+        )
 
     def find_stored_keys(self, keys: UInt64Array) -> NDArray[np.bool_]:
         """Return whether the label log or an example has each of `keys`."""

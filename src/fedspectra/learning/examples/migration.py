@@ -3,6 +3,8 @@
 from dataclasses import replace
 
 import numpy as np
+import polars as pl
+from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.graph.key_aliases import resolve_aliases, select_aliases
@@ -22,6 +24,8 @@ def migrate_keys(examples: Examples, graph: Graph, previous: Graph | None = None
     earlier = previous.read_key_aliases() if previous and not graph.new_row_start else []
     if sum(map(len, earlier)) > sum(map(len, tables)):
         tables += (_invert_aliases(each, graph) for each in earlier)
+    if len(examples.aliases) and not graph.has_loose_ids:
+        tables.append(_invert_aliases(examples.aliases, graph))
     if not tables:
         return examples
     keys = [entries["key"]]
@@ -38,10 +42,39 @@ def migrate_keys(examples: Examples, graph: Graph, previous: Graph | None = None
     return replace(examples, log=replace(examples.log, entries=entries), segments=segments)
 
 
+def collect_aliases(
+    examples: Examples, stored: UInt64Array, graph: Graph, previous: Graph | None
+) -> UInt64Array:
+    """Return the `aliases` of `examples`, which belong to `graph`, given the `stored` ones.
+
+    They outlive an account's rows in the tables, so that its exact id still finds its examples.
+    """
+    if graph.has_loose_ids:
+        tables = [*graph.read_key_aliases(), *(previous.read_key_aliases() if previous else ())]
+    elif len(stored):  # A loose key that is in the tables now denotes the id of that spelling.
+        tables, stored = [], stored[~_find_listed_keys(stored[:, 1], graph)]
+    else:
+        return stored
+    keys = [examples.log.entries["key"]]
+    for segment in examples.segments:
+        keys += (segment.examples["key"], segment.evidence["key"])
+    stored_keys = pl.Series(np.concatenate(keys)).implode()
+    selected = [
+        each[pl.Series(each[:, 1]).is_in(stored_keys).to_numpy()] for each in (stored, *tables)
+    ]
+    return np.unique(np.concatenate(selected), axis=0)
+
+
+def _find_listed_keys(keys: UInt64Array, graph: Graph) -> NDArray[np.bool_]:
+    """Return whether any table of `graph` has each of `keys`."""
+    has_node = graph.find_nodes(np.ascontiguousarray(keys)) >= 0
+    return has_node | np.isin(keys, graph.read_unmatched_labels().keys)
+
+
 def _invert_aliases(aliases: UInt64Array, graph: Graph) -> UInt64Array:
     """Return, reversed, the `aliases` whose earlier key has replaced the later one in `graph`."""
-    has_node = np.isin(aliases, graph.node_keys)
-    return aliases.compress(has_node[:, 0] & ~has_node[:, 1], axis=0)[:, ::-1]
+    has_earlier, has_later = (_find_listed_keys(keys, graph) for keys in aliases.T)
+    return aliases.compress(has_earlier & ~has_later, axis=0)[:, ::-1]
 
 
 def _migrate_segment(segment: Segment, aliases: UInt64Array) -> Segment:

@@ -1,6 +1,6 @@
 """The durable copy of a bank's examples, which the input files cannot rebuild.
 
-    index.npz   the label log, and a JSON header that names the segments
+    index.npz   the label log, the key aliases, and a JSON header that names the segments
     NAME.npz    one immutable segment
 
 A segment is durable before the index names it, and deleted only after the index no longer does.
@@ -13,6 +13,7 @@ import logging
 import os
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -33,7 +34,7 @@ from fedspectra.system.files import create_directory, replace_atomically, sync_d
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 2
-"""Version 1 lacks `origin`, `source_time`, `retracted_at` and `is_pending`."""
+"""Version 1 lacks `origin`, `aliases`, `source_time`, `retracted_at` and `is_pending`."""
 _INDEX_NAME = "index"
 
 
@@ -80,21 +81,22 @@ class ExampleStore:
                 examples.origin,
             )
             content = np.frombuffer(msgspec.json.encode(header), np.uint8)
-            self._write_arrays(_INDEX_NAME, {"header": content, "labels": log.entries})
+            index = {"header": content, "labels": log.entries, "aliases": examples.aliases}
+            self._write_arrays(_INDEX_NAME, index)
             for path in self.directory.iterdir():
                 if path.stem not in (_INDEX_NAME, *self._segments) and path.is_file():
                     path.unlink()
             sync_directory(self.directory)
             return examples
 
-    def erase_accounts(self, keys: UInt64Array) -> int:
-        """Delete every example that shows a node with one of `keys`, and return their number."""
+    def erase_accounts(self, keys: UInt64Array, loose_keys: UInt64Array | None = None) -> int:
+        """Store the result of `Examples.erase_accounts`, and return how many examples it lacks."""
         erased_count = 0
 
         def erase_keys(stored: Examples | None) -> Examples:
             nonlocal erased_count
             stored = stored or Examples()
-            remaining = stored.erase_accounts(keys)
+            remaining = stored.erase_accounts(keys, loose_keys)
             erased_count = stored.count_examples() - remaining.count_examples()
             return remaining
 
@@ -124,6 +126,7 @@ class ExampleStore:
         is_complete = len(segments) == len(header.segment_names)
         cohort_time = header.cohort_time if is_complete else None
         examples = Examples(log, tuple(segments), cohort_time, header.model, origin=header.origin)
+        examples = replace(examples, aliases=index.get("aliases", examples.aliases))
         return examples.mark_uncaptured_labels() if is_outdated or not is_complete else examples
 
     def _read_arrays(self, name: str) -> dict[str, NDArray[Any]] | None:
