@@ -5,7 +5,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from cryptography.hazmat.primitives.asymmetric.types import (
+    CertificatePublicKeyTypes,
+    PrivateKeyTypes,
+)
 
 from fedspectra.operator.client import OperatorClient
 from fedspectra.pki import layout
@@ -33,7 +36,7 @@ from fedspectra.protocol.kit import (
     read_kit,
     validate_name,
 )
-from fedspectra.system.files import create_directory, write_atomically
+from fedspectra.system.files import create_directory, replace_atomically, write_atomically
 from fedspectra.transport.configuration import ConfigurationStore
 
 logger = logging.getLogger(__name__)
@@ -55,7 +58,7 @@ def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
     create_directory(kit_directory, 0o700)
     key_path = kit_directory / layout.PRIVATE_KEY
     if new_key or not key_path.exists():
-        write_atomically(key_path, encode_private_key(create_private_key()))
+        write_private_key(key_path, create_private_key())
     key = read_private_key(key_path)
     write_atomically(kit_directory / layout.REQUEST, encode_certificate(create_request(key)))
     return compute_key_digest(key.public_key())
@@ -140,7 +143,7 @@ def create_observer_kit(operator_kit_directory: Path, name: str, output_director
         write_atomically(directory / compute_key_digest(key.public_key()), name.encode())
     except OSError as error:
         logger.warning("cannot record the observer's key in the operator's kit: %s", error)
-    write_atomically(output_directory / layout.PRIVATE_KEY, encode_private_key(key))
+    write_private_key(output_directory / layout.PRIVATE_KEY, key)
     certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
     write_public_files(output_directory, kit, certificate, operator_kit_directory)
 
@@ -169,6 +172,15 @@ def write_public_files(
         write_public_file(output_directory / CONFIGURATION_FILE, path.read_bytes())
     write_public_file(output_directory / layout.CERTIFICATE, encode_certificate(certificate))
     write_public_file(output_directory / KIT_FILE, encode_kit(kit))
+
+
+def write_private_key(path: Path, key: PrivateKeyTypes) -> None:
+    """Replace the PEM file at `path` durably, and delete the keys that killed calls have left."""
+    prefix = f".{path.name}.fedspectra-"
+    for abandoned_path in path.parent.glob(f"{prefix}*.tmp"):
+        abandoned_path.unlink(missing_ok=True)
+    with replace_atomically(path, prefix) as temporary_path:
+        temporary_path.write_bytes(encode_private_key(key))
 
 
 def write_public_file(path: Path, content: bytes) -> None:

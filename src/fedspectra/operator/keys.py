@@ -18,7 +18,7 @@ import msgspec
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 from msgspec.structs import replace
 
-from fedspectra.operator.certificates import read_request, write_public_file
+from fedspectra.operator.certificates import read_request, write_private_key, write_public_file
 from fedspectra.operator.change_rules import check_key_replacement
 from fedspectra.operator.change_waits import apply_readiness_rule
 from fedspectra.operator.client import OperatorClient
@@ -33,7 +33,6 @@ from fedspectra.pki.identity import get_identity
 from fedspectra.pki.keys import (
     compute_key_digest,
     create_private_key,
-    encode_private_key,
     encode_public_key,
 )
 from fedspectra.pki.signing import HeaderSigner
@@ -159,7 +158,7 @@ async def replace_operator_key(kit_directory: Path, timeout: float | None) -> Op
     key = create_private_key()
     certificate = authority.issue_certificate(key.public_key(), kit.role, kit.name)
     write_public_file(kit_directory / layout.CERTIFICATE, encode_certificate(certificate))
-    write_atomically(kit_directory / layout.PRIVATE_KEY, encode_private_key(key))
+    write_private_key(kit_directory / layout.PRIVATE_KEY, key)
     key_digest = compute_key_digest(key.public_key())
     async with OperatorClient(kit_directory, timeout) as operator:
         configuration = await _get_stable_configuration(operator)
