@@ -17,8 +17,8 @@ Histories that 0.1 or 0.2 began have the same cluster id, and no history id unti
 version 0 has its commit time, so its digest is a third id. A start or restore finds it by following the headers from the
 latest head in the WAL, since the files alone may be of both histories. It also keeps such members from starting together.
 A third model then showed `core7/second_history_without_root_digest`: a second history at version 0, the likely case, had no digest.
-A restore of version 0 now records that version's. **Open,** an expected failure: no evidence is left if a header of the
-chain is lost, or the replica still runs 0.1 or 0.2.
+A restore of version 0 now records that version's. [Later fixes](bug-unidentified-released-history.md) cover a start at version 0
+and a lost header.
 
 **Cost.** One optional field in the status and in `state-extension`. A plain restore on the real disk now waits until
 `etcd/` of a second history is moved away. The first start on data without the digest reads every header once more.

@@ -1,25 +1,35 @@
 """Two histories of the same kits whose data has the same cluster id, and no history id."""
 
+import dataclasses
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.coordinator.etcd import admission
+from fedspectra.coordinator.etcd import admission, root_header
 from fedspectra.coordinator.etcd.decisions import Wait, decide_start
-from fedspectra.coordinator.etcd.restore_rule import has_later_data
+from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_later_data
 from fedspectra.coordinator.etcd.root_header import record_root_digest
 from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
+from fedspectra.coordinator.etcd.status import EpochPosition, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.restore.procedure import restore_replica
 from tests.coordinator.cluster import run_cluster
-from tests.coordinator.etcd.test_small_quorums import create_configuration, create_status
+from tests.coordinator.etcd.test_small_quorums import (
+    create_configuration,
+    create_data,
+    create_status,
+)
+
+IGNORE_SOCKET = shutil.ignore_patterns("client.sock*")
 
 
 async def run_history(cluster, name, version_count):
     """Leave the only replica's data in the directory `name`, in the format of release 0.2."""
     for version in range(version_count):
         await cluster.run_round(version, "a")
+    # etcd commits its database before a defragmentation, and otherwise only periodically.
+    await cluster.replicas[0].member.gateway.call("maintenance/defragment", {})
     await cluster.stop_replicas(0)
     (cluster.load_config(0).kit_directory / "started").unlink()
     directory = cluster.get_data_directory(0).rename(cluster.directory / name)
@@ -27,9 +37,10 @@ async def run_history(cluster, name, version_count):
     return directory
 
 
-async def read_status(directory):
+async def read_status(cluster, directory):
+    config = dataclasses.replace(cluster.load_config(0), data_directory=directory)
     async with open_member_storage(directory) as storage:
-        record_root_digest(storage, directory)
+        await record_root_digest(config, storage)
         return create_status(storage.read_data())
 
 
@@ -52,15 +63,14 @@ async def test_restore_on_a_second_history_does_not_account_for_the_real_one(
         shutil.copytree(second / "etcd" / "current", tmp_path / "data/0/etcd/current")
         shutil.copytree(second / "blobs", tmp_path / "data/0/blobs")
         await restore_replica(cluster.load_config(0), None, None)
-        restored = await read_status(cluster.get_data_directory(0))
-    real_status, second_status = await read_status(real), await read_status(second)
+        restored = await read_status(cluster, cluster.get_data_directory(0))
+        real_status = await read_status(cluster, real)
+        second_status = await read_status(cluster, second)
     assert real_status.cluster_id == second_status.cluster_id
     # Only the root digest may tell the two logs apart, whichever is longer.
     real_status = replace(real_status, latest_change=second_status.latest_change)
     assert has_later_data(real_status, restored)
     assert not has_later_data(second_status, restored)
-    if not version_count:
-        return  # Without a restore, version 0 identifies no history.
 
     statuses = {"0": real_status, "1": second_status, "2": second_status}
     decision = decide_start("0", statuses, create_configuration(3), awaits_silent_replicas=False)
@@ -77,14 +87,59 @@ async def test_first_start_on_released_data_records_the_root_digest(tmp_path):
         assert status.root_digest == replica.chain.get_header_digest(0)
 
 
-@pytest.mark.xfail(
-    reason="K6: without version 0's header, released data names no history",
-    raises=AssertionError,
-    strict=True,
-)
 async def test_released_data_that_has_lost_its_first_header_names_its_history(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         digest = cluster.replicas[0].chain.get_header_digest(0)
         real = await run_history(cluster, "real", 2)
-    (real / "blobs" / digest).unlink()
-    assert (await read_status(real)).root_digest == digest
+        (real / "blobs" / digest).unlink()
+        assert (await read_status(cluster, real)).root_digest == digest
+
+
+async def test_database_names_the_history_if_the_log_names_no_version(tmp_path, monkeypatch):
+    monkeypatch.setattr(root_header, "list_head_digests", lambda _: [])
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        digest = cluster.replicas[0].chain.get_header_digest(0)
+        real = await run_history(cluster, "real", 2)
+        assert (await read_status(cluster, real)).root_digest == digest
+
+
+async def test_restore_does_not_account_for_data_of_an_unknown_history(tmp_path, monkeypatch):
+    read_past_heads = root_header.read_past_heads
+
+    async def read_latest_head(gateway):
+        return (await read_past_heads(gateway))[:1]  # As after a compaction.
+
+    monkeypatch.setattr(root_header, "read_past_heads", read_latest_head)
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        real = await run_history(cluster, "real", 3)
+        await cluster.start_replicas(0)
+        second = await run_history(cluster, "second", 1)
+        # Only the WAL and the database name the versions, and no header leads to the root.
+        for path in (real / "blobs").iterdir():
+            if b"parent_header_digest" in path.read_bytes():
+                path.unlink()
+        shutil.copytree(second, cluster.get_data_directory(0), ignore=IGNORE_SOCKET)
+        await restore_replica(cluster.load_config(0), None, None)
+        restored = await read_status(cluster, cluster.get_data_directory(0))
+        real_status = await read_status(cluster, real)
+        second_status = await read_status(cluster, second)
+    assert real_status.root_digest is None
+    real_status = replace(real_status, latest_change=second_status.latest_change)
+    assert has_later_data(real_status, restored)
+    # A history id that both know identifies the history without the root.
+    identified = replace(restored, origin=restored.origin._replace(history_id="same"))
+    assert not has_later_data(replace(real_status, history_id="same"), identified)
+
+
+@pytest.mark.xfail(
+    reason="K6: a replica that runs release 0.2 reports no history",
+    raises=AssertionError,
+    strict=True,
+)
+def test_restore_does_not_account_for_another_history_on_release_0_2():
+    data = create_data(10, epoch=0)
+    second = data._replace(state=replace(data.state, root_digest="second"))
+    state = create_restored_state(second, 1, is_complete=True, discard_later_data=False)
+    change = EpochPosition(0, *data.log.position)
+    released = MemberStatus(position=data.log.position, latest_change=change)
+    assert has_later_data(released, create_status(data._replace(state=state)))

@@ -88,7 +88,7 @@ class EtcdMember:
             open_member_storage(config.data_directory, config.name) as self._storage,
             contextlib.aclosing(PeerClient(config)) as self._peers,
         ):
-            await asyncio.to_thread(record_root_digest, self._storage, config.data_directory)
+            await record_root_digest(config, self._storage)
             self._admission = MemberAdmission(config, self._storage, self._peers)
             self._storage_opened.set()
             verifier = MemberVerifier(

@@ -70,8 +70,23 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
             # Only the clocks tell, and an epoch is the time of its restore in nanoseconds.
             if limit.log_index == MAX_LOG_INDEX:
                 return status.latest_change_time * 10**9 > restore_epoch
-            return change.epoch == 0 and target.origin.conflicts_with(_get_origin(status))
+            return change.epoch == 0 and _may_be_other_history(status, target.origin)
     return True
+
+
+def _may_be_other_history(status: MemberStatus, origin: HistoryIds) -> bool:
+    """Return whether the changes of `status` in epoch 0 may be of another history than `origin`.
+
+    If only its root identifies `origin`, that includes a member that has failed to find its own.
+    """
+    own = _get_origin(status)
+    # Releases before 0.3 send no `full_quorum_position`, and do not search for the root.
+    is_unidentified = (
+        status.epoch == 0
+        and status.full_quorum_position is not None
+        and not (own.root_digest or (own.history_id and origin.history_id))
+    )
+    return origin.conflicts_with(own) or bool(origin.root_digest and is_unidentified)
 
 
 def _get_origin(status: MemberStatus) -> HistoryIds:

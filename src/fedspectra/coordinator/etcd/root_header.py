@@ -3,15 +3,21 @@
 Releases before 0.3 gave every history of the same kits one cluster id, and no history id.
 """
 
+import asyncio
 import logging
+import sys
 from pathlib import Path
 
 import msgspec
 
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.gateway import EtcdError
+from fedspectra.coordinator.etcd.standalone import serve_database_copy
 from fedspectra.coordinator.etcd.status import MemberData
 from fedspectra.coordinator.etcd.storage import MemberStorage
 from fedspectra.coordinator.etcd.wal import list_head_digests
 from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.metadata import read_past_heads
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -27,25 +33,47 @@ def read_identified_data(
     If it proves none, that is `restored_root`, the header of a version 0 that is being restored.
     """
     data = storage.read_data()
-    state = data.state
-    has_identity = state.epoch or state.cluster_token or state.root_digest
-    if has_identity or not data.log or data.is_damaged or state.is_joining:
+    if not _needs_root_digest(data):
         return data
     digest = _find_root_digest(DiskStore(data_directory), list_head_digests(storage.wal_directory))
-    return data._replace(state=msgspec.structs.replace(state, root_digest=digest or restored_root))
+    state = msgspec.structs.replace(data.state, root_digest=digest or restored_root)
+    return data._replace(state=state)
 
 
-def record_root_digest(storage: MemberStorage, data_directory: Path) -> None:
+async def record_root_digest(config: ReplicaConfig, storage: MemberStorage) -> None:
     """Add `root_digest` to the state of the stopped member, unless the disk fails."""
     try:
-        if digest := read_identified_data(storage, data_directory).state.root_digest:
-            storage.update_state(root_digest=digest)
-    except (OSError, StorageError) as error:
+        data = await asyncio.to_thread(read_identified_data, storage, config.data_directory)
+        digest = data.state.root_digest
+        if _needs_root_digest(data):
+            digest = await _read_root_from_database(config, storage)
+        if digest:
+            await asyncio.to_thread(storage.update_state, root_digest=digest)
+    except (OSError, StorageError, EtcdError) as error:
         logger.warning("cannot record the digest of version 0's header: %s", error)
 
 
+def _needs_root_digest(data: MemberData) -> bool:
+    state = data.state
+    has_identity = state.epoch or state.cluster_token or state.root_digest
+    return bool(data.log) and not (has_identity or data.is_damaged or state.is_joining)
+
+
+async def _read_root_from_database(config: ReplicaConfig, storage: MemberStorage) -> Digest | None:
+    """Return the root of the head in etcd's database, which has only committed heads."""
+    disk = await asyncio.to_thread(DiskStore, config.data_directory)
+    if not await asyncio.to_thread(disk.list_blobs, sys.maxsize):
+        return None
+    async with serve_database_copy(config, storage) as gateway:
+        heads = await read_past_heads(gateway)
+    if heads and heads[-1].header.version == 0:
+        return heads[-1].header_digest
+    digests = [head.header_digest for head in reversed(heads)]
+    return await asyncio.to_thread(_find_root_digest, disk, digests)
+
+
 def _find_root_digest(disk: DiskStore, head_digests: list[Digest]) -> Digest | None:
-    """Return the root of the latest of `head_digests` whose headers are all on `disk`.
+    """Return the root of the latest of `head_digests` whose later headers are all on `disk`.
 
     The files alone may belong to several histories. A head of version 0 proves nothing, because
     the WAL also has the proposals that lost.
@@ -55,8 +83,11 @@ def _find_root_digest(disk: DiskStore, head_digests: list[Digest]) -> Digest | N
         digest = head_digest
         while digest not in visited_digests and (content := disk.read_blob(digest)):
             visited_digests.add(digest)
-            if parent_digest := decode_message(content, VersionHeader).parent_header_digest:
-                digest = parent_digest
+            header = decode_message(content, VersionHeader)
+            if header.version == 1:
+                return header.parent_header_digest
+            if header.parent_header_digest:
+                digest = header.parent_header_digest
             elif digest != head_digest:
                 return digest
     return None
