@@ -14,11 +14,14 @@ The rest of `restore3/flipped_old_pack_drops_all_later_versions`, found by a mod
   until that replica had caught up, any deleted file passed as never copied. Such a directory now has no marker until it has
   caught up or saved a head.
 - **Rejected.** Restoring the head with a hole: a replica needs the recent manifests to count each update once.
-- **Limit.** The marker follows a version by a moment. A file that is deleted, of a version that the replica had not
-  yet recorded when it crashed, still looks as never copied (`restore_deleted_unrecorded_file`, shown in
-  `tests/coordinator/restore/test_known_limits.py`). That disk equals the disk of a survivor that never got the file, whose
-  restore must succeed. A record per file would only shorten the moment, for a second fsync inside the commit.
-- **Cost.** One more read of each version and one more fsync, outside the commit. A data directory of an earlier release with
+- **Third gap** (`restore_deleted_unrecorded_file`). The marker follows a version by a moment, so after a crash in that moment a
+  deleted file still looked as never copied. Each blob write now also creates an empty file in `heads/written/`, which is durable before
+  the write is acknowledged, and a missing blob with that record is refused. The record follows the rename, since a survivor that
+  is killed while copying must still restore. The latest 256 to 512 records stay.
+- **Rejected.** Refusing every gap. A lagging survivor would then need `--discard-later-data`, which also ends the protection of the
+  other replicas' data.
+- **Cost.** One more read of each version and one more fsync, outside the commit, and one more directory fsync per blob inside it.
+  A data directory of an earlier release with
   such a gap needs `--backup`, a peer's files or `--discard-later-data`.
-- **Tests.** `tests/coordinator/restore/test_deleted_files.py`. In `test_survivor.py`, the test that imitates a
-  catch-up by deleting a file now also sets the marker; the new file has a real catch-up.
+- **Tests.** `tests/coordinator/restore/test_deleted_files.py` and `test_write_records.py`. In `test_survivor.py`, the test that imitates a
+  catch-up by deleting a file now also sets the marker and deletes the record; the new file has a real catch-up.

@@ -21,4 +21,5 @@ remove them. It now also says to wait.
 
 **Cost.** Such a change waits for a process that runs and never becomes ready, until the operator stops it. One that excludes a key takes 10 s longer.
 
-**Test.** `tests/operator/test_unregistered_keys.py`, `tests/operator/test_restarting_replica.py`
+**Test.** `tests/operator/test_unregistered_keys.py`, `tests/operator/test_restarting_replica.py`. Both tests of the
+latter fail with their fixes reverted.

@@ -96,6 +96,8 @@ class RestorePoint(Message, frozen=True, kw_only=True):
     header_digest: Digest
     applied_acceptance_counts: dict[ClientId, int] | None = None
     """The `accept-baseline` commands that the version's detector state reflects, if known."""
+    pending_revocations: tuple[ClientId, ...] = ()
+    """Revocations that the version's detector state lacks, even if the bank is enrolled again."""
     totals_records: tuple[TotalsName, ...] = ()
     """The private files that hold the pair state of reconciliation, oldest first."""
     disagreements_name: TotalsName | None = None

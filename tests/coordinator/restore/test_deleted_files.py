@@ -111,7 +111,8 @@ async def test_ready_survivor_that_never_had_a_file_needs_no_discard_option(tmp_
             for digest in headers[1].blob_digests:
                 await cluster.replicas[0].store.read_blob(digest, must_store=True)
             await stop_cluster(cluster, 1, 2)
-        (disk.head_directory.with_name("blobs") / headers[0].model_digest).unlink(missing_ok=True)
+        for directory in (disk.head_directory.with_name("blobs"), disk.write_record_directory):
+            (directory / headers[0].model_digest).unlink(missing_ok=True)
         assert (await restore_cluster(cluster, 100)).version == 1
 
 

@@ -47,3 +47,27 @@ async def test_amendment_of_a_second_history_is_not_applied_to_the_backup(tmp_pa
             latest = cluster.replicas[0].chain.latest
             assert latest.header.model_digest == expected.model_digest
             assert latest.policy == expected.policy
+
+
+@pytest.mark.parametrize("real_count", [0, 1])
+async def test_acceptance_of_a_second_history_is_not_applied_to_the_backup(tmp_path, real_count):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster, open_operator(cluster) as operator:
+        await operator.enroll("a", 7, (await operator.get_enrollments())["a"].key_digest)
+        await cluster.run_round(0, "a")
+        for _ in range(real_count):
+            await operator.accept_baseline("a")
+        expected = await back_up(cluster)
+        await stop_cluster(cluster, 0)
+        (cluster.load_config(0).kit_directory / "started").unlink()
+        await cluster.start_replicas(0)
+        await cluster.run_round(0, "a")
+        for _ in range(3):
+            await operator.accept_baseline("a")
+        for floor in (100, 200):
+            await stop_cluster(cluster)
+            await restore_cluster(cluster, floor, "backup", discard_later_data=True)
+            assert await operator.get_enrollments() == expected.enrollments
+            actions = [record.action for record in await operator.get_audit_log()]
+            assert actions.count("accept-baseline") == real_count
+            manifest = await cluster.run_round(floor + 1, "a")
+            assert manifest.accepted_baselines == ("a",) * real_count

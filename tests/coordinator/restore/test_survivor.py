@@ -68,7 +68,9 @@ async def test_survivor_whose_etcd_has_compacted_its_complete_versions_is_restor
     await stop_cluster(cluster)
     if is_released:
         delete_release_files(cluster)
-    move_catch_up_marker(DiskStore(cluster.data_directory), 3)  # It never had version 3.
+    disk = DiskStore(cluster.data_directory)
+    move_catch_up_marker(disk, 3)  # It never had version 3.
+    (disk.write_record_directory / cluster.headers[3].manifest_digest).unlink(missing_ok=True)
     (cluster.data_directory / "blobs" / cluster.headers[3].manifest_digest).unlink()
     assert (await restore_cluster(cluster, 100)).version == 2
     await assert_has_versions(cluster, 2)

@@ -91,6 +91,8 @@ def _check_fallback(
     is_unfinished_copy = first_version is not None and errors[-1].version >= first_version
     is_damaged = bool(
         {error.digest for error in errors}.intersection(disk.list_blobs(sys.maxsize))
+        # The marker follows a version after a delay, and a crash can come first.
+        or any(disk.has_write_record(error.digest) for error in errors)
         or {path.name for path in disk.packs.path.iterdir()} - disk.packs.intact_names
     )
     for point in candidates:

@@ -27,6 +27,7 @@ from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 _PUBLISHING_ACTIONS = ("set-policy", "rollback", "restore")
+_HISTORY_ACTIONS = ("set-policy", "rollback", "accept-baseline")
 
 
 def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]) -> OperatorState:
@@ -79,22 +80,29 @@ def _merge_audit_logs(
     return merged
 
 
-def remove_foreign_amendments(
+def remove_foreign_changes(
     disk: DiskStore,
     restored: RestorePoint,
     local_head: RestorePoint,
     states: Sequence[OperatorState],
 ) -> list[OperatorState]:
-    """Return the replica's `states`, without each `set-policy` and `rollback` of a second history.
+    """Return the replica's `states`, without the `_HISTORY_ACTIONS` of a second history.
 
-    Such a history has its own version 0, so its records name versions that `restored` never had.
+    Such a history has its own version 0, so its records refer to versions and incidents that
+    `restored` never had.
     """
     filtered_states = []
     for state in states:
-        records = (
-            each for each in state.audit_log if each.action not in ("set-policy", "rollback")
-        )
-        filtered_states.append(replace(state, audit_log=tuple(records)))
+        records = tuple(each for each in state.audit_log if each.action not in _HISTORY_ACTIONS)
+        enrollments = {
+            client_id: replace(
+                enrollment,
+                baseline_acceptance_count=0,
+                change_count=enrollment.change_count - enrollment.baseline_acceptance_count,
+            )
+            for client_id, enrollment in state.enrollments.items()
+        }
+        filtered_states.append(replace(state, audit_log=records, enrollments=enrollments))
     if filtered_states != states:
         roots = {_find_initial_header(disk, point) for point in (restored, local_head)}
         if len(roots - {None}) == 2:
@@ -143,6 +151,33 @@ def _list_ended_revocations(audit_log: Sequence[AuditRecord]) -> list[AuditRecor
     """Return the `revoke` records of the keys that `audit_log` enrolls again."""
     revoked_keys = find_revoked_keys(audit_log).keys()
     return [record for record in audit_log if find_revoked_keys([record]).keys() - revoked_keys]
+
+
+def add_later_readmissions(
+    disk: DiskStore,
+    restored: RestorePoint,
+    restored_log: Sequence[AuditRecord] | None,
+    audit_log: Sequence[AuditRecord],
+) -> RestorePoint:
+    """Return `restored` with a pending revocation of each bank that was readmitted after it.
+
+    `restored_log` is the audit log at the etcd revision of `restored`. If that is None, the times
+    in `audit_log` are compared with the version's commit time.
+    """
+    header = read_header(disk, restored.header_digest)
+    assert header is not None
+    known_records, revoked_ids = set(restored_log or ()), set()
+    pending_ids = set(restored.pending_revocations)
+    for record in audit_log:
+        if record.action == "revoke":
+            revoked_ids.add(record.subject)
+        elif record.action == "enroll" and record.subject in revoked_ids:
+            revoked_ids.remove(record.subject)
+            if record not in known_records and (
+                restored_log is not None or record.recorded_at > header.committed_at
+            ):
+                pending_ids.add(record.subject)
+    return replace(restored, pending_revocations=tuple(sorted(pending_ids)))
 
 
 def find_amendments(

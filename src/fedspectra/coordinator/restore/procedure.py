@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedspectra.coordinator.audit import create_audit_entry
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.operations import Put
@@ -32,9 +34,10 @@ from fedspectra.coordinator.restore.local_state import (
     read_local_states,
 )
 from fedspectra.coordinator.restore.operator_changes import (
+    add_later_readmissions,
     find_amendments,
     merge_operator_states,
-    remove_foreign_amendments,
+    remove_foreign_changes,
 )
 from fedspectra.coordinator.restore.record import RestoreRecord, create_restore_entries
 from fedspectra.coordinator.restore.stopped_replicas import check_replicas_are_stopped
@@ -126,9 +129,10 @@ async def restore_replica(
             raise ConfigurationError(f"--version-floor is {version_floor}; use at most {limit}.")
         if backup:
             if local_points:
-                states = remove_foreign_amendments(disk, point, local_points[0], states)
+                states = remove_foreign_changes(disk, point, local_points[0], states)
             states.append(backup.extract_part(OperatorState))
         operator_state = merge_operator_states(config, states)
+        point = _add_pending_revocations(disk, point, local, backup, operator_state.audit_log)
         amendments, lost_changes = find_amendments(
             disk, point, local_points, operator_state.audit_log
         )
@@ -200,6 +204,24 @@ def _list_backup_candidates(
     if local_points and not lacks_backup_blob(disk, backup_point, backup_directory):
         raise InputError(f"{summary}. {advice}")
     return [*(each for each in points if each.version > backup.version), backup_point]
+
+
+def _add_pending_revocations(
+    disk: DiskStore,
+    point: RestorePoint,
+    local: LocalStates,
+    backup: Backup | None,
+    audit_log: Sequence[AuditRecord],
+) -> RestorePoint:
+    """Return `point` with the revocations of readmitted banks that its detector state lacks."""
+    point_log = None
+    if local.operator_state and point == local.points[0]:
+        point_log = local.operator_state.audit_log
+    elif backup and point.header_digest == backup.header_digest:
+        point_log = backup.audit_log
+        client_ids = (*point.pending_revocations, *backup.pending_revocations)
+        point = replace(point, pending_revocations=client_ids)
+    return add_later_readmissions(disk, point, point_log, audit_log)
 
 
 def _check_version_floor(version_floor: int | None, points: list[RestorePoint]) -> None:

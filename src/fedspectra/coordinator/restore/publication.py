@@ -22,6 +22,7 @@ async def continue_restored_head(
     Each amendment becomes one more version, whose blobs are then durable on a majority.
     """
     if point := record.point:
+        head = msgspec.structs.replace(head, pending_revocations=point.pending_revocations)
         if (counts := point.applied_acceptance_counts) is not None:
             head = msgspec.structs.replace(head, baseline_acceptance_counts=counts)
         if point.totals_records:

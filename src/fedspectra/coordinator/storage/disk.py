@@ -4,6 +4,7 @@
 ones. `segments/` holds the updates: each file is a concatenation of request bodies, whose offsets
 and checksums are in etcd. `totals/` holds the private files of reconciliation. `heads/` names the
 recent committed versions for a restore, and `lost/` the committed files that no replica has.
+`heads/written/` has an empty file for each recently written blob.
 """
 
 import contextlib
@@ -33,6 +34,7 @@ SEGMENT_PATTERN = "[0-9]{1,19}-[0-9a-f]{32}"
 _STAGED_SUFFIX = ".fedspectra-staged"
 _MAX_HEADER_READ_TIME = 5.0
 _MAX_WRITE_PARTS = os.sysconf("SC_IOV_MAX")
+_KEPT_WRITE_RECORD_COUNT = 256
 
 
 def create_segment_name(round_number: int) -> str:
@@ -87,6 +89,7 @@ class DiskStore:
         self.segment_directory = data_directory / "segments"
         self.totals_directory = data_directory / "totals"
         self.head_directory = data_directory / "heads"
+        self.write_record_directory = self.head_directory / "written"
         self._lost_directory = data_directory / "lost"
         self._staging_directory = data_directory / "staging"
         create_directory(data_directory)
@@ -96,11 +99,13 @@ class DiskStore:
             self.segment_directory,
             self.totals_directory,
             self.head_directory,
+            self.write_record_directory,
             self._lost_directory,
             self._staging_directory,
         ):
             directory.mkdir(exist_ok=True)
         sync_directory(data_directory)
+        sync_directory(self.head_directory)
         self.lost_names = {path.name for path in self._lost_directory.iterdir()}
         """The files for which no start waits, because every replica has lacked them."""
         self._abandoned_paths = list(self._staging_directory.glob(f"*{_STAGED_SUFFIX}"))
@@ -112,9 +117,26 @@ class DiskStore:
                 (data_directory / name).chmod(0o700)
 
     def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
-        """Store the concatenation of `parts` durably."""
-        self._write_file(self._blob_directory / digest, parts)
+        """Store the concatenation of `parts` durably, with a record for `has_write_record`."""
+        record_path = self.write_record_directory / digest
+        self._write_file(self._blob_directory / digest, parts, record_path=record_path)
         self._delete_loss_record(digest)
+
+    def has_write_record(self, digest: Digest) -> bool:
+        """Return whether the blob was written recently, even if its file no longer exists."""
+        return (self.write_record_directory / digest).exists()
+
+    def delete_old_write_records(self) -> None:
+        """Keep the latest records, which may be of a version that has not committed yet."""
+        paths = [
+            path
+            for path in self.write_record_directory.iterdir()
+            if re.fullmatch(DIGEST_PATTERN, path.name)
+        ]
+        if len(paths) > 2 * _KEPT_WRITE_RECORD_COUNT:
+            paths.sort(key=lambda path: path.stat().st_mtime_ns)
+            for path in paths[:-_KEPT_WRITE_RECORD_COUNT]:
+                path.unlink()
 
     def write_pack(self, name: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably, and make its blobs readable."""
@@ -219,11 +241,18 @@ class DiskStore:
             with contextlib.suppress(OSError):
                 (self._lost_directory / name).unlink()
 
-    def _write_file(self, path: Path, parts: Sequence[Buffer], may_be_torn: bool = False) -> None:
+    def _write_file(
+        self,
+        path: Path,
+        parts: Sequence[Buffer],
+        may_be_torn: bool = False,
+        record_path: Path | None = None,
+    ) -> None:
         """Store `parts` durably at `path`. An existing file is replaced only by a synced one.
 
         With `may_be_torn`, a crash can leave a new file incomplete. One commit of the file system's
-        journal then covers both its content and its name.
+        journal then covers both its content and its name. The empty file `record_path` is created
+        after `path`, so that an interrupted write has none, and one commit covers both names.
         """
         staged_path = self._staging_directory / f"{uuid.uuid4().hex}{_STAGED_SUFFIX}"
         try:
@@ -234,6 +263,9 @@ class DiskStore:
                     os.fsync(file.fileno())
                 if not is_linked:
                     staged_path.replace(path)
+                if record_path:
+                    record_path.touch()
+                    sync_directory(record_path.parent)
                 sync_directory(path.parent)
         except OSError as error:
             self.failed_at = time.monotonic()

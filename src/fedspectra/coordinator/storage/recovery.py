@@ -146,6 +146,8 @@ class Recovery:
                 if count > self._complete_version_count:
                     await asyncio.to_thread(move_catch_up_marker, disk, versions[count - 1] + 1)
                     self._complete_version_count = count
+                    if count == len(versions):
+                        await asyncio.to_thread(disk.delete_old_write_records)
 
     async def _retire_abandoned_heads(self) -> None:
         """Keep a head of another branch from outranking this one in a restore without etcd."""

@@ -47,10 +47,12 @@ def create_restore_point(head: Head) -> RestorePoint:
     # A seal has counted these, but only its version applies them.
     for client_id in head.seal.accepted_baselines if head.seal else ():
         counts[client_id] -= 1
+    sealed_revocations = head.seal.revoked_clients if head.seal else ()
     return RestorePoint(
         version=head.header.version,
         header_digest=head.header_digest,
         applied_acceptance_counts=counts,
+        pending_revocations=tuple(sorted({*head.pending_revocations, *sealed_revocations})),
         totals_records=head.totals_records,
         disagreements_name=head.totals.disagreements_name if head.totals else None,
     )
