@@ -1,9 +1,10 @@
 # Some data of release 0.1 or 0.2 named no history
 
-`restore8/second_history_at_version_0_is_unnamed`, a lead from a model testing upgrades, and the rest of
+`operator8/real_disk_joins_second_history_at_version_0` and `restore8/second_history_at_version_0_is_unnamed`, found by models testing
+upgrades, and the rest of
 [bug-restore-of-second-history.md](bug-restore-of-second-history.md).
 
-- **Symptom.** A real disk beside a second history at version 0 halted without naming the other history. A restore on a second
+- **Symptom.** Real disks joined a second history that had been upgraded at version 0, or halted without naming it. A restore on a second
   history replaced the etcd data of a replica that had lost an old header.
 - **Cause.** The digest of version 0 came only from the WAL, which also has the proposals of version 0 that lost, and needed every
   header. Without it, a replica conflicted with no history.

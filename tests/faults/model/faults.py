@@ -145,7 +145,8 @@ def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[St
     backup = frozenset([INITIAL_VERSION])
     for index in world.list_members():
         replica = world.replicas[index]
-        if world.get_configuration(replica.disk.sequence).leaving_name == str(index):
+        configuration = world.get_configuration(replica.disk.sequence)
+        if not restore_rule.can_found_restore(str(index), configuration):
             continue
         own = replica.disk.list_versions() if replica.disk.is_usable else None
         options = {"a backup" + ", discarding later data" * discard_later_data: backup}

@@ -19,6 +19,16 @@ from fedspectra.coordinator.etcd.status import (
     MemberStatus,
 )
 from fedspectra.coordinator.etcd.wal import LogSummary
+from fedspectra.protocol.configuration import Configuration
+
+
+def can_found_restore(name: str, configuration: Configuration) -> bool:
+    """Return whether the change in progress permits a restore on the replica `name`.
+
+    The others can complete its removal without it, which would strand the members that had joined.
+    """
+    change = configuration.change
+    return not (change and (change.action, change.name) == ("remove-replica", name))
 
 
 def create_restored_state(

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedspectra.coordinator.audit import create_audit_entry
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.operations import Put
-from fedspectra.coordinator.etcd.restore_rule import create_restored_state
+from fedspectra.coordinator.etcd.restore_rule import can_found_restore, create_restored_state
 from fedspectra.coordinator.etcd.root_header import read_identified_data
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
 from fedspectra.coordinator.etcd.status import MemberState
@@ -105,8 +105,14 @@ async def restore_replica(
                 "continuing without etcd's data, which is unreadable: %s", error.__cause__
             )
             local = LocalStates()
-        if exclusion := config.describe_exclusion():
-            raise InputError(f"{exclusion}. Restore on another replica.")
+        configuration = config.configuration.current
+        if config.address not in config.replicas or not can_found_restore(
+            config.name, configuration
+        ):
+            raise InputError(
+                f"{config.describe_exclusion()}. Restore on another replica. If they have lost "
+                f"their data, first copy {config.data_directory} to that one's data directory."
+            )
         local_points = list_restore_points(disk, local.points)
         states = [each for each in (local.operator_state, saved_state) if each]
         _check_version_floor(version_floor, local_points)

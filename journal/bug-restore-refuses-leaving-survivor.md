@@ -1,0 +1,13 @@
+# No step restored the versions of a survivor that was leaving
+
+`operator8/restore_refuses_leaving_survivor`, found by a model testing the operator's tools.
+
+- **Symptom.** During `move-replica`, only the leaving replica's disk survived. `restore` there said to restore elsewhere, and a restore
+  elsewhere stayed pending and pointed back at it.
+- **Cause.** `restore` refused every replica that may not serve, although a leaving one still is a member and gives its files to its peers.
+- **Fix.** A replica that a move is leaving can be restored. For one that is being removed or has left, the refusal and the guide say
+  to copy its data directory to a current replica. That restore accounts for the survivor's log, so it takes effect.
+- **Failed attempt.** Allowing it during a removal too. The search of a removal and a restore with 4 replicas found a lasting halt: two
+  of the others complete the removal while the third confirms the restore. The model now uses the product's rule.
+- **Cost.** None.
+- **Test.** `tests/operator/test_restore_during_changes.py`.

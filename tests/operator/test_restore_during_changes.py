@@ -1,0 +1,67 @@
+"""The only surviving disk is that of a replica that is leaving, or has left."""
+
+import shutil
+
+import pytest
+
+from fedspectra.coordinator.replica import Replica
+from fedspectra.coordinator.restore import restore_replica
+from fedspectra.coordinator.server import serve_https
+from fedspectra.operator import replica_changes
+from fedspectra.operator.replica_changes import remove_replica
+from fedspectra.protocol.errors import InputError
+from tests.coordinator.restore.steps import stop_cluster
+from tests.coordinator.restore.test_deleted_files import wait_for_records
+from tests.operator.test_changes_beside_failures import run_task
+from tests.operator.test_replica_changes import run_consortium
+from tests.polling import wait_until
+
+
+async def commit_version(cluster):
+    """Return the manifest of version 1, once the first replica has its files."""
+    manifest = await cluster.run_round(0, "a")
+    await wait_for_records(cluster, 1)
+    return manifest
+
+
+async def begin_leaving(cluster, operator, action):
+    config, current = cluster.replicas[0].config, await operator.get_configuration()
+    await replica_changes._begin_leaving(operator, current, action, config.name, current.replicas)
+    await wait_until(lambda: config.configuration.saved_sequence == 1)
+
+
+async def assert_continues_history(cluster, expected):
+    assert await cluster.wait_for_manifest(1) == expected
+    assert (await cluster.run_round(101, "a")).version == 102
+
+
+async def test_survivor_that_a_move_is_leaving_is_restored(tmp_path):
+    async with run_consortium(tmp_path, "a") as (cluster, operator):
+        expected = await commit_version(cluster)
+        await begin_leaving(cluster, operator, "move-replica")
+        await stop_cluster(cluster, 1, 2)
+        assert (await restore_replica(cluster.load_config(0), 100, None)).version == 1
+        async with run_task(serve_https(Replica(cluster.load_config(0)))):
+            await cluster.start_replicas(1, 2)
+            await assert_continues_history(cluster, expected)
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+async def test_copy_of_a_removed_survivor_is_restored(tmp_path, is_complete):
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        expected, config = await commit_version(cluster), cluster.replicas[0].config
+        if is_complete:
+            await remove_replica(operator, config.name)
+            await wait_until(lambda: config.configuration.saved_sequence == 2)
+        else:
+            await begin_leaving(cluster, operator, "remove-replica")
+        await stop_cluster(cluster, 1, 2, 3, 4)
+        with pytest.raises(InputError, match="first copy"):
+            await restore_replica(cluster.load_config(0), 100, None)
+        ignore = shutil.ignore_patterns("client.sock*")
+        shutil.copytree(config.data_directory, cluster.get_data_directory(1), ignore=ignore)
+        assert (await restore_replica(cluster.load_config(1), 100, None)).version == 1
+        async with run_task(serve_https(Replica(cluster.load_config(0)))):
+            await cluster.start_replicas(1, 2, 3, 4)
+            await remove_replica(operator, config.name)
+            await assert_continues_history(cluster, expected)
