@@ -74,7 +74,7 @@ async def test_operator_key_that_was_never_published_is_revoked(tmp_path, monkey
             await count_replacements(tmp_path / "copy")
 
 
-@pytest.mark.parametrize("function_name", ["create_private_key", "encode_private_key"])
+@pytest.mark.parametrize("function_name", ["create_private_key", "write_private_key"])
 async def test_interruption_before_the_new_operator_key_is_written_keeps_no_old_key(
     tmp_path, monkeypatch, function_name
 ):
