@@ -9,7 +9,8 @@
   snapshot, and `erase` also applies the loose keys to the examples up to that one. The row order is converted with the aliases of the
   last loose snapshot.
 - **Rejected.** Computing every id's loose key under exact matching: `007` would take the examples of a deleted `7`.
-- **Cost.** Under loose matching, 16 bytes per stored account and two more searches of the aliases per snapshot. Release 0.2 stored no
-  aliases, so a bank must ingest once with this release before the change, and accounts that it deleted under 0.2 get no correction afterwards;
-  their exact spelling is not recorded anywhere.
+- **Cost.** Under loose matching, 16 bytes per stored account and two more searches of the aliases per snapshot.
+- **Open,** an expected failure. Release 0.2 stored no aliases, so a bank must ingest once with this release before the change, and a
+  correction then still misses an account that was deleted under 0.2. Not tried: storing the loose key of each row of the labels table, and
+  applying it only to examples from loose snapshots. Every bank with text ids would pay for that.
 - **Test.** `tests/client/test_id_matching.py`.

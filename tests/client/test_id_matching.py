@@ -1,5 +1,7 @@
 """Stored examples stay reachable after a bank changes `id_matching`."""
 
+from dataclasses import replace
+
 import numpy as np
 import polars as pl
 import pytest
@@ -202,3 +204,18 @@ def test_erase_keeps_another_spelling_if_matching_was_never_loose(tmp_path):
     CliRunner().invoke(app, ["erase", str(bank.config_path), "ac-0001"])
 
     assert bank.load_examples().find_stored_keys(bank.compute_keys([1], is_loose=True)).all()
+
+
+@pytest.mark.xfail(
+    reason="exact_matching_orphans_examples: release 0.2 stored no aliases",
+    raises=AssertionError,
+    strict=True,
+)
+def test_correction_reaches_the_examples_of_loose_ids_deleted_before_the_upgrade(tmp_path):
+    delete_accounts_under_loose_matching(bank := Bank(tmp_path, is_qualified=False))
+    store = open_example_store(tmp_path / "state")
+    store.update_examples(lambda stored: replace(stored, aliases=stored.aliases[:0]))
+    bank.write_labels("1", range(6), 0)
+    bank.ingest_files()
+
+    assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6
