@@ -34,11 +34,6 @@ def delete_parts(files, pattern):
         path.unlink()
 
 
-@pytest.mark.xfail(
-    reason="bank7/compaction_beside_reviews_reverts_them: the reviews count as another export",
-    raises=AssertionError,
-    strict=True,
-)
 def test_reviews_of_most_alerts_survive_a_compaction_of_the_alerts(files):
     alerts = [(key, 1) for key in range(2, 22)]
     write_shards(files, 1, [alerts[:10], alerts[10:]])
@@ -58,11 +53,6 @@ def test_reviews_of_most_alerts_survive_an_appended_alert(files):
     assert files.ingest_labels()[2] == 0
 
 
-@pytest.mark.xfail(
-    reason="bank7/uneven_shards_lose_to_older_export: small shards are no peers",
-    raises=AssertionError,
-    strict=True,
-)
 def test_large_shard_of_the_newest_export_wins(files):
     for day, label in enumerate([1, 0, 1]):
         first, *rows = create_export(label)
@@ -73,14 +63,9 @@ def test_large_shard_of_the_newest_export_wins(files):
     assert labels[2] == 1
 
 
-@pytest.mark.xfail(
-    reason="bank7/fewer_shards_lose_to_older_export: it counts as a compaction",
-    raises=AssertionError,
-    strict=True,
-)
 def test_newest_export_wins_with_fewer_shards(files):
     for day, (label, shard_count) in enumerate([(1, 8), (0, 8), (1, 1)]):
-        rows = create_export(label)
+        rows = [*create_export(label), (3, day)]
         write_shards(files, day, [rows[index::shard_count] for index in range(shard_count)])
         delete_parts(files, f"labels-{day - 2}-*")
         labels = files.ingest_labels()
@@ -127,11 +112,6 @@ def test_appended_correction_beside_a_new_export_renews_no_other_row(files):
     assert files.ingest_labels()[2] == 1
 
 
-@pytest.mark.xfail(
-    reason="bank7/renamed_part_with_new_row_reverts_corrections: it counts as an export",
-    raises=AssertionError,
-    strict=True,
-)
 def test_correction_survives_a_renamed_part_with_another_row(files):
     files.write_part("november.csv", [(2, 1), (4, 1), (6, 1)])
     files.write_part("december.csv", create_export(0))
@@ -141,11 +121,6 @@ def test_correction_survives_a_renamed_part_with_another_row(files):
     assert files.ingest_labels()[2] == 0
 
 
-@pytest.mark.xfail(
-    reason="bank7/rewritten_previous_export_overrides_newest: it counts as the next export",
-    raises=AssertionError,
-    strict=True,
-)
 def test_newest_export_wins_beside_a_rewrite_of_the_previous_one(files):
     for day in range(2):
         files.write_part(f"labels-{day}.csv", create_export(1))

@@ -2,31 +2,41 @@
 
 An export has each id about once, and so do the table's other exports, which have mostly the same
 ids. A compaction or a part with corrections has no such peers. A file with peers is new, unless it
-has the name of an earlier file and no row that this one lacked.
+has the name of an earlier file and no row that this one lacked. Undecided are the exact union of
+an earlier export's shards, and an edited file whose peers have changed most of its values.
 """
 
 import re
 from collections import defaultdict
 from collections.abc import Collection, Mapping
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import PurePath
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
+from fedspectra.graph.ingest.order_checks import reject_undecided_rows
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 
 _MAJORITY_SHARE = 0.75
 _UNIQUE_SHARE = 0.95
 """The smallest ratio of ids to rows in an export."""
+_COMPLETE_SHARE = 0.95
+"""Nearly all: of the ids that an export's peers have, or of the rows that an edit leaves."""
 _SIZE_RATIO = 4
 """The largest ratio between the row counts of two exports' shards."""
 _SAMPLE_SIZE = 256
 _EXTENSION = re.compile(r"(?i)(\.(csv|tsv|txt|parquet|pq|gz|bz2|zst|zstd|snappy))+$")
 
 _Directory = tuple[str, ...]
+_Kind = Literal["export", "copy", "undecided", "superseded"]
+"""Only the changed rows of a copy are new. `superseded` is a merge of rows that later files have
+mostly changed. It and `undecided` are copies unless they complement a new export, but the latter is
+refused if it contradicts a later file.
+"""
 
 
 class _PeerNames(NamedTuple):
@@ -67,6 +77,9 @@ class _Files:
     def has_unique_ids(self, file: int) -> bool:
         return self.rows[file]["id_hash"].n_unique() >= _UNIQUE_SHARE * len(self.rows[file])
 
+    def count_sampled_ids(self, file: int) -> int:
+        return self.sample_rows([file])["id_hash"].n_unique()
+
     def sort_hashes(self, files: frozenset[int]) -> UInt64Array:
         return pl.concat([self.rows[file]["row_hash"] for file in files]).sort().to_numpy()
 
@@ -86,20 +99,37 @@ class _Files:
 
 
 def find_exports(
-    rows: pl.DataFrame, earlier: pl.DataFrame, changed: Collection[int], paths: Mapping[int, str]
+    rows: pl.DataFrame,
+    earlier: pl.DataFrame,
+    changed: Collection[int],
+    appended: Collection[int],
+    paths: Mapping[int, str],
 ) -> list[int]:
-    """Return the `path_hash` of each new export. `changed` are the files that have gained rows."""
+    """Return the `path_hash` of each new export.
+
+    `changed` are the files that have gained rows, and `appended` those that have only grown.
+
+    Raises:
+        InputError: An id's newest row depends on a file that can be an export or a copy.
+    """
     if not changed:
         return []
     comparison = _Comparison(rows, earlier, {*changed}, paths)
     rewritten = {*find_rewritten_files([paths[file] for file in changed])}
-    exports = [
-        file for file in changed if paths[file] not in rewritten and comparison.is_export(file)
-    ]
+    files: defaultdict[_Kind, list[int]] = defaultdict(list)
+    for file in changed:
+        if file not in appended and paths[file] not in rewritten:
+            files[comparison.classify_file(file)].append(file)
+    exports = files["export"] + files["undecided"]
+    shards = comparison.select_further_shards(
+        files["undecided"] + files["superseded"], files["export"]
+    )
+    if undecided := {*files["undecided"]} - {*shards}:
+        reject_undecided_rows(comparison.find_conflicts(undecided), paths)
     times = dict(rows.group_by("path_hash").agg(pl.col("modified_ns").first()).rows())
     first_ns = min((times[file] for file in exports), default=max(times.values()))
     later = [file for file in times.keys() - changed if times[file] > first_ns]
-    return exports + comparison.select_repeated_exports(later, exports)
+    return files["export"] + shards + comparison.select_repeated_exports(later, exports)
 
 
 class _Comparison:
@@ -118,9 +148,10 @@ class _Comparison:
         self._unique = {*filter(present.has_unique_ids, present.rows)}
         samples = present.sample_rows(changed)
         self._peers, self._sources = present.find_overlaps(samples), earlier.find_overlaps(samples)
-        hashes = pl.Series([*changed], dtype=pl.UInt64).implode()
-        changed_files = _Files(rows.filter(pl.col("path_hash").is_in(hashes)))
-        self._peers_in_changed = changed_files.find_overlaps(
+        self._rows, self._saved = rows, saved
+        self._changed_rows = rows.filter(_is_in("path_hash", changed))
+        self._last_positions = dict(saved.group_by("path_hash").agg(pl.max("position")).rows())
+        self._peers_in_changed = _Files(self._changed_rows).find_overlaps(
             present.sample_rows({peer for peers in self._peers.values() for peer in peers})
         )
         samples = earlier.sample_rows(self._replaced)
@@ -133,34 +164,60 @@ class _Comparison:
         self._unchanged_peers = self._names.describe_peers(self._unchanged)
         self._sort_hashes = lru_cache(maxsize=8)(earlier.sort_hashes)
 
-    def is_export(self, file: int) -> bool:
+    def classify_file(self, file: int) -> _Kind:
         sources = [each for each in self._sources[file] if each in self._replaced]
         if not sources or file not in self._unique:
-            return False
+            return "copy"
         namesakes = self._find_namesakes(file, sources)
         if namesakes and not self._has_new_rows(file, namesakes):
-            return False
-        row_count, peers = len(self._present.rows[file]), self._select_peers(file)
-        equal = [*peers.values()]
-        if not _is_mostly_equal(equal):
-            equal = [overlap for overlap in equal if _is_mostly_equal([overlap])]
-        if _covers_sample(equal, row_count):
-            return True
+            return "copy"
+        overlaps = [self._sources[file][source] for source in sources]
+        ids, later_peers = _collect_ids(overlaps), self._select_later_peers(file, sources)
+        has_complete_peers = _covers_ids(_select_equal(later_peers), ids)
         if self._is_merged(file, sources):
-            return False
+            if has_complete_peers:
+                return "undecided" if self._is_union(file, sources) else "export"
+            if not _covers_ids(later_peers.values(), ids):
+                return "copy"
+            has_changed_values = sum(each.equal_count for each in overlaps) < len(ids)
+            return "undecided" if has_changed_values else "superseded"
+        row_count, peers = len(self._present.rows[file]), self._select_peers(file)
+        if has_complete_peers or _covers_sample(_select_equal(peers), row_count):
+            return "export"
         # An export can also differ from its peers in most values, or be the only one that is kept.
         if _covers_sample([peers[peer] for peer in peers if self._is_superseded(peer)], row_count):
-            return True
-        return not namesakes and (
-            self._has_new_rows(file, self._replaced) or self._replaces_table(file, sources)
+            changed_count = sum(len(each.id_hashes) - each.equal_count for each in peers.values())
+            if not namesakes or not _is_majority(changed_count, row_count):
+                return "export"
+            is_edited = self._compute_repeated_share(file, namesakes) >= _COMPLETE_SHARE
+            return "undecided" if is_edited else "export"
+        return "export" if not namesakes and self._replaces_table(file, sources) else "copy"
+
+    def select_further_shards(self, files: list[int], exports: list[int]) -> list[int]:
+        """Return those of `files` that complement the new `exports`: they share no id."""
+        return [file for file in files if exports and self._peers[file].keys().isdisjoint(exports)]
+
+    def find_conflicts(self, files: Collection[int]) -> pl.DataFrame:
+        """Return the rows of `files` that apply only if they are new, and their `rival` files."""
+        rows = self._rows.unique("key", keep="last", maintain_order=True)
+        rows = rows.filter(_is_in("path_hash", files), ~pl.col("is_dated"))
+        rows = rows.join(
+            self._saved.filter(_is_in("path_hash", self._replaced)), "row_hash", "semi"
         )
+        rivals = self._rows.select("key", latest_hash="row_hash", rival="path_hash")
+        latest = self._saved.filter(vanished_at=0).unique("id_hash", keep="last")
+        latest = latest.select("id_hash", latest_hash="row_hash")
+        rows = rows.join(latest, "id_hash").join(rivals, ["key", "latest_hash"])
+        rows = rows.filter(pl.col("row_hash") != pl.col("latest_hash"))
+        return rows.filter(pl.col("rival") != pl.col("path_hash")).sort("row", "rival")
 
     def select_repeated_exports(self, files: list[int], exports: list[int]) -> list[int]:
         """Return those of the unchanged `files`, written after the new `exports`, that are next.
 
-        They have lost no row, unlike a rewrite for an erasure, and `exports` have their ids.
+        They have lost no row, unlike a rewrite for an erasure. `exports` have their ids, and reuse
+        paths too.
         """
-        repeated = []
+        repeated, exports = [], [file for file in exports if file in self._earlier.rows]
         all_overlaps = self._present.find_overlaps(self._present.sample_rows(files))
         for file in self._unique.intersection(files):
             row_count, overlaps = len(self._present.rows[file]), all_overlaps[file]
@@ -173,15 +230,26 @@ class _Comparison:
                 repeated.append(file)
         return repeated
 
-    def _select_peers(self, file: int) -> dict[int, _Overlap]:
+    def _select_peers(
+        self, file: int, minimum_share: float = 1 / _SIZE_RATIO
+    ) -> dict[int, _Overlap]:
         """Return the other present files that can be shards of another export than `file`."""
-        minimum = len(self._present.rows[file]) / _SIZE_RATIO
+        minimum = minimum_share * len(self._present.rows[file])
         return {
             peer: overlap
             for peer, overlap in self._peers[file].items()
             if peer != file
             and peer in self._unique
             and minimum <= len(self._present.rows[peer]) <= _SIZE_RATIO * self._changed_count
+        }
+
+    def _select_later_peers(self, file: int, sources: Collection[int]) -> dict[int, _Overlap]:
+        """Return the peers of `file`, however small, that are later than one of its `sources`."""
+        position = min(self._last_positions[source] for source in sources)
+        return {
+            peer: overlap
+            for peer, overlap in self._select_peers(file, minimum_share=0).items()
+            if peer not in self._unchanged or self._last_positions[peer] > position
         }
 
     def _is_superseded(self, peer: int) -> bool:
@@ -191,21 +259,42 @@ class _Comparison:
         return _covers_sample(others, len(self._present.rows[peer]))
 
     def _is_merged(self, file: int, sources: Collection[int]) -> bool:
-        """Return whether `file` has most of the rows of a source that is only a part of it."""
-        return any(
-            (overlap := self._successors[source].get(file))
+        """Return whether `file` consists mainly of nearly whole sources, some of them smaller."""
+        counts = [
+            len(self._earlier.rows[source])
+            for source in sources
+            if (overlap := self._successors[source].get(file))
             and _is_majority(overlap.equal_count, len(self._earlier.rows[source]))
-            and len(self._earlier.rows[source]) < _MAJORITY_SHARE * len(self._present.rows[file])
+        ]
+        row_count = len(self._present.rows[file])
+        return 2 * sum(counts) > row_count and min(counts) < _MAJORITY_SHARE * row_count
+
+    def _is_union(self, file: int, sources: Collection[int]) -> bool:
+        """Return whether `file` has each sampled id of `sources`, and no new row."""
+        return self._compute_repeated_share(file, self._replaced) == 1 and all(
+            (overlap := self._successors[source].get(file))
+            and len(overlap.id_hashes) >= self._earlier.count_sampled_ids(source)
             for source in sources
         )
 
     def _replaces_table(self, file: int, sources: Collection[int]) -> bool:
-        """Return whether `file` has most of the table's ids, and a source of its own size."""
+        """Return whether `file` belongs to a replacement of most of the table's ids."""
+        if self._has_new_rows(file, self._replaced):
+            return self._changed_id_share >= _MAJORITY_SHARE
         rows = self._present.rows[file]
         if not any(len(self._earlier.rows[source]) == len(rows) for source in sources):
             return False
         other_count = sum(map(len, self._present.rows.values())) - len(rows)
         return other_count < len(rows)
+
+    def _compute_repeated_share(self, file: int, sources: frozenset[int]) -> float:
+        """Return the share of the rows of `file` that `sources` had."""
+        hashes = self._present.rows[file]["row_hash"].sort().to_numpy()
+        return float(_contains(self._sort_hashes(sources), hashes).mean())
+
+    @cached_property
+    def _changed_id_share(self) -> float:
+        return self._changed_rows["key"].n_unique() / self._rows["key"].n_unique()
 
     def _has_new_rows(self, file: int, sources: frozenset[int]) -> bool:
         """Return whether `file` has a row that all of `sources` lacked."""
@@ -213,8 +302,7 @@ class _Comparison:
         earlier = self._sort_hashes(sources)
         if len(hashes) < len(earlier):  # The last row of a truncated file can be incomplete.
             hashes = hashes[:-1]
-        hashes = np.sort(hashes)
-        return bool((earlier.take(earlier.searchsorted(hashes), mode="clip") != hashes).any())
+        return not _contains(earlier, np.sort(hashes)).all()
 
     def _find_namesakes(self, file: int, sources: Collection[int]) -> frozenset[int]:
         """Return the replaced files whose name `file` has, given some of its `sources`.
@@ -250,7 +338,30 @@ def _list_prefixes(directory: _Directory) -> list[_Directory]:
 
 def _covers_sample(overlaps: Collection[_Overlap], row_count: int) -> bool:
     """Return whether `overlaps` together have most of the sample of a file of `row_count` rows."""
-    return _is_majority(len({key for each in overlaps for key in each.id_hashes}), row_count)
+    return _is_majority(len(_collect_ids(overlaps)), row_count)
+
+
+def _covers_ids(overlaps: Collection[_Overlap], ids: set[int]) -> bool:
+    return len(ids & _collect_ids(overlaps)) >= _COMPLETE_SHARE * len(ids)
+
+
+def _collect_ids(overlaps: Collection[_Overlap]) -> set[int]:
+    return {key for each in overlaps for key in each.id_hashes}
+
+
+def _select_equal(peers: Mapping[int, _Overlap]) -> list[_Overlap]:
+    """Return all overlaps if they are mostly equal together, or else those that are so alone."""
+    if _is_mostly_equal(overlaps := [*peers.values()]):
+        return overlaps
+    return [overlap for overlap in overlaps if _is_mostly_equal([overlap])]
+
+
+def _contains(sorted_hashes: UInt64Array, hashes: UInt64Array) -> NDArray[np.bool_]:
+    return np.equal(sorted_hashes.take(sorted_hashes.searchsorted(hashes), mode="clip"), hashes)
+
+
+def _is_in(name: str, hashes: Collection[int]) -> pl.Expr:
+    return pl.col(name).is_in(pl.Series([*hashes], dtype=pl.UInt64).implode())
 
 
 def _is_mostly_equal(overlaps: Collection[_Overlap]) -> bool:

@@ -1,7 +1,7 @@
 """Refuses conflicting rows whose order neither a saved history nor their files' times give."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 import polars as pl
@@ -33,6 +33,19 @@ def check_known_order(
     if len(last_rows):
         _reject_delta_rewrites(last_rows, parts)
         _reject_copied_files(rows, last_rows, parts, stored)
+
+
+def reject_undecided_rows(conflicts: pl.DataFrame, paths: Mapping[int, str]) -> None:
+    """Raise `InputError` if there are `conflicts`, each with a `key`, `path_hash` and `rival`."""
+    if len(conflicts):
+        path, rival = (paths[conflicts[name][0]] for name in ("path_hash", "rival"))
+        raise InputError(
+            f"{path}: {conflicts['key'].n_unique():,} ids have conflicting rows whose order is "
+            f"unknown. This file repeats rows that {rival} has replaced, and can be a new export "
+            "or an edited or merged copy of an earlier one. If it is a copy, give it a "
+            "modification time before that file's. Otherwise delete the outdated rows, keep "
+            + _ADVICE
+        )
 
 
 def _reject_delta_rewrites(last_rows: pl.DataFrame, parts: Sequence[IngestedPart]) -> None:

@@ -84,8 +84,8 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
     saved = saved.filter((pl.col("vanished_at") == 0) | ~pl.col("row_hash").is_in(deleted))
     own = _match_own_rows(present, saved.drop("vanished_at"))
     changed = present.join(own, "row", "anti")["path_hash"].unique().to_list()
-    exports = find_exports(rows, earlier, changed, dict(files.select("path_hash", "path").rows()))
-    exports = [*{*exports} - _find_appended_files(present, saved, own)]
+    paths = dict(files.select("path_hash", "path").rows())
+    exports = find_exports(rows, earlier, changed, _find_appended_files(present, saved, own), paths)
     is_export = pl.col("path_hash").is_in(pl.Series(exports, dtype=pl.UInt64).implode())
     present, own = present.filter(~is_export), own.filter(~is_export)
     # A row that left a file in an earlier ingest has moved only if that file has no rows.

@@ -1,0 +1,118 @@
+"""Exports whose shards vary, and files that can be a new export or a copy of an earlier one."""
+
+import os
+
+import numpy as np
+import polars as pl
+import pytest
+
+from tests.graph.test_export_jobs import ACCOUNT_COUNT, Job, create_values
+
+
+def deliver_shards(job, day, values, sizes, *, is_shuffled=False):
+    keys = job.generator.permutation([*values]) if is_shuffled else np.array([*values])
+    return [
+        job.deliver_rows(f"export-{day}-{index}", {key: values[key] for key in shard.tolist()})
+        for index, shard in enumerate(np.split(keys, np.cumsum(sizes)[:-1]))
+    ]
+
+
+@pytest.mark.parametrize("seed", [*range(12), 18, 59])
+def test_newest_export_wins_with_shards_of_any_number_and_size(bank, seed):
+    job, exports = Job(bank, ["labels", "accounts"][seed % 2], seed), []
+    generator = job.generator
+    for day in range(7):
+        shard_count = generator.choice([1, 2, 4, 10])
+        shares = generator.dirichlet(np.full(shard_count, 0.5))
+        sizes = 1 + generator.multinomial(ACCOUNT_COUNT - shard_count, shares)
+        values = create_values(generator.choice([0, 6])) | {ACCOUNT_COUNT - 1: day}
+        exports.append(deliver_shards(job, day, values, sizes, is_shuffled=seed % 4 < 2))
+        for path in exports.pop(0) if len(exports) > 2 + (seed % 3 == 0) else ():
+            path.unlink()
+        job.check_values()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_reviews_survive_a_compaction_of_alerts_with_unread_rows(bank, seed):
+    job = Job(bank, "labels", seed)
+    paths = deliver_shards(job, 0, dict.fromkeys(range(100), 1), [25] * 4, is_shuffled=True)
+    reviewed = job.generator.permutation(100)[: job.generator.integers(75, 94)].tolist()
+    job.deliver_rows("reviews", {key: int(index >= 20) for index, key in enumerate(reviewed)})
+    job.check_values()
+    if seed % 2:
+        paths.append(job.deliver_rows("unread", {100: 1, 101: 1}))
+    job.move_rows(paths, job.directory / "merged.csv")
+    job.check_values()
+
+
+def merge_earlier_export(job):
+    paths = deliver_shards(job, 0, create_values(6), [30] * 4)
+    later = deliver_shards(job, 1, create_values(0), [30] * 4)
+    job.check_values()
+    return job.move_rows(paths, job.directory / "merged.csv"), later
+
+
+def edit_superseded_file(job):
+    path = job.deliver_rows("first", create_values(ACCOUNT_COUNT))
+    later = job.deliver_rows("second", create_values(0))
+    job.check_values()
+    rows = pl.DataFrame({"account_id": range(ACCOUNT_COUNT - 1), "label": 1})
+    rows[5, "label"] = 0
+    return job.write_rows(path, rows), [later]
+
+
+def merge_and_edit_superseded_files(job):
+    paths = deliver_shards(job, 0, create_values(ACCOUNT_COUNT), [30] * 4)
+    later = job.deliver_rows("second", create_values(0))
+    job.check_values()
+    for path in paths:
+        path.unlink()
+    rows = pl.DataFrame({"account_id": range(ACCOUNT_COUNT), "label": 1})
+    rows[5, "label"] = 0
+    return job.write_rows(job.directory / "merged.csv", rows), [later]
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize(
+    "deliver_file", [merge_earlier_export, edit_superseded_file, merge_and_edit_superseded_files]
+)
+@pytest.mark.parametrize("remedy", ["earlier time", "deletion", "next export"])
+def test_undecided_file_is_refused_until_its_order_is_known(bank, table, deliver_file, remedy):
+    job = Job(bank, table, 0)
+    path, later = deliver_file(job)
+    for _ in range(2):
+        transfer_count = bank.store.get_latest().transfer_count
+        bank.add_transfers(10)
+        assert not any(job.ingest_values().values())
+        assert bank.store.get_latest().transfer_count == transfer_count + 10
+        (problem,) = bank.store.read_problems()
+        assert problem.message.startswith(f"{path}: ")
+        assert f"rows that {later[0]} has replaced" in problem.message
+
+    if remedy == "earlier time":
+        os.utime(path, (later[0].stat().st_mtime - 100,) * 2)
+    elif remedy == "deletion":
+        job.expected = dict(pl.read_csv(path).rows())
+        for each in later:
+            each.unlink()
+    else:
+        job.deliver_rows("next", create_values(3))
+    job.check_values()
+
+
+def test_compaction_of_rows_that_are_all_corrected_stays_earlier(bank):
+    job = Job(bank, "labels", 0)
+    paths = deliver_shards(job, 0, create_values(ACCOUNT_COUNT), [30] * 4)
+    job.deliver_rows("reviews", create_values(10))
+    job.check_values()
+    job.move_rows(paths, job.directory / "merged.csv")
+    job.check_values()
+
+
+def test_undecided_file_is_read_if_it_contradicts_no_other(bank):
+    job = Job(bank, "labels", 0)
+    paths = deliver_shards(job, 0, create_values(6), [30] * 4)
+    deliver_shards(job, 1, create_values(6), [30] * 4)
+    job.check_values()
+    job.move_rows(paths, job.directory / "merged.csv")
+    job.check_values()
