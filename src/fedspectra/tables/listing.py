@@ -39,6 +39,8 @@ _UNSUPPORTED_TABLE_NAME = re.compile(
 )
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 _URL = re.compile(r"(?:^|/)([a-z][a-z0-9]+):/(.*)")
+_MAX_LISTING_ATTEMPTS = 3
+"""An entry that is no regular file, such as a dangling link, remains in every listing."""
 
 
 def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
@@ -48,7 +50,7 @@ def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
         try:
             found = [stat_part(path)]
             if found[0].size < 0 and stat.S_ISDIR(path.stat().st_mode):
-                found = _list_directory(path)
+                found = _list_stable_directory(path)
         except OSError as error:
             if url := _URL.search(str(path)):
                 raise InputError(
@@ -71,6 +73,18 @@ def is_ignored_name(name: str) -> bool:
     """Return whether a file called `name` is temporary or auxiliary, and so is no part."""
     classified = _classify_name(name)
     return classified.is_skipped or classified.is_auxiliary
+
+
+def _list_stable_directory(directory: Path) -> list[Part]:
+    """Return the parts in `directory`, listed again if an entry was deleted before its `stat`.
+
+    Such an entry would count as a rewritten part, for which an ingest reads all files again.
+    """
+    for _ in range(_MAX_LISTING_ATTEMPTS):
+        parts = _list_directory(directory)
+        if all(part.size >= 0 for part in parts):
+            break
+    return parts
 
 
 def _list_directory(directory: Path) -> list[Part]:

@@ -1,0 +1,58 @@
+"""A part file that is deleted or renamed between the directory's listing and its `stat`."""
+
+from fedspectra.graph.ingest.table_reader import TableReader
+from fedspectra.tables import listing
+from tests.graph.banks import describe_graph
+
+
+def run_before_stat(monkeypatch, path, operation):
+    """Call `operation` once, when a listing that includes `path` is about to `stat` it."""
+    stat_part, pending = listing.stat_part, [operation]
+
+    def stat_after_operation(name, *arguments):
+        if str(name) == str(path) and pending:
+            pending.pop()()
+        return stat_part(name, *arguments)
+
+    monkeypatch.setattr(listing, "stat_part", stat_after_operation)
+
+
+def test_expiry_during_a_listing_reads_only_the_new_part(bank, monkeypatch):
+    for _ in range(4):
+        bank.add_transfers(300)
+    bank.ingest()
+    new_path, oldest_path = bank.add_transfers(300), min(bank.source.transfers.iterdir())
+    read_names, add_parts = [], TableReader.add_parts
+
+    def record_parts(reader, *arguments):
+        read_names.extend(part.name for part in reader._change.added_files)
+        return add_parts(reader, *arguments)
+
+    monkeypatch.setattr(TableReader, "add_parts", record_parts)
+    run_before_stat(monkeypatch, oldest_path, oldest_path.unlink)
+    graph = bank.ingest()
+
+    assert read_names == [str(new_path)]
+    assert not bank.store.read_problems()
+    assert graph.transfer_count == 5 * 300
+    assert describe_graph(graph)[0] == bank.describe_rebuild()[0]
+
+
+def test_part_that_is_renamed_during_a_listing_is_listed_by_its_new_name(bank, monkeypatch):
+    path = bank.add_transfers(300)
+    new_path = path.with_stem("renamed")
+    run_before_stat(monkeypatch, path, lambda: path.rename(new_path))
+
+    names = [part.name for part in listing.list_parts(bank.source.transfers)]
+
+    assert names == [*map(str, sorted(bank.source.transfers.iterdir()))]
+    assert str(new_path) in names
+
+
+def test_dangling_link_is_still_reported(bank):
+    bank.ingest()
+    (bank.source.transfers / "link.parquet").symlink_to("absent")
+    bank.ingest()
+
+    [problem] = bank.store.read_problems()
+    assert "link.parquet: not a regular file" in problem.message
