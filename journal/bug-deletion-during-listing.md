@@ -2,7 +2,7 @@
 
 `bank/deletion_during_listing`, found by a model that was running [K22](bug-memory-stalls-at-40m-accounts.md).
 
-- **Symptom.** At 40M accounts, one of 20 slides of the window took 209 s until its scores were published, against 15 to 35 s. The client read all
+- **Symptom.** At 40M accounts, one of 19 slides of the window took 209 s until its scores were published, against 15 to 35 s. The client read all
   8,000 parts for 190 s, wrote 18 GB, discarded them, and logged that the deleted part was "not a regular file".
 - **Cause.** The part was deleted between the directory's listing and its `stat`. It stayed in the list with a size of -1, and
   so counted as rewritten, not as expired.

@@ -1,10 +1,10 @@
 # Slow rounds with a long history, and rising memory
 
-K26 and K36, each seen once by a model running benchmarks. **No fix was made.**
+K26 and K36, each seen once by a model running benchmarks. **No fix was made, and both are open.**
 
 ## K26: rounds of 63 s with a year of versions
 
-Not reproduced. One replica had 400 banks and 30,000 versions with manifests of 716 KB, at a load average of about
+A first attempt did not reproduce it. One replica had 400 banks and 30,000 versions with manifests of 716 KB, at a load average of about
 60 on 32 cores. It started four times, with and without its incident index, and ran six rounds each time.
 
 | Index | First round, s | The other five, s |
@@ -14,6 +14,35 @@ Not reproduced. One replica had 400 banks and 30,000 versions with manifests of 
 
 So the rebuild does not explain 63 s at this size. It is slow, though: beside back-to-back rounds it had indexed only
 600 to 800 versions by the sixth round. The history had no incidents, which cost more to index.
+
+### The original method
+
+`benchmarks.dashboard` with 1,000 banks and 105,120 versions, 73 rounds each:
+
+| Code | Index | Load average | Slowest round, s | Slowest of the rounds that reuse connections, s |
+|---|---|---|---|---|
+| 0.2 | Present | 45 to 77 | 13.9 | 2.4 |
+| 0.2 | Being rebuilt | 76 to 101 | 28.6 | 4.6 |
+| 0.3 | Present | 46 to 96 | 23.7 | 7.1 |
+| 0.3 | Being rebuilt | 75 to 101 | 26.8 | 8.0 |
+
+The slow rounds are the first, and the one after minutes without a request: those in which all banks connect. **With only 200 versions,
+the first round took 74 s** at a load average of 155, and the third 51 s. So the history is not the cause.
+
+**Cause.** A burst of 1,000 TLS handshakes takes a busy replica longer than a bank's timeout. The banks abandon their connections and open new ones, until their
+timeouts have doubled often enough. Every round committed. First rounds with 200 versions:
+
+| Variant | Load average | Seconds | Handshakes |
+|---|---|---|---|
+| 0.2, the banks in one process | 58 | 32 | 3,375 |
+| 0.3, the banks in one process | 66 | 34 | 4,001 |
+| 0.3, in ten processes, to rule out the banks' own event loop | 71 | 47 | 6,374 |
+| The same, with four times the timeout for connecting | 90 | 48 | 4,078 |
+
+The longer timeout did not shorten the round, and would slow the failover from a dead host, so it was not kept. **Left to try:** a replica
+that limits its handshakes in progress, so that it answers the connected banks in time, and skips connections that their bank has already closed.
+
+**Test.** `tests/coordinator/load/test_connection_burst.py`, expected to fail. With slowed handshakes, 30 banks made 121, against 31 without.
 
 ## K36: memory still rises after 3,000 rounds
 
@@ -36,7 +65,7 @@ Each of those caches holds at most 131,072 file names.
 
 ## Tests
 
-Neither was reproduced as a defect. Each suspected cause has a test, which passes:
+The first suspected causes have tests, which pass:
 
 - `tests/coordinator/incidents/test_index_rebuild.py`: a replica starts, serves bundles and commits rounds while the rebuild
   of its index makes no progress at all.

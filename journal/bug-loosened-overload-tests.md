@@ -39,3 +39,17 @@ In most runs of every variant, etcd also lost its leader before any transfer: ra
 **Cost.** On a starved CPU, a window grows only after a prompt probe. That was not measured on separate machines.
 
 **Test.** `tests/coordinator/load/test_links.py::test_probe_that_the_lag_may_explain_stops_the_growth_of_a_window`
+
+## A smaller first window for the copies alone
+
+The banks' windows kept their 512 KB, which `test_window.py` needs, and only the copies between replicas started with 128 KB.
+The runs alternated, at load averages of 145 to 176. One of the 16 failed before its result was recorded.
+
+| Variant | Uploads of 50 updates, by run | Longest queue of a run, s |
+|---|---|---|
+| Unchanged | 50, 50, 50, 50, 50, 51, 58 | 0.9 to 1.3 |
+| 128 KB for copies | 50, 50, 50, 50, 50, 50, 53, 63 | 0.7 to 1.9 |
+
+It gained nothing, and was not kept. In all 15 runs etcd lost its leader before the first upload, and in only two, both of the variant,
+afterwards. So no window explains most of these elections: the scenario's one event loop also relays raft. All 15 were within the test's
+limit of 75 uploads. **Given up.** A longer election timeout would slow every failover ([etcd's timing](etcd-timing.md)).

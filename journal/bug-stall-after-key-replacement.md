@@ -21,7 +21,18 @@ A test now shows that cause on the product's own members. It delays one member's
 that member's etcd logs it. The member's announcement timed out in 3 of 3 runs, and in 0 of 2 without the kill. Nothing
 links it to the one stall of 19 s but its length.
 
+**The restart, tried.** In that test's scenario, the supervisor restarted etcd once, without admission, if it did not serve
+although a peer had reported a leader for 1.5 s. Seconds from etcd's start until the member was ready, at load averages of about 160:
+
+| | The leader is killed | Only the link's delay of 0.2 s |
+|---|---|---|
+| Unchanged | 6.2, 6.2, 6.5 | 1.8, 2.0, 2.1 |
+| With the restart | 4.3, 4.5, 4.8 | 0.9, 1.1, 2.2; no restart |
+
+It was not kept. It gains under 2 s, and healthy starts already take about as long as its timer. A member that does not serve yet
+does vote, so beside a lost replica a needless restart would stop the commits. etcd offers no way to tell the two cases apart before it serves. **Given up.**
+
 Of the other two cases of K25, the elections at 10 Mbit/s are [K41's](bug-loosened-overload-tests.md). The disk of 20 IOPS was
-not tried.
+not tried again; [congestion](congestion.md#a-slow-disk-in-every-majority) has the earlier attempts.
 
 **Test.** `tests/coordinator/etcd/test_lost_announcement.py`, expected to fail.
