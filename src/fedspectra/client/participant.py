@@ -13,7 +13,8 @@ from fedspectra.client.averaging import VersionAverager
 from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
 from fedspectra.protocol.base import ClientId, compute_digest
-from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.errors import StorageError, unwrap_exception_group
+from fedspectra.protocol.tensors import NETWORK_PREFIX
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import (
     INSTANCE_HEADER,
@@ -99,7 +100,8 @@ class Participant:
                 if later_download := await self._wait_for_round_start(download):
                     download = later_download
                     continue
-                record = self._create_record(download, await produce_update(model_version))
+                update = await produce_update(model_version)
+                record = self._create_record(download, update)
                 try:
                     await asyncio.to_thread(self._outbox.save, record)
                 except StorageError as error:
@@ -107,7 +109,7 @@ class Participant:
                     logger.warning("%s: %s; sending it unsaved", self.client_id, error)
                     await asyncio.to_thread(self._outbox.mark_outdated)
                 download = await self._deliver_update(
-                    record, download.needs_admission, observe_version
+                    record, download.needs_admission, observe_version, _is_untrained(update)
                 )
 
     async def _wait_for_commit(
@@ -167,7 +169,11 @@ class Participant:
         return OutboxRecord(signed_header=base.known.signed_header, body=body)
 
     async def _deliver_update(
-        self, record: OutboxRecord, needs_admission: bool, observe_version: Observer | None
+        self,
+        record: OutboxRecord,
+        needs_admission: bool,
+        observe_version: Observer | None,
+        is_untrained: bool = False,
     ) -> Download:
         """Send `record` until it is counted or refused, and return the next version to train on."""
         digest = compute_digest(record.body)
@@ -176,7 +182,12 @@ class Participant:
         upload = Upload(digest, admission_path, needs_admission)
         while True:
             try:
-                receipt = await self._send_update(record.body, upload)
+                if is_untrained and observe_version:
+                    receipt = await self._send_untrained_update(
+                        record.body, upload, observe_version
+                    )
+                else:
+                    receipt = await self._send_update(record.body, upload)
             except RejectedError as error:
                 if error.code not in ("stale", "conflict", "pending"):
                     raise
@@ -189,6 +200,29 @@ class Participant:
             else:
                 return await self._wait_for_commit(receipt.round, observe_version)
 
+    async def _send_untrained_update(
+        self, body: bytes, upload: Upload, observe_version: Observer
+    ) -> Receipt:
+        """Observe new versions meanwhile, because such an update can wait for the next round."""
+        with unwrap_exception_group():
+            async with asyncio.TaskGroup() as tasks:
+                observation = tasks.create_task(self._observe_versions(observe_version))
+                receipt = await self._send_update(body, upload)
+                observation.cancel()
+        return receipt
+
+    async def _observe_versions(self, observe_version: Observer) -> None:
+        await asyncio.sleep(_MIN_POLLED_DELAY)
+        while known := self._versions.known:
+            download = await self._versions.download_after_version(known.header.version)
+            observe_version(await self._add_average(download))
+
     async def _send_update(self, body: bytes, upload: Upload) -> Receipt:
         response = await self._versions.request("POST", "/v1/updates", body, upload=upload)
         return decode_reply(response.body, Receipt)
+
+
+def _is_untrained(update: Update) -> bool:
+    """Return whether `update` leaves the network unchanged, or without one, every tensor."""
+    network = [tensor for name, tensor in update.delta.items() if name.startswith(NETWORK_PREFIX)]
+    return not any(tensor.any() for tensor in network or update.delta.values())

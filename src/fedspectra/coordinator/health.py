@@ -22,6 +22,9 @@ _DISK_BOUND_WEIGHT = 0.1
 _DISK_BOUND_HEARTBEAT_INTERVAL = 30.0
 """etcd answers no peer while it waits for a slow disk, so each write may cost it its leader."""
 _PROMPT_COMMIT_LATENCY = 0.6
+_MIN_OUTAGE_DURATION = 2.0
+_OUTAGE_RECOVERY_TIME = 30.0
+"""Seconds after an outage in which the replica may still learn of the commits that it missed."""
 
 
 class Heartbeat(Message, frozen=True):
@@ -53,6 +56,7 @@ class HealthMonitor:
         self._revisions: dict[str, int] = {}
         self._missed_counts: dict[str, int] = {}
         self._confirmed_heartbeat_sent_at = -float("inf")
+        self._outage_started_at = self._outage_ended_at = -float("inf")
 
     @property
     def _replica_names(self) -> list[str]:
@@ -87,6 +91,17 @@ class HealthMonitor:
         latency = time.monotonic() - self._confirmed_heartbeat_sent_at
         return latency < _PROMPT_COMMIT_LATENCY and not self.load.is_disk_bound()
 
+    def get_max_commit_age(self) -> float:
+        """Return how many seconds ago a commit that this replica sees now can have happened.
+
+        That is 0 unless its heartbeats are unconfirmed, or were recently.
+        """
+        now = time.monotonic()
+        if now - self._outage_ended_at < _OUTAGE_RECOVERY_TIME:
+            return now - self._outage_started_at
+        silence = now - self._confirmed_heartbeat_sent_at
+        return silence if silence > _MIN_OUTAGE_DURATION else 0.0
+
     def rank_replicas(self) -> list[str]:
         """Return the replicas in the order in which they take on the aggregation."""
         return sorted(self._replica_names, key=lambda name: not self.is_healthy(name))
@@ -119,11 +134,19 @@ class HealthMonitor:
                 self._revisions[name] = item.revision
                 self.heartbeats[name] = msgspec.json.decode(item.content, type=Heartbeat)
                 self.releases[name] = item.release or FIRST_RELEASE
+            self._record_outage()
             self.has_majority, self._confirmed_heartbeat_sent_at = True, started_at
             await asyncio.sleep(max(started_at + _HEARTBEAT_INTERVAL - time.monotonic(), 0.05))
             due = started_at + _DISK_BOUND_HEARTBEAT_INTERVAL
             while self.load.is_disk_bound() and not self._is_excluded() and time.monotonic() < due:
                 await asyncio.sleep(_HEARTBEAT_INTERVAL)
+
+    def _record_outage(self) -> None:
+        """Record the time since the previous confirmed heartbeat, if it is an outage."""
+        now, confirmed_at = time.monotonic(), self._confirmed_heartbeat_sent_at
+        if _MIN_OUTAGE_DURATION < now - confirmed_at < float("inf"):
+            self._outage_started_at = now - self.get_max_commit_age()
+            self._outage_ended_at = now
 
     async def _track_majority(self) -> None:
         success_count, missed_count, excluded_count = 0, 0.0, 0

@@ -16,7 +16,7 @@ Tensors = dict[str, NDArray[np.float32]]
 _LENGTH_BYTES = 8
 """A safetensors file starts with the length of its JSON header."""
 _MAX_ROUNDING_ERROR = 1e-3
-_NETWORK_PREFIX = "network."
+NETWORK_PREFIX = "network."
 
 
 def encode_tensors(tensors: Tensors) -> bytes:
@@ -109,7 +109,7 @@ class TensorLayout:
         return [
             slice(*(offset // size for offset in entry["data_offsets"]))
             for name, entry in json.loads(self.header[_LENGTH_BYTES:]).items()
-            if name.startswith(_NETWORK_PREFIX)
+            if name.startswith(NETWORK_PREFIX)
         ]
 
     def select_precision(self, update: bytes) -> "TensorLayout":

@@ -31,7 +31,7 @@ from fedspectra.coordinator.etcd.member_rule import ClusterMember
 from fedspectra.coordinator.etcd.membership import MISSING_REVISION, compute_state_digest
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
-from fedspectra.coordinator.etcd.restore_rule import has_lost_second_voter
+from fedspectra.coordinator.etcd.restore_rule import complete_restored_state, has_lost_second_voter
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
 from fedspectra.coordinator.etcd.start_rule import select_cluster_token
 from fedspectra.coordinator.etcd.status import (
@@ -104,6 +104,9 @@ class MemberAdmission:
             self.failures = self.failures._replace(damage_report_count=0)
         data = await asyncio.to_thread(self._storage.read_data)
         decision, statuses = await self._decide_start(data)
+        if (state := complete_restored_state(data, statuses.values())) != data.state:
+            await asyncio.to_thread(self._storage.write_state, state)
+            data = data._replace(state=state)
         blocking_names: tuple[str, ...] = ()
         if isinstance(decision, Unblock):
             if time.monotonic() - self._unblocked_at < BLOCKED_TIMEOUT * (

@@ -11,6 +11,7 @@ import msgspec
 from fedspectra.coordinator.etcd.start_rule import BOOTSTRAP_TERM
 from fedspectra.coordinator.etcd.status import (
     MAX_LOG_INDEX,
+    UNKNOWN_HISTORY,
     EpochPosition,
     EpochTerm,
     HistoryIds,
@@ -60,6 +61,23 @@ def create_restored_state(
         change = EpochPosition(data.state.epoch, MAX_LOG_INDEX, MAX_LOG_INDEX)
         state = msgspec.structs.replace(state, replaced_change=change)
     return msgspec.structs.replace(state, epoch=epoch, is_founder=True, discard_limit=limit)
+
+
+def complete_restored_state(data: MemberData, statuses: Iterable[MemberStatus]) -> MemberState:
+    """Return `data.state`, with what a damaged `state-extension` has lost of its restore.
+
+    These fields are the same at every member of an epoch.
+    """
+    state = data.state
+    for status in statuses:
+        if data.log and not data.is_damaged and 0 < state.epoch == status.epoch:
+            state = msgspec.structs.replace(
+                state,
+                earlier_discard_limits=state.earlier_discard_limits
+                or status.earlier_discard_limits,
+                origin=status.origin if state.origin == UNKNOWN_HISTORY else state.origin,
+            )
+    return state
 
 
 def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:

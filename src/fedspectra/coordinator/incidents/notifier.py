@@ -23,6 +23,8 @@ _CURSOR_KEY = f"{_KEY_PREFIX}version"
 """The webhook has confirmed every incident event up to this version."""
 _RECEIVER_KEY = f"{_KEY_PREFIX}receiver"
 """The digest of that webhook's URL, which may hold a secret. Release 0.2 did not write it."""
+_RECEIVER_CURSOR_PREFIX = f"{_KEY_PREFIX}version-"
+"""Followed by such a digest: that webhook's own cursor, since replicas can have different URLs."""
 _POLL_INTERVAL = 0.5
 _ETCD_TIMEOUT = 10.0
 
@@ -34,7 +36,10 @@ class Notifier:
         self._replica, self._url = replica, url
         self._delivered_version = -1
         self._receiver = compute_digest(str(url).encode()).encode()
+        self._own_cursor_key = _RECEIVER_CURSOR_PREFIX + self._receiver.decode()
         self._started_at = time.time()
+        self._outage_versions: dict[str, int | None] = {}
+        """The version of each unhealthy replica when its outage was first seen."""
 
     async def run(self) -> NoReturn:
         """Send notifications until cancelled. No round waits for them."""
@@ -82,18 +87,22 @@ class Notifier:
         async with asyncio.timeout(_ETCD_TIMEOUT):
             result = await self._replica.member.gateway.read_range(_KEY_PREFIX, prefix=True)
         values = {item.key: item.value for item in result.items}
+        if own_cursor := values.get(self._own_cursor_key):
+            return int(own_cursor), self._receiver
         cursor = values.get(_CURSOR_KEY)
         return None if cursor is None else int(cursor), values.get(_RECEIVER_KEY)
 
     async def _write_cursor(self, version: int) -> None:
         """A delayed write can move the cursor back, which only repeats deliveries."""
+        writes = [Put(key, str(version).encode()) for key in (_CURSOR_KEY, self._own_cursor_key)]
         async with asyncio.timeout(_ETCD_TIMEOUT):
             await self._replica.member.gateway.transact(
-                [], [Put(_CURSOR_KEY, str(version).encode()), Put(_RECEIVER_KEY, self._receiver)]
+                [], [*writes, Put(_RECEIVER_KEY, self._receiver)]
             )
 
     async def _list_conditions(self) -> list[Notification]:
         replica, conditions = self._replica, []
+        outage_versions, self._outage_versions = self._outage_versions, {}
         if replica.config.describe_exclusion():
             return []
         if not replica.health.has_majority:
@@ -116,12 +125,17 @@ class Notifier:
                     id=f"round-{status.round.number}-stalled", event="round_stalled", text=text
                 )
             )
-        return conditions + [
-            Notification(
-                id=f"{each.name}-down-at-version-{each.version}",
-                event="replica_down",
-                text=f"Replica {each.name} is down, catching up, or cannot write to its disk.",
-            )
+        # A replica that cannot write still follows the head, and a new id would restart the wait.
+        self._outage_versions = {
+            each.name: outage_versions.get(each.name, each.version)
             for each in status.replicas
             if not each.is_healthy
+        }
+        return conditions + [
+            Notification(
+                id=f"{name}-down-at-version-{version}",
+                event="replica_down",
+                text=f"Replica {name} is down, catching up, or cannot write to its disk.",
+            )
+            for name, version in self._outage_versions.items()
         ]

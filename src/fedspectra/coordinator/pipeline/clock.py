@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from collections.abc import Callable
 
 from fedspectra.coordinator.rounds.sealing import Arrivals
 from fedspectra.coordinator.rounds.state import RoundState
@@ -11,11 +12,12 @@ from fedspectra.coordinator.storage.chain import VersionChain
 class RoundClock:
     """Times are in seconds from the round's start."""
 
-    def __init__(self, chain: VersionChain) -> None:
+    def __init__(self, chain: VersionChain, get_max_commit_age: Callable[[], float]) -> None:
         self.arrivals = Arrivals(0.0, 0.0)
         self.sealed_at: float | None = None
         self._round: int | None = None
         self._chain = chain
+        self._get_max_commit_age = get_max_commit_age
         self._starts_at = 0.0
         self._unobserved_time = 0.0
         self._update_count = 0
@@ -25,21 +27,19 @@ class RoundClock:
         return time.monotonic() - self._starts_at
 
     def get_age(self) -> float:
-        """Return `get_elapsed` plus the part of the round before this replica started."""
+        """Return `get_elapsed` plus the part of the round before this replica saw it."""
         return self.get_elapsed() + self._unobserved_time
 
     def observe_state(self, state: RoundState) -> None:
         """Note what has changed since the previous call."""
         if state.round != self._round:
-            delay, self._unobserved_time = state.head.start_delay, 0.0
-            if self._round is None:
-                # This replica did not see the commit. A wrong wall clock can shift one round's
-                # start, within the interval.
-                commit_age = max(time.time() - state.head.header.committed_at, 0.0)
-                delay, self._unobserved_time = (
-                    max(delay - commit_age, 0),
-                    max(commit_age - delay, 0),
-                )
+            # After a start or an outage, this replica sees the commit late. A wrong wall clock
+            # can then shift one round's start, within the interval.
+            commit_age = max(time.time() - state.head.header.committed_at, 0.0)
+            if self._round is not None:
+                commit_age = min(commit_age, self._get_max_commit_age())
+            delay = max(state.head.start_delay - commit_age, 0.0)
+            self._unobserved_time = max(commit_age - state.head.start_delay, 0.0)
             self._round, self._starts_at = state.round, time.monotonic() + delay
             self.arrivals, self.sealed_at, self._update_count = Arrivals(0.0, 0.0), None, 0
         if self.get_elapsed() < 0 and state.version in self._chain.versions[-1:]:

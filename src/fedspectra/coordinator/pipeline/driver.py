@@ -71,7 +71,7 @@ class RoundDriver:
         chain: VersionChain,
         health: HealthMonitor,
     ) -> None:
-        self.clock = RoundClock(chain)
+        self.clock = RoundClock(chain, health.get_max_commit_age)
         self._active_round: int | None = None
         self._has_failed = False
         self._result: _RoundResult | None = None
