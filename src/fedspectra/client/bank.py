@@ -76,6 +76,7 @@ class Client:
         """The latest decision about the bank, also from before a restart."""
         self._logged_entry: Contributor | None = None
         self._model_version: ModelVersion | None = None
+        self._observed_version: int | None = None
         self._saved_version: ModelVersion | None = None
 
     @cached_property
@@ -150,7 +151,10 @@ class Client:
         self._notifier.observe_version(model_version)
         self._model_version = model_version
         self.health.rounds = model_version.policy.rounds
-        self.health.version_received_at = time.time()
+        # After a deferred update, the bank downloads the same version again.
+        if model_version.version != self._observed_version:
+            self._observed_version = model_version.version
+            self.health.version_received_at = time.time()
         if model_version.entry and model_version.entry != self._logged_entry:
             self._log_decision(model_version.version, model_version.entry)
             self._entry = self._logged_entry = model_version.entry

@@ -126,7 +126,7 @@ class HealthMonitor:
     async def _exchange_heartbeats(self) -> None:
         while True:
             started_at = time.monotonic()
-            content = msgspec.json.encode(self._create_heartbeat())
+            content = msgspec.json.encode(heartbeat := self._create_heartbeat())
             items = await self._metadata.exchange_heartbeats(self._name, content)
             for name, item in items.items():
                 is_new = item.revision != self._revisions.get(name)
@@ -139,6 +139,8 @@ class HealthMonitor:
             await asyncio.sleep(max(started_at + _HEARTBEAT_INTERVAL - time.monotonic(), 0.05))
             due = started_at + _DISK_BOUND_HEARTBEAT_INTERVAL
             while self.load.is_disk_bound() and not self._is_excluded() and time.monotonic() < due:
+                if not heartbeat.can_aggregate and self._create_heartbeat().can_aggregate:
+                    break  # The peers and the operator's commands wait for this change.
                 await asyncio.sleep(_HEARTBEAT_INTERVAL)
 
     def _record_outage(self) -> None:

@@ -170,6 +170,16 @@ def create_sealed_head(state: RoundState) -> Head:
     )
 
 
+def has_acceptance_without_update(state: RoundState) -> bool:
+    """Return whether one more update could change the acceptances that a seal passes on."""
+    applied_counts = state.head.baseline_acceptance_counts
+    return any(
+        enrollment.baseline_acceptance_count > applied_counts.get(client_id, 0)
+        for client_id, enrollment in state.enrollments.items()
+        if not enrollment.revoked and client_id not in state.updates
+    )
+
+
 def create_reopened_head(head: Head) -> Head:
     """Return the sealed `head` without its seal, whose operator changes are pending again."""
     seal, counts = head.seal, head.baseline_acceptance_counts

@@ -44,6 +44,7 @@ from fedspectra.coordinator.rounds.state import (
     apply_head,
     apply_records,
     create_readmission_head,
+    has_acceptance_without_update,
 )
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId
@@ -173,9 +174,11 @@ class MetadataStore:
 
     async def seal_round(self, basis: StateView, head: Head) -> None:
         """Close the round. The view then has exactly the records below the seal."""
-        await self._transact(
-            basis.compare_guards(_HEAD_KEY, _ENROLLMENT_KEY), [_put_json(_HEAD_KEY, head)]
-        )
+        compare = basis.compare_guards(_HEAD_KEY, _ENROLLMENT_KEY)
+        # Otherwise arriving updates need not delay the seal.
+        if head.seal and has_acceptance_without_update(basis.state):
+            compare.append(Compare(_RECORD_PREFIX, "mod", "<", basis.revision + 1, prefix=True))
+        await self._transact(compare, [_put_json(_HEAD_KEY, head)])
 
     async def commit_version(
         self,
